@@ -1,0 +1,1 @@
+"""Tasuki splits P4 programs across a fabric of switches, and changes them without losing a packet."""

@@ -1,0 +1,29 @@
+"""The few exceptions, divided by who must act. Not fitting is not among them: see `fabric.refusal`."""
+
+
+class TasukiError(Exception):
+    """The message is a whole sentence for a person, and names the place at fault."""
+
+
+class InputError(TasukiError):
+    """Whoever sent this must correct it. Nothing has changed."""
+
+
+class UnsupportedError(InputError):
+    """Valid P4 that uses a feature, named in the message, which cannot be split or run."""
+
+
+class NotFoundError(TasukiError):
+    """The caller named something that does not exist, or that is not theirs to see."""
+
+
+class ForbiddenError(TasukiError):
+    """The caller's token does not allow this."""
+
+
+class ConflictError(TasukiError):
+    """The caller acted on a state that has since changed, and must look again."""
+
+
+class UnavailableError(TasukiError):
+    """Nobody is at fault and the outcome is unknown: try again."""
