@@ -1,0 +1,30 @@
+"""Topology, switch limits, and what a table costs."""
+
+from tasuki.fabric.needs import ArrayNeed, Layout, Needs, StageUse, TableNeed
+from tasuki.fabric.refusal import Reason, Refusal
+from tasuki.fabric.service import Demand, Port, Service
+from tasuki.fabric.topology import Endpoint, Fabric, Link, Switch, SwitchModel
+
+TAG_BYTES = 2
+CARRIED_HEADER_PREFIX = "tasuki_out"
+"""A segment emits its carried values in headers named so, which is how a switch measures them."""
+
+__all__ = [
+    "CARRIED_HEADER_PREFIX",
+    "TAG_BYTES",
+    "ArrayNeed",
+    "Demand",
+    "Endpoint",
+    "Fabric",
+    "Layout",
+    "Link",
+    "Needs",
+    "Port",
+    "Reason",
+    "Refusal",
+    "Service",
+    "StageUse",
+    "Switch",
+    "SwitchModel",
+    "TableNeed",
+]

@@ -1,0 +1,49 @@
+"""What a segment needs of a switch, and where in the switch it is put."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, slots=True)
+class TableNeed:
+    """`after` holds (index of an earlier table, stages between its last and this one's first).
+
+    Glue is left out, and what passes through it is folded into `after`.
+    """
+
+    name: str
+    sram_blocks: int
+    tcam_blocks: int
+    after: tuple[tuple[int, int], ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class ArrayNeed:
+    name: str
+    sram_blocks: int
+
+
+@dataclass(frozen=True, slots=True)
+class Needs:
+    """Tables are in an order that respects `after`."""
+
+    tables: tuple[TableNeed, ...]
+    arrays: tuple[ArrayNeed, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Layout:
+    """Each table's (stage, SRAM blocks, TCAM blocks) in each stage it is in, and each array's stage."""
+
+    tables: Mapping[str, tuple[tuple[int, int, int], ...]]
+    arrays: Mapping[str, int]
+
+
+@dataclass(frozen=True, slots=True)
+class StageUse:
+    """What is taken in one stage. A switch's use is a tuple of these, which may stop short."""
+
+    tables: int = 0
+    sram_blocks: int = 0
+    tcam_blocks: int = 0
+    arrays: int = 0

@@ -1,0 +1,52 @@
+"""Switches, links and endpoints."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, slots=True)
+class SwitchModel:
+    """The limits of one kind of switch. With 0 stages it only forwards."""
+
+    name: str
+    stages: int
+    tables_per_stage: int
+    sram_blocks_per_stage: int
+    tcam_blocks_per_stage: int
+    registers_per_stage: int
+    route_entries: int
+    reprogram_ms: int
+
+
+@dataclass(frozen=True, slots=True)
+class Switch:
+    name: str
+    model: SwitchModel
+    domain: str
+
+
+@dataclass(frozen=True, slots=True)
+class Link:
+    a: str
+    b: str
+    mbps: float
+
+
+@dataclass(frozen=True, slots=True)
+class Endpoint:
+    """A rack of hosts, attached to one or more switches. It carries no transit traffic."""
+
+    name: str
+    switches: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Fabric:
+    """Switches and endpoints share one name space, and both are called nodes."""
+
+    name: str
+    metadata_budget_bytes: int
+    mtu_bytes: int
+    switches: Mapping[str, Switch]
+    links: tuple[Link, ...]
+    endpoints: Mapping[str, Endpoint]

@@ -1,0 +1,88 @@
+"""Route entries: the vertices of the acyclic graph that a generation's packets follow."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import msgspec
+
+
+@dataclass(frozen=True, slots=True)
+class Register:
+    """A register array. `id` names its contents, and lasts through edits that keep the other three."""
+
+    id: str
+    name: str
+    width_bits: int
+    size: int
+
+
+# Entries are msgspec structs because there are very many, and their union crosses the wire.
+class Hop(msgspec.Struct, frozen=True, array_like=True):
+    """An entry on a neighbour, by its index among that node's entries of the same generation."""
+
+    node: str
+    entry: int
+
+
+class _Action(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Ingress(_Action, frozen=True):
+    """On an endpoint: takes a port's packets, and gives each flow way i with probability shares[i]."""
+
+    port: int
+    shares: tuple[float, ...]
+
+
+class Forward(_Action, frozen=True):
+    """Passes packets, or register writes, along way 0."""
+
+
+class Run(_Action, frozen=True):
+    """Runs a segment as if the packet came in on `in_port`, and takes the way of its output port."""
+
+    segment: int
+    in_port: int = 0
+    standby: bool = False
+
+
+class Deliver(_Action, frozen=True):
+    """On an endpoint: hands the packet to a port's host."""
+
+    port: int
+
+
+class Export(_Action, frozen=True):
+    """Streams this node's cells of some registers along way 0, until nothing here can change them.
+
+    A hand-over waits only for earlier generations. With no registers it is a witness: it sends
+    nothing, and closes with the registers named in `witness_of`.
+    """
+
+    registers: tuple[Register, ...]
+    hand_over: bool = False
+    witness_of: tuple[Register, ...] = ()
+
+
+class Import(_Action, frozen=True):
+    """Applies a stream of cells. Until it closes, these registers may not be used here."""
+
+    registers: tuple[Register, ...]
+
+
+Action = Ingress | Forward | Run | Deliver | Export | Import
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True):
+    """A way lists its next hop and then its backups: the first whose link is not dead is taken.
+
+    A way with no live hop drops as `no_path`, and a port with no way as `no_such_port`. `sources`
+    names each neighbour once for each of its entries that can send here. `watched` marks the routes
+    of register writes, whose links are probed even when idle.
+    """
+
+    action: Action
+    ways: Mapping[int, tuple[Hop, ...]]
+    sources: tuple[str, ...]
+    watched: bool = False

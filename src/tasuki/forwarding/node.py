@@ -1,0 +1,116 @@
+"""What a node, switch or endpoint, is told and what it reports."""
+
+import enum
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from tasuki.fabric import Layout, Port, StageUse
+from tasuki.forwarding.entries import Entry, Register
+
+
+@dataclass(frozen=True, slots=True)
+class LoadedSegment:
+    """`program` is the digest of a BMv2 program."""
+
+    id: str
+    program: str
+    layout: Layout
+
+
+@dataclass(frozen=True, slots=True)
+class Pipeline:
+    """The tables that a switch holds. `number` is never reused; a switch boots with number 0."""
+
+    number: int = 0
+    segments: tuple[LoadedSegment, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Binding:
+    """What a `Run` entry runs. `bank` is the digest of the segment's entries file."""
+
+    segment: str
+    bank: str
+    registers: tuple[Register, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class NodeRoutes:
+    """One node's share of one generation. The tag of its entry i is `first_tags[node] + i`.
+
+    `first_tags` holds this node and those it sends to. `ports` are those of this endpoint.
+    """
+
+    deployment: str
+    generation: int
+    entries: tuple[Entry, ...]
+    first_tags: Mapping[str, int]
+    bindings: Mapping[int, Binding]
+    ports: tuple[Port, ...]
+    tenant_mtu_bytes: int
+
+
+@dataclass(frozen=True, slots=True)
+class NodeConfig:
+    """All that a node should hold. It is void for any other boot, and after a higher revision.
+
+    `commits` gives each deployment's committed generations in rising order, those that do not touch
+    this node included. A committed generation that the node lacks is never installed. `reprogram` is
+    set only once the switch has been proved empty, and is done unless the switch has that number.
+    """
+
+    boot: str
+    revision: int
+    routes: tuple[NodeRoutes, ...] = ()
+    commits: Mapping[str, tuple[int, ...]] = field(default_factory=dict)
+    reprogram: Pipeline | None = None
+
+
+class Phase(enum.IntEnum):
+    """How far a generation has come on one node. It only rises."""
+
+    INSTALLED = 0
+    READY = 1
+    AWAKE = 2
+    SUPERSEDED = 3
+    CLOSED = 4
+
+
+@dataclass(frozen=True, slots=True)
+class Progress:
+    """`cut` names the neighbours whose link died with an edge of this generation open on it.
+
+    `balance` is the packets that entered the fabric here, less those delivered or dropped here.
+    `took_over` names registers that a standby here has used, and `incomplete` those that were used
+    here although their last writes never arrived.
+    """
+
+    phase: Phase
+    cut: frozenset[str] = frozenset()
+    balance: int = 0
+    took_over: frozenset[str] = frozenset()
+    incomplete: frozenset[str] = frozenset()
+
+
+@dataclass(frozen=True, slots=True)
+class NodeReport:
+    """`boot` is drawn at random when the process starts, and `sequence` rises within a boot.
+
+    `counts` are totals since boot, by deployment: `entered`, `delivered`, and each drop reason.
+    `idle_counters` has the nonzero (packets, bytes) cells of each loaded segment that no open entry
+    runs, by segment and array, so that they can be saved before the switch is touched.
+    `rejected` says why the switch refused the latest config, if it did.
+    """
+
+    boot: str
+    sequence: int
+    revision: int = 0
+    pipeline: int = 0
+    reprogramming: bool = False
+    reprogram_count: int = 0
+    stages: tuple[StageUse, ...] = ()
+    route_entries: int = 0
+    generations: Mapping[int, Progress] = field(default_factory=dict)
+    counts: Mapping[str, Mapping[str, int]] = field(default_factory=dict)
+    idle_counters: Mapping[str, Mapping[str, Mapping[int, tuple[int, int]]]] = field(default_factory=dict)
+    rejected: str | None = None

@@ -1,0 +1,1 @@
+"""Hosts, routes and backups for segments, and the gate that rechecks any plan."""

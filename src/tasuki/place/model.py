@@ -1,0 +1,111 @@
+"""What placement is given, and what it gives back."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from tasuki.fabric import Layout, Needs, Reason, Service, StageUse
+from tasuki.forwarding import Entry, Register
+
+Load = Mapping[tuple[str, str], float]
+"""Mbit/s on each direction of a link between switches."""
+
+
+@dataclass(frozen=True, slots=True)
+class ChainSegment:
+    """Two segments with one `id` are the same tables: a copy of one serves as a copy of the other."""
+
+    id: str
+    needs: Needs
+    registers: tuple[Register, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Chain:
+    """A split deployment, as placement sees it. `metadata_bytes` includes the tag."""
+
+    name: str
+    service: Service
+    metadata_bytes: int
+    segments: tuple[ChainSegment, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Copy:
+    """One segment on one host.
+
+    `evicts` names segments of the deployment's serving version that must leave this switch to make
+    room. A `late` copy can be loaded only once that version has stopped serving.
+    """
+
+    switch: str
+    layout: Layout
+    evicts: frozenset[str] = frozenset()
+    late: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Route:
+    """Switches visited from port to port; segment i runs at `path[runs[i]]`. A backup has share 0."""
+
+    from_port: int
+    to_port: int
+    share: float
+    path: tuple[str, ...]
+    runs: tuple[int, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Placement:
+    """The steady state: each segment's copies, owner first, and the home routes between them.
+
+    `load` and `route_entries` stay reserved during a detour, so that coming home always fits.
+    """
+
+    copies: tuple[tuple[Copy, ...], ...]
+    routes: tuple[Route, ...]
+    load: Load
+    route_entries: Mapping[str, int]
+    warnings: tuple[Reason, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Occupancy:
+    """What other deployments hold, which a new placement or detour must leave to them.
+
+    `spare_load` is what their backups would add to a link in the worst single failure. `crossings`
+    counts the deployments that would have to leave a switch if it were reprogrammed.
+    """
+
+    stages: Mapping[str, tuple[StageUse, ...]] = field(default_factory=dict)
+    load: Load = field(default_factory=dict)
+    spare_load: Load = field(default_factory=dict)
+    route_entries: Mapping[str, int] = field(default_factory=dict)
+    crossings: Mapping[str, int] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class Outage:
+    """Nodes, and links by their two ends, that routes may not use."""
+
+    nodes: frozenset[str] = frozenset()
+    links: frozenset[frozenset[str]] = frozenset()
+
+
+@dataclass(frozen=True, slots=True)
+class Routing:
+    """The forwarding graph of one generation.
+
+    `lasting` are the nodes that it needs for as long as it serves, and `carrying` those of them that
+    carry packets while nothing fails; other nodes only take part in a hand-over. `holders` gives each
+    register's owner and then its standby. `stranded` has a reason for each pair of ports with no way.
+    """
+
+    entries: Mapping[str, tuple[Entry, ...]]
+    lasting: frozenset[str]
+    carrying: frozenset[str]
+    holders: Mapping[str, tuple[str, ...]]
+    routes: tuple[Route, ...]
+    load: Load
+    spare_load: Load
+    stranded: tuple[Reason, ...] = ()
+    warnings: tuple[Reason, ...] = ()

@@ -1,0 +1,1 @@
+"""How processes find and speak to each other: addresses, framing and P4Runtime."""

@@ -1,0 +1,44 @@
+"""Where every process of a cluster listens, and the secrets by which they know each other."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True, slots=True)
+class Address:
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"{self.host}:{self.port}"
+
+
+@dataclass(frozen=True, slots=True)
+class Tls:
+    """PEM files. Both ends of a connection show a certificate that the authority signed."""
+
+    authority: Path
+    certificate: Path
+    key: Path
+
+
+@dataclass(frozen=True, slots=True)
+class NodeAddresses:
+    """Only an endpoint has `vxlan`."""
+
+    device_id: int
+    p4runtime: Address
+    link: Address
+    vxlan: Address | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Directory:
+    """Addresses outlive the processes behind them. `secret` keys every handshake inside the cluster."""
+
+    nodes: Mapping[str, NodeAddresses]
+    controllers: Mapping[str, Address]
+    orchestrators: Mapping[str, Address]
+    secret: bytes
+    tls: Tls | None = None
