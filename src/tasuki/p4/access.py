@@ -1,0 +1,128 @@
+"""What statements and nodes touch.
+
+`reads`, `writes`, `arrays` and `is_glue` follow the contract's rules for stages, which go by what a
+primitive names. A few statements touch more than they name. Whoever must preserve behaviour, and not
+only count stages, adds `implicit_reads` and `implicit_writes`. A write is what may be written.
+"""
+
+from collections.abc import Iterable
+
+from tasuki.p4.expressions import Field, Op, fields_in, valid, walk
+from tasuki.p4.program import EGRESS_SPEC, Action, Conditional, Node, Program, Table
+from tasuki.p4.statements import (
+    Assign,
+    Calculation,
+    CopyHeader,
+    CopyStack,
+    Count,
+    Drop,
+    Exit,
+    Hash,
+    Meter,
+    Random,
+    ReadRegister,
+    SetInvalid,
+    SetValid,
+    ShiftStack,
+    Statement,
+    WriteRegister,
+    flatten,
+    operands,
+)
+
+MCAST_GRP = "intrinsic_metadata.mcast_grp"
+GLUE_OPERATORS = frozenset({"&", "|", "<<", ">>", "?", "==", "!=", "and", "or", "not"})
+_GLUE_STATEMENTS = (Assign, SetValid, SetInvalid, CopyHeader, Drop, Exit)
+
+Code = Statement | Action | Node
+
+
+def statements_in(code: Code) -> list[Statement]:
+    """Flattened, and for a table those of all its actions."""
+    match code:
+        case Table():
+            return [statement for action in code.actions for statement in flatten(action.body)]
+        case Action():
+            return list(flatten(code.body))
+        case Conditional():
+            return []
+        case _:
+            return list(flatten([code]))
+
+
+def reads(code: Code, program: Program) -> set[Field]:
+    if isinstance(code, Conditional):
+        return fields_in(code.condition)
+    found = {key.field for key in code.keys} if isinstance(code, Table) else set()
+    for statement in statements_in(code):
+        match statement:
+            case CopyHeader(source=header):
+                found |= _fields_of([header], program)
+            case CopyStack(source=stack) | ShiftStack(stack=stack):
+                found |= _fields_of(program.stacks[stack], program)
+            case _:
+                found.update(*map(fields_in, operands(statement)))
+    return found
+
+
+def writes(code: Code, program: Program) -> set[Field]:
+    found: set[Field] = set()
+    for statement in statements_in(code):
+        match statement:
+            case Assign() | Hash() | Random() | ReadRegister() | Meter():
+                found.add(statement.target)
+            case SetValid(header) | SetInvalid(header) | CopyHeader(target=header):
+                found |= _fields_of([header], program)
+            case CopyStack(target=stack) | ShiftStack(stack=stack):
+                found |= _fields_of(program.stacks[stack], program)
+            case Drop():
+                found.add(EGRESS_SPEC)
+    return found
+
+
+def arrays(code: Code) -> set[str]:
+    return {
+        s.array for s in statements_in(code) if isinstance(s, ReadRegister | WriteRegister | Count | Meter)
+    }
+
+
+def implicit_reads(code: Code, program: Program) -> set[Field]:
+    """A selector's inputs, and the validity on which a hash's input or a header statement depends."""
+    found: set[Field] = set()
+    if isinstance(code, Table) and code.selector:
+        found |= calculation_reads(code.selector, program)
+    for statement in statements_in(code):
+        if isinstance(statement, Hash):
+            found |= calculation_reads(statement.calculation, program)
+        elif isinstance(statement, SetValid | SetInvalid):
+            found.add(valid(statement.header))
+    return found
+
+
+def implicit_writes(code: Code, program: Program) -> set[Field]:
+    """A direct meter's target, and the mcast_grp that a drop clears."""
+    found = {code.direct_meter.target} if isinstance(code, Table) and code.direct_meter else set()
+    if (group := program.intrinsic(MCAST_GRP)) and any(isinstance(s, Drop) for s in statements_in(code)):
+        found.add(group)
+    return found
+
+
+def calculation_reads(calculation: Calculation, program: Program) -> set[Field]:
+    """Its fields, and the validity bits that decide whether they are left out."""
+    fields = {part for part in calculation.inputs if isinstance(part, Field)}
+    return fields | {valid(f.header) for f in fields if not program.headers[f.header].metadata}
+
+
+def is_glue(table: Table) -> bool:
+    """Whether the table takes no stage: it has no key, and only moves, masks, shifts and selects."""
+    return not table.keys and all(map(_is_glue_statement, statements_in(table)))
+
+
+def _is_glue_statement(statement: Statement) -> bool:
+    parts = (part for operand in operands(statement) for part in walk(operand))
+    operators = {part.operator for part in parts if isinstance(part, Op)}
+    return isinstance(statement, _GLUE_STATEMENTS) and operators <= GLUE_OPERATORS
+
+
+def _fields_of(headers: Iterable[str], program: Program) -> set[Field]:
+    return {field for header in headers for field in program.headers[header].all_fields()}

@@ -1,0 +1,74 @@
+"""The contents of tables. Keys go by position and actions by name, so entries outlive a rewrite."""
+
+from collections.abc import Container, Mapping
+from dataclasses import dataclass, field
+
+
+@dataclass(frozen=True, slots=True)
+class Masked:
+    """Matches where `key & mask == value`. Exact, lpm and ternary keys all take this form."""
+
+    value: int
+    mask: int
+
+    def matches(self, key: int) -> bool:
+        return key & self.mask == self.value
+
+
+@dataclass(frozen=True, slots=True)
+class Range:
+    """Matches from low to high inclusive, comparing the key's bits as unsigned."""
+
+    low: int
+    high: int
+
+    def matches(self, key: int) -> bool:
+        return self.low <= key <= self.high
+
+
+Match = Masked | Range
+
+
+@dataclass(frozen=True, slots=True)
+class Call:
+    action: str
+    arguments: tuple[int, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    """One match for each key, and one call, or behind a selector a group: `calls[hash % len(calls)]`.
+
+    The higher priority wins. It is 0 in a table that has no ternary or range key.
+    """
+
+    match: tuple[Match, ...]
+    calls: tuple[Call, ...]
+    priority: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class TableEntries:
+    """Rows are in order of precedence, whatever the kind of table: the first that matches wins.
+
+    `default` replaces the program's default action.
+    """
+
+    rows: tuple[Entry, ...] = ()
+    default: Call | None = None
+
+
+_EMPTY = TableEntries()
+
+
+@dataclass(frozen=True, slots=True)
+class Entries:
+    """By table name. A table with neither rows nor a default is absent."""
+
+    tables: Mapping[str, TableEntries] = field(default_factory=dict)
+
+    def of(self, table: str) -> TableEntries:
+        return self.tables.get(table, _EMPTY)
+
+    def restrict(self, tables: Container[str]) -> "Entries":
+        return Entries({name: held for name, held in self.tables.items() if name in tables})

@@ -1,0 +1,299 @@
+"""A v1model program. Things are held inline or by name, never by id, so `dataclasses.replace` edits it.
+
+A packet goes through these steps:
+
+1. Every field is 0 and every header invalid. ingress_port, packet_length and the timestamp are set.
+2. The parser runs. An error only stops it and sets parser_error. Checksums are then verified.
+3. Ingress runs. The packet is dropped if mcast_grp is not 0 (there are no groups), if egress_spec is
+   `DROP_PORT`, or if priority is not 0 (a port has one queue).
+4. egress_port takes egress_spec's value. egress_spec and instance_type become 0, and packet_length
+   the length on arrival as changed by `SetValid` and `SetInvalid`. Queue times and depths are set.
+5. Egress runs. The packet is dropped if egress_spec is `DROP_PORT`. It can no longer change port.
+6. Checksums are updated. The valid headers of `deparser` and the payload leave, truncated if asked.
+"""
+
+import typing
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+
+from tasuki.p4.entries import Call, Entry, Masked
+from tasuki.p4.expressions import VALID, Expression, Field, LastField, Lookahead
+from tasuki.p4.statements import Calculation, Statement
+
+DROP_PORT = 511
+STANDARD_METADATA = "standard_metadata"
+INGRESS_PORT = Field(STANDARD_METADATA, "ingress_port")
+EGRESS_SPEC = Field(STANDARD_METADATA, "egress_spec")
+EGRESS_PORT = Field(STANDARD_METADATA, "egress_port")
+PACKET_LENGTH = Field(STANDARD_METADATA, "packet_length")
+INSTANCE_TYPE = Field(STANDARD_METADATA, "instance_type")
+
+MatchKind = typing.Literal["exact", "lpm", "ternary", "range"]
+ArrayKind = typing.Literal["register", "counter", "meter"]
+
+
+@dataclass(frozen=True, slots=True)
+class FieldType:
+    """For a varbit, `bits` is the most that it can hold. A header has at most one."""
+
+    bits: int
+    signed: bool = False
+    saturating: bool = False
+    varbit: bool = False
+
+
+_ONE_BIT = FieldType(1)
+
+
+@dataclass(frozen=True, slots=True)
+class Header:
+    """`fields` is the layout, in wire order and without the validity bit. Only metadata may be ragged."""
+
+    name: str
+    fields: Mapping[str, FieldType]
+    metadata: bool = False
+
+    @property
+    def fixed_bits(self) -> int:
+        return sum(kind.bits for kind in self.fields.values() if not kind.varbit)
+
+    def all_fields(self) -> list[Field]:
+        """In wire order, and then the validity bit."""
+        return [Field(self.name, name) for name in (*self.fields, VALID)]
+
+
+@dataclass(frozen=True, slots=True)
+class Array:
+    """Registers, counters or meters. `bits` is a register's width, and 0 for the other two."""
+
+    name: str
+    kind: ArrayKind
+    size: int
+    bits: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Extract:
+    """`varbit_bits` is given exactly where the header has a varbit."""
+
+    header: str
+    varbit_bits: Expression | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class ExtractNext:
+    stack: str
+    varbit_bits: Expression | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Advance:
+    """Skips bits, which are then gone from the packet."""
+
+    bits: Expression
+
+
+@dataclass(frozen=True, slots=True)
+class Verify:
+    condition: Expression
+    error: Expression
+
+
+ParserStep = Extract | ExtractNext | Advance | Verify | Statement
+SelectKey = Field | LastField | Lookahead
+
+
+@dataclass(frozen=True, slots=True)
+class Case:
+    """One match for each of the state's keys."""
+
+    match: tuple[Masked, ...]
+    next: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class ParserState:
+    """Runs its steps, then takes the first case that matches, or else `default`. None accepts.
+
+    Nothing in the contract fills a value set, so the loader leaves out the cases that use one.
+    """
+
+    name: str
+    steps: tuple[ParserStep, ...] = ()
+    keys: tuple[SelectKey, ...] = ()
+    cases: tuple[Case, ...] = ()
+    default: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Parser:
+    start: str
+    states: Mapping[str, ParserState]
+
+
+@dataclass(frozen=True, slots=True)
+class Parameter:
+    name: str
+    bits: int
+
+
+@dataclass(frozen=True, slots=True)
+class Action:
+    """Its name is unique within a table only."""
+
+    name: str
+    parameters: tuple[Parameter, ...] = ()
+    body: tuple[Statement, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Key:
+    """Entries match `field & mask`, and call it `name`. The field's header need not be valid."""
+
+    name: str
+    field: Field
+    kind: MatchKind
+    mask: int | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class ByHit:
+    hit: str | None
+    miss: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class ByAction:
+    """(action, next node) for every action. `no_action` follows a miss that finds no default action."""
+
+    targets: tuple[tuple[str, str | None], ...]
+    no_action: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class DirectMeter:
+    """On a hit, and before the action, sets `target` to green (0)."""
+
+    name: str
+    target: Field
+
+
+@dataclass(frozen=True, slots=True)
+class Table:
+    """`next` names the following node, where None is the pipeline's end, or says how to choose it."""
+
+    name: str
+    keys: tuple[Key, ...]
+    actions: tuple[Action, ...]
+    default: Call | None
+    next: str | ByHit | ByAction | None
+    max_size: int = 1024
+    const_default: bool = False
+    const_entries: tuple[Entry, ...] = ()  # in order of precedence
+    selector: Calculation | None = None
+    direct_counter: str | None = None
+    direct_meter: DirectMeter | None = None
+
+    @property
+    def successors(self) -> tuple[str | None, ...]:
+        match self.next:
+            case ByHit(hit, miss):
+                return tuple(dict.fromkeys((hit, miss)))
+            case ByAction(targets, no_action):
+                fallback = [] if self.default else [no_action]
+                return tuple(dict.fromkeys([target for _, target in targets] + fallback))
+            case only:
+                return (only,)
+
+    @property
+    def has_priorities(self) -> bool:
+        return any(key.kind in ("ternary", "range") for key in self.keys)
+
+    def action(self, name: str) -> Action:
+        return {action.name: action for action in self.actions}[name]
+
+    def next_after(self, action: str | None, *, hit: bool) -> str | None:
+        match self.next:
+            case ByHit():
+                return self.next.hit if hit else self.next.miss
+            case ByAction(targets, no_action):
+                return no_action if action is None else dict(targets)[action]
+            case only:
+                return only
+
+
+@dataclass(frozen=True, slots=True)
+class Conditional:
+    name: str
+    condition: Expression
+    true_next: str | None
+    false_next: str | None
+
+    @property
+    def successors(self) -> tuple[str | None, ...]:
+        return tuple(dict.fromkeys((self.true_next, self.false_next)))
+
+
+Node = Table | Conditional
+
+
+@dataclass(frozen=True, slots=True)
+class Pipeline:
+    """An acyclic graph. Once loaded, every node is reachable and comes before its successors."""
+
+    start: str | None = None
+    nodes: Mapping[str, Node] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class Checksum:
+    """Where `condition` holds: verified after parsing if the target is valid, updated before deparsing."""
+
+    target: Field
+    calculation: Calculation
+    condition: Expression
+    verify: bool
+    update: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Program:
+    """Node names are unique across both pipelines.
+
+    `stacks` gives each stack's elements, which are ordinary headers. `errors` gives parser_error's codes.
+    `aliases` gives the fields that the switch knows by another name: see `intrinsic`.
+    """
+
+    headers: Mapping[str, Header]
+    parser: Parser
+    ingress: Pipeline
+    egress: Pipeline
+    deparser: tuple[str, ...]
+    stacks: Mapping[str, tuple[str, ...]] = field(default_factory=dict)
+    arrays: Mapping[str, Array] = field(default_factory=dict)
+    checksums: tuple[Checksum, ...] = ()
+    errors: Mapping[str, int] = field(default_factory=dict)
+    aliases: Mapping[str, Field] = field(default_factory=dict)
+
+    def type_of(self, of: Field) -> FieldType:
+        return _ONE_BIT if of.name == VALID else self.headers[of.header].fields[of.name]
+
+    def bits(self, of: Field) -> int:
+        return self.type_of(of).bits
+
+    def nodes(self) -> Iterator[Node]:
+        """Ingress's, and then egress's."""
+        yield from self.ingress.nodes.values()
+        yield from self.egress.nodes.values()
+
+    def tables(self) -> dict[str, Table]:
+        return {node.name: node for node in self.nodes() if isinstance(node, Table)}
+
+    def intrinsic(self, name: str) -> Field | None:
+        """The field that the switch calls, say, "intrinsic_metadata.mcast_grp", if the program has it."""
+        if name in self.aliases:
+            return self.aliases[name]
+        header, _, short = name.partition(".")
+        return (
+            Field(header, short) if header in self.headers and short in self.headers[header].fields else None
+        )

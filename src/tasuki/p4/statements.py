@@ -1,0 +1,207 @@
+"""What an action or a parser state does. Each statement means what its primitive means on simple_switch.
+
+Primitives without effect on a switch that has no mirror session or digest listener (clones, digests,
+logging, assertions) have no statement: the loader leaves them out.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, replace
+
+from tasuki.p4.expressions import Expression, Field, rewrite
+
+
+@dataclass(frozen=True, slots=True)
+class Literal:
+    """Constant bits in a hash's input."""
+
+    value: int
+    bits: int
+
+
+@dataclass(frozen=True, slots=True)
+class Calculation:
+    """A hash of the inputs' bits, end to end and then padded with zeros to whole bytes.
+
+    A field of an invalid header is left out. The payload is whatever the parser did not consume.
+    """
+
+    algorithm: str
+    inputs: tuple[Field | Literal, ...]
+    with_payload: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Assign:
+    """Stores a value, wrapped or saturated to the target's width, whether or not its header is valid.
+
+    A varbit takes another varbit, and with it its length.
+    """
+
+    target: Field
+    value: Expression
+
+
+@dataclass(frozen=True, slots=True)
+class SetValid:
+    """If the header is invalid: zeroes it, makes it valid, and adds its size to egress's packet_length."""
+
+    header: str
+
+
+@dataclass(frozen=True, slots=True)
+class SetInvalid:
+    """If the header is valid: makes it invalid, and takes its size off egress's packet_length.
+
+    Its fields keep their values.
+    """
+
+    header: str
+
+
+@dataclass(frozen=True, slots=True)
+class CopyHeader:
+    """Copies validity, and the fields only if the source is valid. Leaves packet_length alone."""
+
+    target: str
+    source: str
+
+
+@dataclass(frozen=True, slots=True)
+class CopyStack:
+    """`CopyHeader` for each element, and the parser's index as well."""
+
+    target: str
+    source: str
+
+
+@dataclass(frozen=True, slots=True)
+class ShiftStack:
+    """push_front where `count` is positive and pop_front where it is negative.
+
+    Elements move by swapping. The vacated ones become invalid, and hold the values that fell off.
+    """
+
+    stack: str
+    count: int
+
+
+@dataclass(frozen=True, slots=True)
+class Drop:
+    """Sets egress_spec to the drop port and mcast_grp to 0. Processing goes on, and may undo it."""
+
+
+@dataclass(frozen=True, slots=True)
+class Exit:
+    """Ends this pipeline once the action has run to its end. Egress still follows ingress."""
+
+
+@dataclass(frozen=True, slots=True)
+class Hash:
+    """target = base + hash % max(size, 1)"""
+
+    target: Field
+    base: Expression
+    calculation: Calculation
+    size: Expression
+
+
+@dataclass(frozen=True, slots=True)
+class Random:
+    """Draws from low to high inclusive. Leaves the target alone where low is above high."""
+
+    target: Field
+    low: Expression
+    high: Expression
+
+
+@dataclass(frozen=True, slots=True)
+class ReadRegister:
+    """Like every statement on an array, does nothing at all where the index is out of range."""
+
+    target: Field
+    array: str
+    index: Expression
+
+
+@dataclass(frozen=True, slots=True)
+class WriteRegister:
+    array: str
+    index: Expression
+    value: Expression
+
+
+@dataclass(frozen=True, slots=True)
+class Count:
+    """Counts one packet, and the bytes that it had on arrival."""
+
+    array: str
+    index: Expression
+
+
+@dataclass(frozen=True, slots=True)
+class Meter:
+    """Stores the colour, which is always green (0): the contract configures no rates."""
+
+    target: Field
+    array: str
+    index: Expression
+
+
+@dataclass(frozen=True, slots=True)
+class Truncate:
+    """The packet will leave with at most this many bytes."""
+
+    length_bytes: Expression
+
+
+@dataclass(frozen=True, slots=True)
+class If:
+    """BMv2's jumps inside an action, as structure. Never glue, and never in a parser."""
+
+    condition: Expression
+    then: tuple["Statement", ...]
+    otherwise: tuple["Statement", ...] = ()
+
+
+Statement = (
+    Assign | SetValid | SetInvalid | CopyHeader | CopyStack | ShiftStack | Drop | Exit
+    | Hash | Random | ReadRegister | WriteRegister | Count | Meter | Truncate | If
+)  # fmt: skip
+
+_EXPRESSION_SLOTS: dict[type, tuple[str, ...]] = {
+    Assign: ("value",),
+    Hash: ("base", "size"),
+    Random: ("low", "high"),
+    ReadRegister: ("index",),
+    WriteRegister: ("index", "value"),
+    Count: ("index",),
+    Meter: ("index",),
+    Truncate: ("length_bytes",),
+    If: ("condition",),
+}
+
+
+def flatten(body: Iterable[Statement]) -> Iterator[Statement]:
+    """Every statement, each `If` followed by those of its two arms."""
+    for statement in body:
+        yield statement
+        if isinstance(statement, If):
+            yield from flatten(statement.then + statement.otherwise)
+
+
+def operands(statement: Statement) -> list[Expression]:
+    """The expressions that this statement itself evaluates, a hash's fields included."""
+    found = [getattr(statement, slot) for slot in _EXPRESSION_SLOTS.get(type(statement), ())]
+    if isinstance(statement, Hash):
+        found += [part for part in statement.calculation.inputs if isinstance(part, Field)]
+    return found
+
+
+def rewrite_statement(statement: Statement, rule: Callable[[Expression], Expression]) -> Statement:
+    """Applies `rewrite` to each expression, inside an `If` too. Targets and a hash's inputs stay."""
+    slots = _EXPRESSION_SLOTS.get(type(statement), ())
+    statement = replace(statement, **{slot: rewrite(getattr(statement, slot), rule) for slot in slots})  # type: ignore[arg-type]
+    if isinstance(statement, If):
+        then = tuple(rewrite_statement(s, rule) for s in statement.then)
+        return If(statement.condition, then, tuple(rewrite_statement(s, rule) for s in statement.otherwise))
+    return statement
