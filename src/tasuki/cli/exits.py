@@ -1,0 +1,11 @@
+"""How a command ends. Scripts rely on these numbers."""
+
+from enum import IntEnum
+
+
+class ExitCode(IntEnum):
+    SUCCESS = 0
+    ERROR = 1
+    USAGE = 2
+    REFUSED = 3
+    """A refusal is an answer, not an error: print its reasons, then `raise typer.Exit(ExitCode.REFUSED)`."""
