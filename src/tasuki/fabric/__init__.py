@@ -1,5 +1,6 @@
 """Topology, switch limits, and what a table costs."""
 
+from tasuki.fabric.documents import dump_fabric, dump_service, load_fabric, load_service, parse_document
 from tasuki.fabric.needs import ArrayNeed, Layout, Needs, StageUse, TableNeed
 from tasuki.fabric.refusal import Reason, Refusal
 from tasuki.fabric.service import Demand, Port, Service
@@ -27,4 +28,9 @@ __all__ = [
     "Switch",
     "SwitchModel",
     "TableNeed",
+    "dump_fabric",
+    "dump_service",
+    "load_fabric",
+    "load_service",
+    "parse_document",
 ]

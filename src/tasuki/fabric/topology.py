@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import cached_property
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,3 +51,18 @@ class Fabric:
     switches: Mapping[str, Switch]
     links: tuple[Link, ...]
     endpoints: Mapping[str, Endpoint]
+
+    @cached_property
+    def neighbours(self) -> Mapping[str, tuple[str, ...]]:
+        """The nodes that each node has a link to, endpoints' uplinks included."""
+        found: dict[str, list[str]] = {name: [] for name in (*self.switches, *self.endpoints)}
+        uplinks = [(e.name, switch) for e in self.endpoints.values() for switch in e.switches]
+        for a, b in [(link.a, link.b) for link in self.links] + uplinks:
+            found[a].append(b)
+            found[b].append(a)
+        return {name: tuple(others) for name, others in found.items()}
+
+    @cached_property
+    def capacity_mbps(self) -> Mapping[tuple[str, str], float]:
+        """Each direction of each link between switches. Uplinks are not limited, and not listed."""
+        return {pair: link.mbps for link in self.links for pair in ((link.a, link.b), (link.b, link.a))}

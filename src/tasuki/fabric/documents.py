@@ -1,0 +1,215 @@
+"""The input formats of fabrics and services, checked at the edge. Every error names its place."""
+
+import difflib
+from collections import Counter
+from collections.abc import Hashable, Iterable, Mapping
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+import yaml
+
+from tasuki.errors import InputError
+from tasuki.fabric.service import Demand, Port, Service
+from tasuki.fabric.topology import Endpoint, Fabric, Link, Switch, SwitchModel
+
+_DROP_PORT = 511
+_MOST = 1 << 31
+
+_Name = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_][A-Za-z0-9_.:-]*\Z", max_length=100)]
+_Count = Annotated[int, msgspec.Meta(ge=0, lt=_MOST)]
+_Positive = Annotated[int, msgspec.Meta(ge=1, lt=_MOST)]
+_PortNumber = Annotated[int, msgspec.Meta(ge=0, lt=_DROP_PORT)]
+
+
+class _Model(msgspec.Struct):
+    stages: Annotated[int, msgspec.Meta(ge=0, le=4096)]
+    tables_per_stage: _Count = 0
+    sram_blocks_per_stage: _Count = 0
+    tcam_blocks_per_stage: _Count = 0
+    registers_per_stage: _Count = 0
+    route_entries: _Positive = 16384
+    reprogram_ms: _Count = 1000
+
+
+class _Switch(msgspec.Struct):
+    name: _Name
+    model: str
+    domain: str | None = None
+
+
+class _Link(msgspec.Struct):
+    a: str
+    b: str
+    mbps: Annotated[float, msgspec.Meta(gt=0, le=1e12)]
+
+
+class _Endpoint(msgspec.Struct):
+    name: _Name
+    switches: Annotated[list[str], msgspec.Meta(min_length=1)]
+
+
+class _Fabric(msgspec.Struct):
+    name: str
+    metadata_budget_bytes: _Positive
+    mtu_bytes: Annotated[int, msgspec.Meta(ge=64, le=65535)]
+    models: dict[str, _Model]
+    switches: Annotated[list[_Switch], msgspec.Meta(min_length=1)]
+    links: list[_Link]
+    endpoints: list[_Endpoint]
+
+
+class _Port(msgspec.Struct):
+    port: _PortNumber
+    endpoint: str
+    vni: Annotated[int, msgspec.Meta(ge=0, lt=1 << 24)]
+    deliver_to: str | None = None
+
+
+class _Demand(msgspec.Struct):
+    from_port: int = msgspec.field(name="from")
+    to_port: int = msgspec.field(name="to")
+    pps: Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+    packet_bytes: _Positive
+
+
+class _Service(msgspec.Struct):
+    ports: Annotated[list[_Port], msgspec.Meta(min_length=1)]
+    demand: list[_Demand] = []
+    max_hops: _Positive | None = None
+    copies: _Positive = 2
+
+
+_NESTED: Mapping[str, type[msgspec.Struct]] = {
+    "models": _Model,
+    "switches": _Switch,
+    "links": _Link,
+    "endpoints": _Endpoint,
+    "ports": _Port,
+    "demand": _Demand,
+}
+_Shape = TypeVar("_Shape", bound=msgspec.Struct)
+
+
+def parse_document(text: bytes, what: str) -> Mapping[str, Any]:
+    """Reads a JSON or YAML object. `what` names it in errors."""
+    try:
+        document = msgspec.json.decode(text)
+    except (ValueError, RecursionError) as error:
+        if text.lstrip().startswith((b"{", b"[")):
+            raise InputError(f"{what} is not valid JSON: {error}.") from error
+        try:
+            document = yaml.safe_load(text)
+        except (yaml.YAMLError, ValueError, RecursionError) as yaml_error:
+            raise InputError(f"{what} is neither JSON nor YAML: {yaml_error}.") from yaml_error
+    if not isinstance(document, dict):
+        raise InputError(f"{what} must be an object with keys.")
+    return document
+
+
+def load_fabric(document: bytes | Mapping[str, Any]) -> Fabric:
+    keys = parse_document(document, "The fabric") if isinstance(document, bytes) else document
+    read = _convert(keys, _Fabric, "fabric")
+    models = {name: SwitchModel(name, **msgspec.structs.asdict(model)) for name, model in read.models.items()}
+    _reject_repeats([s.name for s in read.switches] + [e.name for e in read.endpoints], "fabric: the name")
+    switches = {}
+    for index, switch in enumerate(read.switches):
+        _require_known(switch.model, models, f"fabric.switches[{index}]: there is no model")
+        switches[switch.name] = Switch(switch.name, models[switch.model], switch.domain or switch.name)
+    for index, link in enumerate(read.links):
+        for end in (link.a, link.b):
+            _require_known(end, switches, f"fabric.links[{index}]: there is no switch")
+        if link.a == link.b:
+            raise InputError(f"fabric.links[{index}]: joins {link.a!r} to itself.")
+    _reject_repeats((tuple(sorted((k.a, k.b))) for k in read.links), "fabric.links: the link")
+    for index, endpoint in enumerate(read.endpoints):
+        _reject_repeats(endpoint.switches, f"fabric.endpoints[{index}]: the switch")
+        for name in endpoint.switches:
+            _require_known(name, switches, f"fabric.endpoints[{index}]: there is no switch")
+    links = tuple(Link(link.a, link.b, link.mbps) for link in read.links)
+    endpoints = {e.name: Endpoint(e.name, tuple(e.switches)) for e in read.endpoints}
+    return Fabric(read.name, read.metadata_budget_bytes, read.mtu_bytes, switches, links, endpoints)
+
+
+def dump_fabric(fabric: Fabric) -> bytes:
+    """The JSON that `load_fabric` reads back to an equal fabric."""
+    models = {switch.model.name: switch.model for switch in fabric.switches.values()}
+    return msgspec.json.encode(
+        _Fabric(
+            fabric.name,
+            fabric.metadata_budget_bytes,
+            fabric.mtu_bytes,
+            {name: msgspec.convert(model, _Model, from_attributes=True) for name, model in models.items()},
+            [_Switch(s.name, s.model.name, s.domain) for s in fabric.switches.values()],
+            [_Link(link.a, link.b, link.mbps) for link in fabric.links],
+            [_Endpoint(e.name, list(e.switches)) for e in fabric.endpoints.values()],
+        )
+    )
+
+
+def load_service(document: Mapping[str, Any], fabric: Fabric) -> Service:
+    """Reads a deployment's keys, passing over `name`, `program` and `entries`."""
+    read = _convert(document, _Service, "deployment", passed_over=("name", "program", "entries"))
+    _reject_repeats((port.port for port in read.ports), "deployment.ports: port")
+    _reject_repeats((port.vni for port in read.ports), "deployment.ports: VNI")
+    for index, port in enumerate(read.ports):
+        _require_known(port.endpoint, fabric.endpoints, f"deployment.ports[{index}]: there is no endpoint")
+        if port.deliver_to is not None and not _is_address(port.deliver_to):
+            raise InputError(f"deployment.ports[{index}].deliver_to: {port.deliver_to!r} is not HOST:PORT.")
+    numbers = {port.port for port in read.ports}
+    for index, demand in enumerate(read.demand):
+        for number in {demand.from_port, demand.to_port} - numbers:
+            raise InputError(f"deployment.demand[{index}]: port {number} is not among the ports.")
+    return Service(
+        tuple(Port(p.port, p.endpoint, p.vni, p.deliver_to) for p in read.ports),
+        tuple(Demand(d.from_port, d.to_port, d.pps, d.packet_bytes) for d in read.demand),
+        read.max_hops,
+        read.copies,
+    )
+
+
+def dump_service(service: Service) -> dict[str, Any]:
+    """The keys that `load_service` reads back to an equal service."""
+    ports = [_Port(p.port, p.endpoint, p.vni, p.deliver_to) for p in service.ports]
+    demand = [_Demand(d.from_port, d.to_port, d.pps, d.packet_bytes) for d in service.demand]
+    return dict(msgspec.to_builtins(_Service(ports, demand, service.max_hops, service.copies)))
+
+
+def _convert(
+    document: Mapping[str, Any], shape: type[_Shape], place: str, *, passed_over: tuple[str, ...] = ()
+) -> _Shape:
+    _reject_unknown_keys(document, (*shape.__struct_encode_fields__, *passed_over), place)
+    for key in shape.__struct_encode_fields__:
+        items = document.get(key)
+        if key in _NESTED and isinstance(items, list | dict):
+            for index, item in items.items() if isinstance(items, dict) else enumerate(items):
+                if isinstance(item, dict):
+                    _reject_unknown_keys(
+                        item, _NESTED[key].__struct_encode_fields__, f"{place}.{key}[{index}]"
+                    )
+    try:
+        return msgspec.convert(document, shape)
+    except (msgspec.ValidationError, UnicodeError) as error:
+        fault, _, path = str(error).partition(" - at `$")
+        raise InputError(f"{place}{path.rstrip('`')}: {fault}.") from error
+
+
+def _reject_unknown_keys(document: Mapping[str, Any], known: tuple[str, ...], place: str) -> None:
+    for key in document:
+        _require_known(key, known, f"{place}: there is no key")
+
+
+def _require_known(name: str, known: Mapping[str, Any] | tuple[str, ...], complaint: str) -> None:
+    if name not in known:
+        nearest = difflib.get_close_matches(str(name)[:100], list(known), n=1)
+        raise InputError(f"{complaint} {name!r}." + (f" Did you mean {nearest[0]!r}?" if nearest else ""))
+
+
+def _reject_repeats(values: Iterable[Hashable], what: str) -> None:
+    for value, count in Counter(values).items():
+        if count > 1:
+            raise InputError(f"{what} {value!r} is given {count} times.")
+
+
+def _is_address(text: str) -> bool:
+    host, _, port = text.rpartition(":")
+    return bool(host) and port.isascii() and port.isdigit() and len(port) <= 5 and 0 < int(port) < 1 << 16

@@ -1,0 +1,84 @@
+import json
+
+import pytest
+import yaml
+
+from tasuki.errors import InputError
+from tasuki.fabric import dump_fabric, dump_service, load_fabric, load_service
+from tasuki.workload import clos
+
+FABRIC = clos()
+
+
+def deployment():
+    return {
+        "name": "lb",
+        "program": "lb.json",
+        "ports": [
+            {"port": 1, "endpoint": "pod0-rack0", "vni": 7, "deliver_to": "127.0.0.1:9000"},
+            {"port": 2, "endpoint": "pod1-rack1", "vni": 8},
+        ],
+        "demand": [{"from": 1, "to": 2, "pps": 10, "packet_bytes": 256}],
+    }
+
+
+def test_a_fabric_reads_back_from_json_and_yaml():
+    text = dump_fabric(FABRIC)
+    assert load_fabric(text) == FABRIC
+    assert load_fabric(yaml.safe_dump(json.loads(text)).encode()) == FABRIC
+
+
+def test_a_service_reads_back():
+    service = load_service(deployment(), FABRIC)
+    assert (service.copies, service.max_hops, service.demand[0].to_port) == (2, None, 2)
+    assert load_service(dump_service(service), FABRIC) == service
+
+
+def test_uplinks_make_neighbours_but_have_no_capacity():
+    assert set(FABRIC.neighbours["pod0-leaf0"]) == {"pod0-agg0", "pod0-agg1", "pod0-rack0"}
+    assert FABRIC.capacity_mbps["pod0-leaf0", "pod0-agg0"] == 1000
+    assert ("pod0-leaf0", "pod0-rack0") not in FABRIC.capacity_mbps
+
+
+@pytest.mark.parametrize(
+    ("spoil", "message"),
+    [
+        (lambda d: d["links"][3].update(a="pod0-ag0"), r"links\[3\].*Did you mean 'pod0-agg0'"),
+        (lambda d: d["links"].append(d["links"][0]), "given 2 times"),
+        (lambda d: d["links"][1].update(mbps=0), r"links\[1\].mbps"),
+        (lambda d: d["switches"][2].update(model="rmt"), r"switches\[2\].*no model"),
+        (lambda d: d["endpoints"][0].update(name="pod0-agg0"), "given 2 times"),
+        (lambda d: d["models"]["rmt12"].update(stage=3), "Did you mean 'stages'"),
+        (lambda d: d.pop("mtu_bytes"), "mtu_bytes"),
+    ],
+)
+def test_a_bad_fabric_is_rejected_by_place(spoil, message):
+    document = json.loads(dump_fabric(FABRIC))
+    spoil(document)
+    with pytest.raises(InputError, match=message):
+        load_fabric(document)
+
+
+@pytest.mark.parametrize(
+    ("spoil", "message"),
+    [
+        (lambda d: d.update(max_hop=3), "Did you mean 'max_hops'"),
+        (lambda d: d["ports"][1].update(endpoint="pod1-rak1"), r"ports\[1\].*'pod1-rack1'"),
+        (lambda d: d["ports"][1].update(vni=7), "VNI 7"),
+        (lambda d: d["ports"][0].update(deliver_to="nowhere"), r"ports\[0\].deliver_to"),
+        (lambda d: d["demand"][0].update(to=9), r"demand\[0\]: port 9"),
+        (lambda d: d["demand"][0].update(pps=float("nan")), r"demand\[0\].pps"),
+        (lambda d: d.update(copies=0), "copies"),
+    ],
+)
+def test_a_bad_service_is_rejected_by_place(spoil, message):
+    document = deployment()
+    spoil(document)
+    with pytest.raises(InputError, match=message):
+        load_service(document, FABRIC)
+
+
+@pytest.mark.parametrize("text", [b"{", b"[]", b"\xff\xfe\x00", b"a: [", b""])
+def test_broken_text_is_an_input_error(text):
+    with pytest.raises(InputError):
+        load_fabric(text)
