@@ -1,0 +1,112 @@
+"""Why a program cannot be split, in terms that its author can act on."""
+
+from collections.abc import Iterator, Sequence
+
+from tasuki.fabric import Needs, Reason, SwitchModel, pack
+from tasuki.fabric.packing import chain_stages, least_stages
+from tasuki.split.result import Limits
+from tasuki.split.search.graph import Graph
+from tasuki.split.search.problem import Problem, Solution
+
+_MOST_SUBJECTS = 12
+
+
+def unsplittable_parts(graph: Graph) -> list[Reason]:
+    """Tables, and groups of them that must share a switch, which no switch of the model can hold."""
+    reasons: list[Reason] = []
+    for block in graph.blocks:
+        needs = graph.needs(block)
+        if len(needs.tables) == 1 and not needs.arrays:
+            reasons += _shortages(needs, graph.model, 1, f"Table {needs.tables[0].name}", proven=True)
+        elif needs.tables and not pack(needs, graph.model, thorough=True):
+            names = ", ".join(array.name for array in needs.arrays) or needs.tables[0].name
+            what = f"The group of tables that must share a switch with {names}"
+            # Tables between an array's users are in its group only by dependencies that a pass might lift.
+            users = graph.needs(unit for unit in block if graph.units[unit].arrays)
+            proven = len(needs.arrays) == 1 and users == needs
+            found = [
+                *_oversized_arrays(needs, graph.model),
+                *_shortages(needs, graph.model, 1, what, proven=proven),
+            ]
+            subjects = tuple(table.name for table in needs.tables)
+            message = f"{what} was not found to pack into its {graph.model.stages} stages."
+            reasons += found or [Reason("stages", message, subjects=subjects, remedy="Shrink one of them.")]
+    return reasons
+
+
+def too_many_segments(graph: Graph, max_segments: int, found: int | None = None) -> list[Reason]:
+    """What the whole program needs beyond `max_segments` switches. `found` is the fewest found."""
+    needs = graph.needs(range(len(graph.units)))
+    reasons = list(_shortages(needs, graph.model, max_segments, "The program", proven=True))
+    if found and not reasons:
+        message = f"The shortest split found has {found} segments, and a route has room for {max_segments}."
+        remedy = f"Raise max_hops by {found - max_segments} or more, or shrink the largest tables."
+        reasons.append(Reason("max_hops", message, found, max_segments, remedy=remedy))
+    return reasons
+
+
+def over_budget(problem: Problem, solution: Solution, limits: Limits, *, needed_bytes: int) -> Reason:
+    """For a split whose worst cut, as compiled, carries `needed_bytes`. Figures leave out the tag.
+
+    It is never proven, since the bound holds only in the problem's own model of what must be carried.
+    """
+    cut = solution.cut_bits.index(solution.worst_bits)
+    values = sorted((problem.values[v] for v in solution.carried[cut]), key=lambda value: -value.bits)
+    available, bound = limits.carried_budget_bytes, -(-solution.lower_bound_bits // 8)
+    message = (
+        f"The best split found carries {needed_bytes} bytes after segment {cut}, and the budget leaves "
+        f'{available}. In the model "{problem.cost_model}" no split carries fewer than {bound}.'
+    )
+    remedy = f"Narrow these fields by {8 * (needed_bytes - available)} bits in all, or read them sooner."
+    subjects = tuple(f"{value.name} ({value.bits} bits)" for value in values)
+    return Reason("metadata_budget", message, needed_bytes, available, subjects=subjects, remedy=remedy)
+
+
+def _oversized_arrays(needs: Needs, model: SwitchModel) -> Iterator[Reason]:
+    for array in needs.arrays:
+        if array.sram_blocks > (available := model.sram_blocks_per_stage):
+            message = (
+                f"Array {array.name} needs {array.sram_blocks} SRAM blocks in one stage, of {available}."
+            )
+            remedy = f"Shrink it to {available / array.sram_blocks:.0%} of its size."
+            yield Reason("sram", message, array.sram_blocks, available, True, (array.name,), remedy)
+
+
+def _shortages(
+    needs: Needs, model: SwitchModel, switches: int, what: str, *, proven: bool
+) -> Iterator[Reason]:
+    """A chain that is too long is never proof, since a compiler might break it."""
+    stages = switches * model.stages
+    where = "a switch has" if switches == 1 else f"{switches} switches have"
+    sram = {part.name: part.sram_blocks for part in needs.tables} | {
+        a.name: a.sram_blocks for a in needs.arrays
+    }
+    memory_fits = True
+    for code, resource, per_stage, amounts in (
+        ("sram", "SRAM blocks", model.sram_blocks_per_stage, sram),
+        ("tcam", "TCAM blocks", model.tcam_blocks_per_stage, {t.name: t.tcam_blocks for t in needs.tables}),
+        ("table_slots", "table slots", model.tables_per_stage, {t.name: 1 for t in needs.tables}),
+        ("registers", "places for arrays", model.registers_per_stage, {a.name: 1 for a in needs.arrays}),
+    ):
+        if (needed := sum(amounts.values())) > (available := stages * per_stage):
+            memory_fits = False
+            largest = tuple(sorted(amounts, key=lambda name: -amounts[name])[:_MOST_SUBJECTS])
+            message = f"{what} needs {needed} {resource}, and {where} {available}."
+            remedy = f"Save {needed - available} {resource}."
+            # Tables without a key could be merged, and so take fewer slots.
+            yield Reason(code, message, needed, available, proven and code != "table_slots", largest, remedy)
+    lengths = chain_stages(needs, model)
+    if memory_fits and (needed := max(lengths, default=0)) > stages:
+        message = f"{what} has a chain of dependent tables that takes {needed} stages, and {where} {stages}."
+        remedy = f"Shorten the chain by {needed - stages} stages."
+        yield Reason("stages", message, needed, stages, False, _longest_chain(needs, model, lengths), remedy)
+
+
+def _longest_chain(needs: Needs, model: SwitchModel, lengths: Sequence[int]) -> tuple[str, ...]:
+    chain = [lengths.index(max(lengths))]
+    for index, table in enumerate(needs.tables):
+        last = needs.tables[chain[-1]]
+        left = lengths[chain[-1]] - least_stages(last.sram_blocks, last.tcam_blocks, model) + 1
+        if any(earlier == chain[-1] and lengths[index] + gap == left for earlier, gap in table.after):
+            chain.append(index)
+    return tuple(needs.tables[index].name for index in chain)

@@ -1,0 +1,171 @@
+"""The problem's dependency graph, and what any assignment of its units costs and needs."""
+
+import heapq
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import pairwise
+
+import rustworkx
+
+from tasuki.fabric import Needs, SwitchModel, TableNeed, pack
+from tasuki.fabric.cost import members, without_implied_gaps
+from tasuki.split.search.problem import Problem, Solution, Start, Value
+
+
+@dataclass(frozen=True, slots=True)
+class Assignment:
+    """Each unit's segment, and the units that run wherever they are read instead."""
+
+    segment_of: tuple[int, ...]
+    repeated: frozenset[int] = frozenset()
+
+
+class Graph:
+    """Sets of units or of segments are integers, with one bit for each."""
+
+    def __init__(self, problem: Problem, model: SwitchModel) -> None:
+        self.problem = problem
+        self.model = model
+        self.units = problem.units
+        self._fits: dict[tuple[int, ...], bool] = {}
+
+    @cached_property
+    def predecessors(self) -> list[set[int]]:
+        """For each unit, those that cannot be in a later segment. Groups make cycles."""
+        found = [{earlier for earlier, _ in unit.after} | set(unit.follows) for unit in self.units]
+        users: dict[str, list[int]] = {}
+        for index, unit in enumerate(self.units):
+            for array in unit.arrays:
+                users.setdefault(array.name, []).append(index)
+        for group in (*self.problem.together, *users.values()):
+            for one, other in pairwise(group):
+                found[one].add(other)
+                found[other].add(one)
+        return found
+
+    @cached_property
+    def blocks(self) -> list[tuple[int, ...]]:
+        """The smallest sets of units that no cut can part, in the order nearest to the source's."""
+        graph: rustworkx.PyDiGraph[int, None] = rustworkx.PyDiGraph()
+        graph.add_nodes_from(range(len(self.units)))
+        graph.add_edges_from_no_data([(a, b) for b, found in enumerate(self.predecessors) for a in found])
+        blocks = sorted(tuple(sorted(block)) for block in rustworkx.strongly_connected_components(graph))
+        block_of = {unit: block for block in blocks for unit in block}
+        awaited = {b: {block_of[a] for unit in b for a in self.predecessors[unit]} - {b} for b in blocks}
+        awaiting: dict[tuple[int, ...], list[tuple[int, ...]]] = {block: [] for block in blocks}
+        for block in blocks:
+            for earlier in awaited[block]:
+                awaiting[earlier].append(block)
+        ready, ordered = [block for block in blocks if not awaited[block]], []
+        while ready:
+            ordered.append(heapq.heappop(ready))
+            for later in awaiting[ordered[-1]]:
+                awaited[later].remove(ordered[-1])
+                if not awaited[later]:
+                    heapq.heappush(ready, later)
+        return ordered
+
+    @cached_property
+    def consumers(self) -> list[list[int]]:
+        """For each unit, the later ones that read what it writes."""
+        found: list[set[int]] = [set() for _ in self.units]
+        for value in self.problem.values:
+            for writer in value.writers:
+                found[writer].update(reader for reader in value.readers if reader > writer)
+        return [sorted(readers) for readers in found]
+
+    @cached_property
+    def repeatable(self) -> list[bool]:
+        """A unit that nothing reads would vanish if repeated, and one in a group would leave it."""
+        barred = {block_unit for block in self.blocks if len(block) > 1 for block_unit in block}
+        for value in self.problem.values:
+            if value.needed_at_end or len(value.writers) > 1:
+                barred.update(value.writers)
+        return [
+            unit.repeatable and not unit.arrays and index not in barred and bool(self.consumers[index])
+            for index, unit in enumerate(self.units)
+        ]
+
+    def needs(self, units: Iterable[int]) -> Needs:
+        """Of a segment that runs these units."""
+        waits: dict[int, tuple[int, int]] = {}
+        for index in sorted(units):
+            sets = [0, 0]
+            for earlier, gap in self.units[index].after:
+                if earlier in waits and self.units[earlier].staged:
+                    sets[1 - gap] |= 1 << earlier
+                elif earlier in waits:
+                    sets = [sets[0] | waits[earlier][0], sets[1] | waits[earlier][1]]
+            waits[index] = (sets[0], sets[1])
+        after = without_implied_gaps(
+            {index: sets for index, sets in waits.items() if self.units[index].staged}
+        )
+        position = {index: number for number, index in enumerate(after)}
+        tables = tuple(
+            TableNeed(u.name, u.sram_blocks, u.tcam_blocks, tuple((position[a], gap) for a, gap in edges))
+            for u, edges in ((self.units[index], edges) for index, edges in after.items())
+        )
+        arrays = {array.name: array for index in waits for array in self.units[index].arrays}
+        return Needs(tables, tuple(arrays[name] for name in sorted(arrays)))
+
+    def fits(self, units: Iterable[int]) -> bool:
+        key = tuple(sorted(units))
+        if key not in self._fits:
+            self._fits[key] = pack(self.needs(key), self.model) is not None
+        return self._fits[key]
+
+    def runs(self, assignment: Assignment) -> list[int]:
+        """For each unit, the set of segments in which it runs."""
+        runs = [1 << segment for segment in assignment.segment_of]
+        for unit in sorted(assignment.repeated, reverse=True):
+            runs[unit] = _union(runs, self.consumers[unit])
+        return runs
+
+    def live_cuts(self, runs: Sequence[int], last_segment: int) -> list[range]:
+        """For each value, the cuts that it crosses."""
+        return [_live_cuts(value, runs, last_segment) for value in self.problem.values]
+
+    def cut_bits(self, live_cuts: Sequence[range], cuts: int) -> list[int]:
+        worst = [0] * cuts
+        for number, bits in enumerate(self.problem.overhead_bits):
+            changes = [0] * (cuts + 1)
+            for value, live in zip(self.problem.values, live_cuts, strict=True):
+                if live and value.classes >> number & 1:
+                    changes[live.start] += value.bits
+                    changes[live.stop] -= value.bits
+            for cut in range(cuts):
+                bits += changes[cut]
+                worst[cut] = max(worst[cut], bits)
+        return worst
+
+    def solution(self, assignment: Assignment) -> Solution:
+        """Segments in which nothing runs are left out."""
+        runs = self.runs(assignment)
+        occupied = sorted(members(_union(runs, range(len(runs))))) or [0]
+        segments = tuple(tuple(u for u, where in enumerate(runs) if where >> s & 1) for s in occupied)
+        live_cuts = self.live_cuts(runs, occupied[-1])
+        for number, value in enumerate(self.problem.values):
+            if assignment.repeated.intersection(value.writers):
+                live_cuts[number] = range(0)
+        bits = self.cut_bits(live_cuts, occupied[-1])
+        cut_bits = tuple(bits[cut] for cut in occupied[:-1])
+        carried = tuple(tuple(v for v, live in enumerate(live_cuts) if cut in live) for cut in occupied[:-1])
+        names = tuple(tuple(self.units[unit].name for unit in segment) for segment in segments)
+        return Solution(segments, carried, cut_bits, Start(names, max(cut_bits, default=0)))
+
+
+def _union(runs: Sequence[int], units: Iterable[int]) -> int:
+    found = 0
+    for unit in units:
+        found |= runs[unit]
+    return found
+
+
+def _live_cuts(value: Value, runs: Sequence[int], last_segment: int) -> range:
+    def first(units: Sequence[int]) -> int:
+        segments = _union(runs, units)
+        return (segments & -segments).bit_length() - 1 if units else 0
+
+    last = last_segment if value.needed_at_end else _union(runs, value.readers).bit_length() - 1
+    return range(max(first(value.writers), first(value.free_until)), last)

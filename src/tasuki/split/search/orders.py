@@ -1,0 +1,102 @@
+"""Splits that keep the source's order of tables, and only choose where to cut it."""
+
+from bisect import bisect_left
+from functools import cache
+from itertools import pairwise
+
+from tasuki.split.search.graph import Assignment, Graph
+
+
+def fill_in_order(graph: Graph) -> Assignment:
+    """Fills each segment before it starts the next, whatever the cuts cost."""
+    order = _Order(graph)
+    return order.assignment(order.fewest_cuts([True] * len(graph.blocks)) or [])
+
+
+def cut_source_order(graph: Graph, max_segments: int | None) -> Assignment:
+    """The least worst cut that this order allows, and then the fewest segments."""
+    order = _Order(graph)
+    runs = graph.runs(order.assignment(list(range(1, len(graph.blocks)))))
+    cuts = len(graph.blocks) - 1
+    bits_before = [0, *graph.cut_bits(graph.live_cuts(runs, cuts), cuts)]
+
+    def within(limit_bits: int) -> list[int] | None:
+        found = order.fewest_cuts([bits <= limit_bits for bits in bits_before])
+        return found if found is not None and len(found) < (max_segments or len(found) + 1) else None
+
+    limits = sorted(set(bits_before))
+    least = bisect_left(limits, True, key=lambda limit_bits: within(limit_bits) is not None)
+    found = within(limits[least]) if least < len(limits) else None
+    return fill_in_order(graph) if found is None else order.assignment(found)
+
+
+def cut_like_hermes(graph: Graph) -> Assignment:
+    """A re-implementation of the greedy in Hermes (Chen et al., ICDCS 2022), whose code is not public.
+
+    It halves one topological order at the prefix with the fewest bytes on outgoing edges, until each
+    part fits a switch. In its favour, neighbouring parts that fit together are then merged.
+    """
+    order = _Order(graph)
+    position = {unit: number for number, block in enumerate(graph.blocks) for unit in block}
+    edges = [
+        (position[writer], position[reader], value.bits)
+        for value in graph.problem.values
+        for writer in value.writers
+        for reader in value.readers
+    ]
+    ends, pending = [], [(0, len(graph.blocks))]
+    while pending:
+        start, end = pending.pop()
+        if order.fits(start, end):
+            ends.append(end)
+        else:
+            middle = _cheapest_prefix(edges, start, end)
+            pending += [(middle, end), (start, middle)]
+    cuts = [0]
+    for end, next_end in pairwise(ends):
+        if not order.fits(cuts[-1], next_end):
+            cuts.append(end)
+    return order.assignment(cuts[1:])
+
+
+def _cheapest_prefix(edges: list[tuple[int, int, int]], start: int, end: int) -> int:
+    bits_before = dict.fromkeys(range(start + 1, end), 0)
+    for source, target, bits in edges:
+        if start <= source < target < end:
+            for cut in range(source + 1, target + 1):
+                bits_before[cut] += bits
+    return min(bits_before, key=bits_before.__getitem__)
+
+
+class _Order:
+    """A cut is the number of blocks before it. Each block is known to fit a switch by itself."""
+
+    def __init__(self, graph: Graph) -> None:
+        self._graph = graph
+        self._reach = cache(self._find_reach)
+
+    def fits(self, start: int, end: int) -> bool:
+        return end - start <= 1 or self._graph.fits(
+            u for block in self._graph.blocks[start:end] for u in block
+        )
+
+    def _find_reach(self, start: int) -> int:
+        ends = range(start + 1, len(self._graph.blocks) + 1)
+        return start + bisect_left(ends, True, key=lambda end: not self.fits(start, end))
+
+    def fewest_cuts(self, allowed: list[bool]) -> list[int] | None:
+        cuts = [0]
+        while (reach := self._reach(cuts[-1])) < len(allowed):
+            start = cuts[-1]
+            cut = next((c for c in range(reach, start, -1) if allowed[c] and self.fits(start, c)), None)
+            if cut is None:
+                return None
+            cuts.append(cut)
+        return cuts[1:]
+
+    def assignment(self, cuts: list[int]) -> Assignment:
+        segment_of = [0] * len(self._graph.units)
+        for number, block in enumerate(self._graph.blocks):
+            for unit in block:
+                segment_of[unit] = bisect_left(cuts, number + 1)
+        return Assignment(tuple(segment_of))

@@ -1,0 +1,109 @@
+"""A program as the search sees it, and the search's answer. Nothing here knows P4.
+
+Each unit gets a segment. Cut `k` lies between segments `k` and `k + 1`, and costs the bits of the
+values that are live across it. Units and values are referred to by their index.
+"""
+
+from dataclasses import dataclass
+
+from tasuki.fabric import ArrayNeed
+
+EVERY_CLASS = -1
+
+
+@dataclass(frozen=True, slots=True)
+class Unit:
+    """A table or, where `staged` is false, glue or a conditional.
+
+    It is in no earlier segment than the units of `after` and `follows`, which all have lower indices.
+    Within a segment, `after`'s (unit, gap) makes it start `gap` stages after that unit's last. A unit
+    that is not staged passes on what it waits for, and the gap behind it is ignored. `follows` says
+    nothing about stages. Neither needs to be transitively reduced. Units that share an array share
+    a segment.
+
+    The search may *repeat* a `repeatable` unit: run it anew in each segment that reads what it writes,
+    so that its inputs are carried instead of its results. Such a unit has no side effects, is its
+    values' only writer, and is waited for only by their readers. What it reads is never overwritten.
+    """
+
+    name: str
+    sram_blocks: int = 0
+    tcam_blocks: int = 0
+    staged: bool = True
+    arrays: tuple[ArrayNeed, ...] = ()
+    after: tuple[tuple[int, int], ...] = ()
+    follows: tuple[int, ...] = ()
+    repeatable: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Value:
+    """Bits that cross every cut between their first writer and their last reader, counted once.
+
+    With no `writers` the value is there from the start, and with `needed_at_end` it lasts to the last
+    segment. If `free_until` names any units, it costs nothing until the first of them has run: they
+    overwrite the header that it is a copy of. It exists only in the classes of packet whose bits are
+    set in `classes`, so values of different classes overlay.
+
+    A field whose readers want different bits is given as one value for each slice.
+    """
+
+    name: str
+    bits: int
+    writers: tuple[int, ...]
+    readers: tuple[int, ...]
+    needed_at_end: bool = False
+    free_until: tuple[int, ...] = ()
+    classes: int = EVERY_CLASS
+
+
+@dataclass(frozen=True, slots=True)
+class Problem:
+    """`overhead_bits` has one number for each class of packet (at most 16), which every cut adds.
+
+    A cut costs what its worst class does, and at least 0. Header bits in which values can be parked
+    are a negative overhead. If the header needs those bits for part of the way, that is a `Value` too.
+    Each group of `together` shares a segment. `cost_model` names the model in which bounds hold.
+    """
+
+    units: tuple[Unit, ...]
+    values: tuple[Value, ...]
+    together: tuple[tuple[int, ...], ...] = ()
+    overhead_bits: tuple[int, ...] = (0,)
+    cost_model: str = "whole fields"
+
+
+@dataclass(frozen=True, slots=True)
+class Start:
+    """The last version's split, by name. It may name units that are gone, and lack new ones.
+
+    `edited` are the units whose code has changed, so that their segments are new in any case.
+    `worst_bits` is what the worst cut cost when the program was last split from scratch.
+    """
+
+    segments: tuple[tuple[str, ...], ...]
+    worst_bits: int
+    edited: frozenset[str] = frozenset()
+
+
+@dataclass(frozen=True, slots=True)
+class Solution:
+    """`segments` lists the units that run in each, in index order. A repeated unit may be in several.
+
+    `carried` lists the values live across each cut. No split of the problem has a worst cut below
+    `lower_bound_bits`. `restart` is what the next edit needs, less `edited`, and can be serialised.
+    """
+
+    segments: tuple[tuple[int, ...], ...]
+    carried: tuple[tuple[int, ...], ...]
+    cut_bits: tuple[int, ...]
+    restart: Start
+    lower_bound_bits: int = 0
+
+    @property
+    def worst_bits(self) -> int:
+        return max(self.cut_bits, default=0)
+
+    @property
+    def worst_bytes(self) -> int:
+        return -(-self.worst_bits // 8)
