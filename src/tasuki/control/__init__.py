@@ -1,0 +1,1 @@
+"""Orchestrator, domain controllers and the HTTP server."""

@@ -1,0 +1,53 @@
+"""A controller's cache of programs and banks."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Callable, Iterable
+
+from tasuki.errors import NotFoundError
+from tasuki.wire.security import digest
+
+_MOST_BYTES = 64 << 20
+
+
+class Blobs:
+    """Asks for each digest once, however many nodes wait for it, and keeps those last used."""
+
+    def __init__(self, ask: Callable[[str], None]) -> None:
+        self._ask = ask
+        self._held: OrderedDict[str, bytes] = OrderedDict()
+        self._held_bytes = 0
+        self._awaited: dict[str, asyncio.Future[bytes | None]] = {}
+
+    async def get(self, digests: Iterable[str]) -> dict[str, bytes]:
+        futures = {name: self._future(name) for name in digests}
+        contents = {}
+        for name, future in futures.items():
+            content = await asyncio.shield(future)
+            if content is None:
+                raise NotFoundError(f"The leader could not give the content of {name}.")
+            contents[name] = content
+        return contents
+
+    def arrived(self, name: str, content: bytes | None) -> None:
+        if content is not None and digest(content) != name:
+            content = None
+        self._awaited.pop(name).set_result(content)
+        if content is None:
+            return
+        self._held[name] = content
+        self._held_bytes += len(content)
+        while self._held_bytes > _MOST_BYTES:
+            self._held_bytes -= len(self._held.popitem(last=False)[1])
+
+    def _future(self, name: str) -> asyncio.Future[bytes | None]:
+        if name in self._awaited:
+            return self._awaited[name]
+        future: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
+        if name in self._held:
+            self._held.move_to_end(name)
+            future.set_result(self._held[name])
+        else:
+            self._awaited[name] = future
+            self._ask(name)
+        return future

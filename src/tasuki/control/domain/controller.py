@@ -1,0 +1,126 @@
+"""A domain controller. All that it knows comes from its leader's connection, and ends with it."""
+
+import asyncio
+import contextlib
+
+import structlog
+import uvloop
+
+from tasuki.control.domain import messages
+from tasuki.control.domain.blobs import Blobs
+from tasuki.control.domain.driver import Driver, Surroundings
+from tasuki.control.domain.messages import FromController, FromLeader
+from tasuki.errors import TasukiError, UnavailableError
+from tasuki.fabric import Fabric
+from tasuki.wire.channel import Channel
+from tasuki.wire.directory import Directory
+from tasuki.wire.p4runtime.service import ElectionId, status_of
+from tasuki.wire.security import server_context
+from tasuki.wire.watchdog import TICK_S, Watchdog
+
+_LeaderChannel = Channel[FromLeader, FromController]
+
+log = structlog.get_logger()
+
+
+def run_controller(name: str, fabric: Fabric, directory: Directory) -> None:
+    """The whole life of a controller's process."""
+    log.info("controller starting", fabric=fabric.name, address=str(directory.controllers[name]))
+    uvloop.run(serve_controller(name, directory))
+
+
+async def serve_controller(name: str, directory: Directory) -> None:
+    """Runs until cancelled."""
+    controller = _Controller(name, directory)
+    address = directory.controllers[name]
+    server = await asyncio.start_server(
+        controller.accept, address.host, address.port, ssl=server_context(directory.tls)
+    )
+    with contextlib.closing(server), contextlib.closing(controller):
+        await controller.watchdog.run()
+
+
+class _Controller:
+    """Follows the leader with the highest epoch, on that leader's latest connection."""
+
+    def __init__(self, name: str, directory: Directory) -> None:
+        self.watchdog = Watchdog()
+        self._name = name
+        self._directory = directory
+        self._epoch = 0
+        self._leader: _LeaderChannel | None = None
+
+    def close(self) -> None:
+        if self._leader is not None:
+            self._leader.close()
+
+    async def accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        channel: _LeaderChannel = Channel(reader, writer, FromLeader)
+        try:
+            await channel.listen_handshake(self._directory.secret, self._name)
+            greeting = await channel.receive()
+            if isinstance(greeting, messages.Lead):
+                await self._follow(channel, greeting.epoch)
+        except* OSError as failures:
+            log.info("leader's connection ended", why=repr(failures.exceptions[0]))
+        finally:
+            channel.close()
+
+    async def _follow(self, channel: _LeaderChannel, epoch: int) -> None:
+        if epoch < self._epoch:
+            channel.send(messages.Outranked(ElectionId(self._epoch, 0)))
+            await channel.receive()  # closing first could lose that message
+            return
+        self.close()
+        self._epoch, self._leader = epoch, channel
+        log.info("following leader", epoch=epoch)
+        blobs = Blobs(lambda digest: channel.send(messages.Fetch(digest)))
+        around = Surroundings(self._directory, self.watchdog, blobs, channel.send)
+        async with asyncio.TaskGroup() as tasks:
+            share = _Share(epoch, around, tasks)
+            tasks.create_task(_beat(channel))
+            while True:
+                share.obey(await channel.receive())
+
+
+async def _beat(channel: _LeaderChannel) -> None:
+    while True:
+        channel.send(messages.Beat())
+        await asyncio.sleep(TICK_S)
+
+
+class _Share:
+    """The nodes that one leader has given this controller. Each has its own task, so none delays another."""
+
+    def __init__(self, epoch: int, around: Surroundings, tasks: asyncio.TaskGroup) -> None:
+        self._epoch = epoch
+        self._around = around
+        self._tasks = tasks
+        self._drivers: dict[str, Driver] = {}
+        self._running: dict[str, asyncio.Task[None]] = {}
+
+    def obey(self, message: FromLeader) -> None:
+        match message:
+            case messages.Configure():
+                self._drivers[message.node].configure(message)
+            case messages.Blob(digest, content):
+                self._around.blobs.arrived(digest, content)
+            case messages.Assign(assignment, nodes):
+                for node in nodes:
+                    self._drivers[node] = Driver(node, ElectionId(self._epoch, assignment), self._around)
+                    self._running[node] = self._tasks.create_task(self._drivers[node].run())
+            case messages.Release(nodes):
+                for node in nodes:
+                    del self._drivers[node]
+                    self._running.pop(node).cancel()
+            case messages.Ask():
+                self._tasks.create_task(self._answer(message))
+
+    async def _answer(self, ask: messages.Ask) -> None:
+        try:
+            if ask.node not in self._drivers:
+                raise UnavailableError(f"{ask.node} is moving to another controller.")
+            answer = messages.Answer(ask.number, 0, await self._drivers[ask.node].ask(ask.query))
+        except TasukiError as error:
+            answer = messages.Answer(ask.number, status_of(error).value, str(error).encode())
+        self._around.tell_leader(answer)

@@ -1,0 +1,161 @@
+"""Makes one node match its latest config, and passes its reports up."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+
+import structlog
+
+from tasuki.control.domain.blobs import Blobs
+from tasuki.control.domain.messages import Configure, FromController, Outranked, PackedRoutes, Report
+from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError, UnavailableError
+from tasuki.wire.directory import Directory
+from tasuki.wire.p4runtime.client import NodeClient
+from tasuki.wire.p4runtime.externs import Change, DeviceConfig, Inventory, Query
+from tasuki.wire.p4runtime.service import ElectionId
+from tasuki.wire.watchdog import Watch, Watchdog
+
+_FIRST_REDIAL_S = 0.02
+_LONGEST_REDIAL_S = 0.4
+_BLOB_RETRY_S = 0.2
+
+log = structlog.get_logger()
+
+
+@dataclass(frozen=True, slots=True)
+class Surroundings:
+    """What all the drivers of one controller share while it follows one leader."""
+
+    directory: Directory
+    watchdog: Watchdog
+    blobs: Blobs
+    tell_leader: Callable[[FromController], None]
+
+
+class Driver:
+    """Has one write under way at most. Configs that arrive meanwhile fold into the next one."""
+
+    def __init__(self, node: str, election_id: ElectionId, around: Surroundings) -> None:
+        self._node = node
+        self._election_id = election_id
+        self._around = around
+        self._config: Configure | None = None
+        self._routes: dict[int, PackedRoutes] = {}
+        self._config_changed = asyncio.Event()
+        self._client: NodeClient | None = None
+        self._outranked = False
+
+    def configure(self, config: Configure) -> None:
+        routes = (self._routes[each] if isinstance(each, int) else each for each in config.routes)
+        self._routes = {each.generation: each for each in routes}
+        self._config = config
+        self._config_changed.set()
+
+    async def ask(self, query: Query) -> bytes:
+        if self._client is None:
+            raise UnavailableError(f"{self._node} cannot be reached.")
+        return await self._client.ask(query)
+
+    async def run(self) -> None:
+        """Dials again and again, until cancelled or outranked."""
+        wait_s, said_unreachable = _FIRST_REDIAL_S, False
+        while not self._outranked:
+            try:
+                await self._session()
+            except* (TasukiError, TimeoutError) as failures:
+                if self._client is not None or not said_unreachable:
+                    log.info("node unreachable", node=self._node, why=repr(failures.exceptions[0]))
+                    self._report(None)
+                    wait_s, said_unreachable = _FIRST_REDIAL_S, True
+            self._client = None
+            await asyncio.sleep(wait_s)
+            wait_s = min(2 * wait_s, _LONGEST_REDIAL_S)
+
+    async def _session(self) -> None:
+        client = NodeClient(self._node, self._around.directory, self._election_id)
+        async with self._around.watchdog.watching() as watch, client.connected():
+            await self._hear(client, watch)
+            self._client = client
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._probe(client, watch))
+                tasks.create_task(self._follow_configs(client))
+                while True:
+                    await self._hear(client, watch)
+
+    async def _hear(self, client: NodeClient, watch: Watch) -> None:
+        message = await client.receive()
+        watch.heard()
+        if isinstance(message, bytes):
+            self._report(message)
+        elif message is not None and message > self._election_id:
+            self._outranked = True
+            self._around.tell_leader(Outranked(message))
+            raise ConflictError(f"{self._node} follows {message}.")
+
+    def _report(self, encoded: bytes | None) -> None:
+        self._around.tell_leader(Report(self._node, self._election_id.assignment, encoded))
+
+    @staticmethod
+    async def _probe(client: NodeClient, watch: Watch) -> None:
+        while True:
+            await watch.probe_due()
+            await client.probe()
+
+    async def _follow_configs(self, client: NodeClient) -> None:
+        holdings = _Holdings(client, await client.inventory(), self._around.blobs)
+        while True:
+            self._config_changed.clear()
+            try:
+                if self._config is not None:
+                    await holdings.match(self._config, self._routes)
+            except NotFoundError as error:
+                log.warning("content missing", node=self._node, why=str(error))
+                await asyncio.sleep(_BLOB_RETRY_S)
+                continue
+            except InputError as error:
+                # The node's own report says so, and only another config can help.
+                log.warning("config rejected", node=self._node, why=str(error))
+            await self._config_changed.wait()
+
+
+class _Holdings:
+    """What a node holds, as one session knows it. Nobody else can write while the session lasts."""
+
+    def __init__(self, client: NodeClient, inventory: Inventory, blobs: Blobs) -> None:
+        self._client = client
+        self._held = inventory
+        self._blobs = blobs
+        self._commits_written: Mapping[str, tuple[int, ...]] = {}
+
+    async def match(self, config: Configure, routes: Mapping[int, PackedRoutes]) -> None:
+        if config.boot != self._held.boot or config.revision < self._held.revision:
+            return
+        pipeline = config.reprogram
+        if pipeline is not None and pipeline.number != self._held.pipeline:
+            programs = await self._blobs.get(segment.program for segment in pipeline.segments)
+            await self._client.reprogram(DeviceConfig(config.boot, config.revision, pipeline, programs))
+            self._held = Inventory(config.boot, config.revision, pipeline.number, frozenset(), frozenset())
+            self._commits_written = {}
+        await self._write(config, routes)
+
+    async def _write(self, config: Configure, routes: Mapping[int, PackedRoutes]) -> None:
+        held = self._held
+        wanted = {
+            generation: each
+            for generation, each in routes.items()
+            if generation in held.generations or generation not in config.commits.get(each.deployment, ())
+        }
+        banks = frozenset(key for each in wanted.values() for key in each.banks)
+        contents = await self._blobs.get(key.digest for key in banks - held.banks)
+        change = Change(
+            config.boot,
+            config.revision,
+            remove_generations=held.generations.difference(wanted),
+            remove_banks=held.banks - banks,
+            add_banks={key: contents[key.digest] for key in banks - held.banks},
+            add_routes=tuple(wanted[new].encoded for new in sorted(wanted.keys() - held.generations)),
+            commits=dict(config.commits.items() - self._commits_written.items()),
+        )
+        await self._client.write(change)
+        self._held = Inventory(config.boot, config.revision, held.pipeline, frozenset(wanted), banks)
+        self._commits_written = config.commits

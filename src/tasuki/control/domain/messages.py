@@ -1,0 +1,99 @@
+"""What the leader and a domain controller say to each other."""
+
+from collections.abc import Mapping
+
+import msgspec
+
+from tasuki.forwarding import NodeRoutes, Pipeline
+from tasuki.wire.p4runtime.externs import BankKey, Query, banks_of, pack
+from tasuki.wire.p4runtime.service import ElectionId
+
+
+class PackedRoutes(msgspec.Struct, frozen=True, array_like=True):
+    """An encoded `NodeRoutes`, with the little that a controller must know about it."""
+
+    deployment: str
+    generation: int
+    banks: frozenset[BankKey]
+    encoded: bytes
+
+    @classmethod
+    def of(cls, routes: NodeRoutes) -> "PackedRoutes":
+        return cls(routes.deployment, routes.generation, banks_of(routes), pack(routes))
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Lead(_Message, frozen=True):
+    """The leader's first message."""
+
+    epoch: int
+
+
+class Assign(_Message, frozen=True):
+    assignment: int
+    nodes: tuple[str, ...]
+
+
+class Release(_Message, frozen=True):
+    nodes: tuple[str, ...]
+
+
+class Configure(_Message, frozen=True):
+    """A `NodeConfig`. Routes that were in the last one of this assignment are given by generation alone."""
+
+    node: str
+    boot: str
+    revision: int
+    routes: tuple[int | PackedRoutes, ...]
+    commits: Mapping[str, tuple[int, ...]]
+    reprogram: Pipeline | None
+
+
+class Blob(_Message, frozen=True):
+    """Answers a `Fetch`. `content` is None if the leader could not read it."""
+
+    digest: str
+    content: bytes | None
+
+
+class Ask(_Message, frozen=True):
+    number: int
+    node: str
+    query: Query
+
+
+class Beat(_Message, frozen=True):
+    """The controller is alive, and follows this leader."""
+
+
+class Report(_Message, frozen=True):
+    """An encoded `NodeReport`, or None if the node cannot be reached."""
+
+    node: str
+    assignment: int
+    encoded: bytes | None
+
+
+class Outranked(_Message, frozen=True):
+    """The controller, or one of its nodes, has seen this higher election id."""
+
+    by: ElectionId
+
+
+class Fetch(_Message, frozen=True):
+    digest: str
+
+
+class Answer(_Message, frozen=True):
+    """`status` is gRPC's. Unless it is 0, `content` says what went wrong."""
+
+    number: int
+    status: int
+    content: bytes
+
+
+FromLeader = Lead | Assign | Release | Configure | Blob | Ask
+FromController = Beat | Report | Outranked | Fetch | Answer

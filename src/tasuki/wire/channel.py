@@ -1,0 +1,96 @@
+"""Typed messages over one authenticated connection, each in MessagePack behind its length."""
+
+import asyncio
+import hmac
+import secrets
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from tasuki.wire.directory import Address, Directory
+from tasuki.wire.security import client_context, proof
+
+Incoming = TypeVar("Incoming")
+Outgoing = TypeVar("Outgoing")
+
+_LENGTH_BYTES = 4
+_NONCE_BYTES = 16
+_MOST_UNSENT_BYTES = 512 << 20
+_HANDSHAKE_TIMEOUT_S = 10.0
+
+
+class Channel(Generic[Incoming, Outgoing]):
+    """Every failure, whatever its cause, is an OSError, after which the channel is of no more use."""
+
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, incoming: Any) -> None:
+        """`incoming` is the type of the peer's messages: a union of tagged structs."""
+        self._reader = reader
+        self._writer = writer
+        self._decoder: msgspec.msgpack.Decoder[Incoming] = msgspec.msgpack.Decoder(incoming)
+        self._unsent: list[bytes] = []
+
+    async def dial_handshake(self, secret: bytes, listener: str) -> None:
+        await self._handshake(secret, listener, b"dialler", b"listener")
+
+    async def listen_handshake(self, secret: bytes, listener: str) -> None:
+        await self._handshake(secret, listener, b"listener", b"dialler")
+
+    def send(self, message: Outgoing) -> None:
+        """Never waits. What is sent in one turn of the event loop leaves in one write."""
+        if not self._unsent:
+            asyncio.get_running_loop().call_soon(self.flush)
+        body = msgspec.msgpack.encode(message)
+        self._unsent += (len(body).to_bytes(_LENGTH_BYTES, "big"), body)
+
+    def flush(self) -> None:
+        data, self._unsent = b"".join(self._unsent), []
+        if self._writer.is_closing():
+            return
+        if self._writer.transport.get_write_buffer_size() > _MOST_UNSENT_BYTES:
+            self.close()
+        else:
+            self._writer.write(data)
+
+    async def receive(self) -> Incoming:
+        length = int.from_bytes(await self._read(_LENGTH_BYTES), "big")
+        try:
+            return self._decoder.decode(await self._read(length))
+        except msgspec.DecodeError as error:
+            raise ConnectionError(f"The peer sent a malformed message: {error}.") from error
+
+    def close(self) -> None:
+        """Does not wait for a peer that may never read."""
+        self._writer.transport.abort()
+
+    async def _handshake(self, secret: bytes, listener: str, role: bytes, peer_role: bytes) -> None:
+        """Each end answers the other's nonce. Naming the role keeps a proof from being reflected."""
+        async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+            nonce = secrets.token_bytes(_NONCE_BYTES)
+            self._write(nonce)
+            peer_nonce = await self._read(_NONCE_BYTES)
+            self._write(proof(secret, role, listener.encode(), peer_nonce, nonce))
+            expected = proof(secret, peer_role, listener.encode(), nonce, peer_nonce)
+            if not hmac.compare_digest(await self._read(len(expected)), expected):
+                raise ConnectionError(f"The peer does not know the secret, or this is not {listener}.")
+
+    def _write(self, data: bytes) -> None:
+        self._unsent.append(data)
+        self.flush()
+
+    async def _read(self, size: int) -> bytes:
+        try:
+            return await self._reader.readexactly(size)
+        except asyncio.IncompleteReadError as error:
+            raise ConnectionError("The peer closed the connection.") from error
+
+
+async def dial(name: str, address: Address, directory: Directory, incoming: Any) -> Channel[Any, Any]:
+    """A channel to the process `name`, once both ends have shown that they know the secret."""
+    streams = await asyncio.open_connection(address.host, address.port, ssl=client_context(directory.tls))
+    channel: Channel[Any, Any] = Channel(*streams, incoming)
+    try:
+        await channel.dial_handshake(directory.secret, name)
+    except BaseException:
+        channel.close()
+        raise
+    return channel

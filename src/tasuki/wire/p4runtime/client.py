@@ -1,0 +1,121 @@
+"""A controller's connection to one node."""
+
+import contextlib
+from collections.abc import AsyncIterator, Iterator
+from typing import Any
+
+import msgspec
+from finsy.proto import p4r
+from google.protobuf import any_pb2
+from grpclib.client import Channel, Stream
+from grpclib.encoding.proto import ProtoCodec
+from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
+from h2.exceptions import H2Error
+
+from tasuki.errors import UnavailableError
+from tasuki.wire.directory import Directory
+from tasuki.wire.p4runtime import externs, service
+from tasuki.wire.p4runtime.externs import Change, DeviceConfig, Extern, Inventory, InventoryQuery, Query
+from tasuki.wire.p4runtime.service import ElectionId, Method
+from tasuki.wire.security import client_context
+
+_PROBE = p4r.StreamMessageRequest(other=any_pb2.Any(type_url=externs.PROBE_URL))
+
+
+class NodeClient:
+    """Raises the `TasukiError` that the node raised, or `UnavailableError` if the connection failed."""
+
+    def __init__(self, node: str, directory: Directory, election_id: ElectionId) -> None:
+        addresses = directory.nodes[node]
+        self._node = node
+        self._device_id = addresses.device_id
+        self._election_id = election_id
+        self._metadata = {service.AUTHORIZATION: service.credential(directory.secret, node)}
+        self._channel = Channel(
+            addresses.p4runtime.host,
+            addresses.p4runtime.port,
+            ssl=client_context(directory.tls),
+            codec=ProtoCodec(),
+        )
+        self._stream = self._request(service.STREAM)
+
+    @contextlib.asynccontextmanager
+    async def connected(self) -> AsyncIterator[None]:
+        """Bids to be the primary. The outcome, and all that follows, comes from `receive`."""
+        bid = p4r.MasterArbitrationUpdate(device_id=self._device_id, election_id=self._election_id.encode())
+        with self._translated(), contextlib.closing(self._channel):
+            async with self._stream:
+                await self._stream.send_message(p4r.StreamMessageRequest(arbitration=bid))
+                yield
+                await self._stream.cancel()
+
+    async def receive(self) -> ElectionId | bytes | None:
+        """The highest election id that the node has seen, an encoded `NodeReport`, or a probe's echo."""
+        with self._translated():
+            response = await self._stream.recv_message()
+            if response is None:
+                await self._stream.end()
+                await self._stream.recv_trailing_metadata()
+                raise UnavailableError(f"{self._node} ended its stream.")
+        if response.HasField("arbitration"):
+            return ElectionId.decode(response.arbitration.election_id)
+        return bytes(response.other.value) if response.other.type_url == externs.REPORT_URL else None
+
+    async def probe(self) -> None:
+        with self._translated():
+            await self._stream.send_message(_PROBE)
+
+    async def write(self, change: Change) -> None:
+        request = p4r.WriteRequest(
+            device_id=self._device_id,
+            election_id=self._election_id.encode(),
+            updates=externs.encode_change(change),
+            atomicity=p4r.WriteRequest.DATAPLANE_ATOMIC,
+        )
+        await self._call(service.WRITE, request)
+
+    async def reprogram(self, config: DeviceConfig) -> None:
+        """Returns once the switch is back in service."""
+        request = p4r.SetForwardingPipelineConfigRequest(
+            device_id=self._device_id,
+            election_id=self._election_id.encode(),
+            action=p4r.SetForwardingPipelineConfigRequest.VERIFY_AND_COMMIT,
+            config=p4r.ForwardingPipelineConfig(
+                p4_device_config=externs.pack(config),
+                cookie=p4r.ForwardingPipelineConfig.Cookie(cookie=config.pipeline.number),
+            ),
+        )
+        await self._call(service.SET_PIPELINE, request)
+
+    async def ask(self, query: Query) -> bytes:
+        entity = Extern.QUERY.entity(externs.pack(query))
+        response = await self._call(
+            service.READ, p4r.ReadRequest(device_id=self._device_id, entities=[entity])
+        )
+        return bytes(response.entities[0].extern_entry.entry.value)
+
+    async def inventory(self) -> Inventory:
+        return msgspec.json.decode(await self.ask(InventoryQuery()), type=Inventory)
+
+    def _request(self, method: Method) -> Stream[Any, Any]:
+        return self._channel.request(
+            method.path, method.cardinality, method.request, method.response, metadata=self._metadata
+        )
+
+    async def _call(self, method: Method, request: Any) -> Any:
+        with self._translated():
+            async with self._request(method) as stream:
+                await stream.send_message(request, end=True)
+                response = await stream.recv_message()
+            if response is None:
+                raise UnavailableError(f"{self._node} gave no answer to {method.name}.")
+            return response
+
+    @contextlib.contextmanager
+    def _translated(self) -> Iterator[None]:
+        try:
+            yield
+        except GRPCError as error:
+            raise service.error_of(error.status, error.message or error.status.name) from error
+        except (OSError, StreamTerminatedError, ProtocolError, H2Error) as error:
+            raise UnavailableError(f"The connection to {self._node} failed: {error!r}.") from error

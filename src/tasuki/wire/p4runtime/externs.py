@@ -1,0 +1,177 @@
+"""What P4Runtime has no word for travels as extern entries, each a MessagePack value in an `Any`."""
+
+import enum
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+from finsy.proto import p4r
+from google.protobuf import any_pb2
+
+from tasuki.errors import InputError
+from tasuki.forwarding import NodeRoutes, Pipeline
+
+T = TypeVar("T")
+
+REPORT_URL = "tasuki/report"
+PROBE_URL = "tasuki/probe"
+
+
+class Extern(enum.IntEnum):
+    """Extern types, in the range that P4Runtime leaves to architectures. Each has one instance."""
+
+    REVISION = 0x81
+    ROUTES = 0x82
+    BANK = 0x83
+    COMMITS = 0x84
+    QUERY = 0x85
+
+    @property
+    def instance_id(self) -> int:
+        return self << 24 | 1
+
+    def entity(self, value: bytes) -> p4r.Entity:
+        entry = any_pb2.Any(type_url=f"tasuki/{self.name.lower()}", value=value)
+        return p4r.Entity(
+            extern_entry=p4r.ExternEntry(extern_type_id=self, extern_id=self.instance_id, entry=entry)
+        )
+
+
+class BankKey(NamedTuple):
+    segment: str
+    digest: str
+
+
+def banks_of(routes: NodeRoutes) -> frozenset[BankKey]:
+    return frozenset(BankKey(binding.segment, binding.bank) for binding in routes.bindings.values())
+
+
+@dataclass(frozen=True, slots=True)
+class Inventory:
+    """What a node holds: all that a controller must know to take it over."""
+
+    boot: str
+    revision: int
+    pipeline: int
+    generations: frozenset[int]
+    banks: frozenset[BankKey]
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    """One Write. It is void for any other boot, and after a higher revision.
+
+    Each of `add_routes` is an encoded `NodeRoutes`, which a controller has no need to open.
+    """
+
+    boot: str
+    revision: int
+    remove_generations: frozenset[int] = frozenset()
+    remove_banks: frozenset[BankKey] = frozenset()
+    add_banks: Mapping[BankKey, bytes] = field(default_factory=dict)
+    add_routes: tuple[bytes, ...] = ()
+    commits: Mapping[str, tuple[int, ...]] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class DeviceConfig:
+    """The `p4_device_config` of a pipeline, void as a `Change` is. `programs` are by digest."""
+
+    boot: str
+    revision: int
+    pipeline: Pipeline
+    programs: Mapping[str, bytes]
+
+
+class _Query(msgspec.Struct, frozen=True, tag=True):
+    """Answers are JSON, because a register's cell can be wider than MessagePack's integers."""
+
+
+class InventoryQuery(_Query, frozen=True):
+    """Answered with an `Inventory`, once any change under way has ended."""
+
+
+class CountersQuery(_Query, frozen=True):
+    """Answered with `Counters`."""
+
+    segment: str
+
+
+class RegisterQuery(_Query, frozen=True):
+    """Answered with the nonzero cells, by index."""
+
+    register_id: str
+
+
+class CaptureQuery(_Query, frozen=True):
+    """Answered with a list of `CapturedPacket`."""
+
+    neighbour: str
+    seconds: float
+    most_packets: int
+
+
+Query = InventoryQuery | CountersQuery | RegisterQuery | CaptureQuery
+
+Counters = Mapping[str, Mapping[int, tuple[int, int]]]
+"""The nonzero (packets, bytes) cells of a segment, by array and index."""
+
+
+@dataclass(frozen=True, slots=True)
+class CapturedPacket:
+    """`data` is all that the packet had on the link: its tag, its carried values and the tenant's frame."""
+
+    time_s: float
+    sent: bool
+    data: bytes
+
+
+pack = msgspec.msgpack.encode
+
+
+def unpack(data: bytes, kind: type[T] | Any) -> T:
+    try:
+        return msgspec.msgpack.decode(data, type=kind)
+    except msgspec.DecodeError as error:
+        raise InputError(f"The request holds a malformed value: {error}.") from error
+
+
+def encode_change(change: Change) -> list[p4r.Update]:
+    insert, modify, delete = p4r.Update.INSERT, p4r.Update.MODIFY, p4r.Update.DELETE
+    steps = [
+        (modify, Extern.REVISION, pack((change.boot, change.revision))),
+        *((delete, Extern.ROUTES, pack(generation)) for generation in change.remove_generations),
+        *((delete, Extern.BANK, pack(key)) for key in change.remove_banks),
+        *((insert, Extern.BANK, pack(bank)) for bank in change.add_banks.items()),
+        *((insert, Extern.ROUTES, routes) for routes in change.add_routes),
+        (modify, Extern.COMMITS, pack(change.commits)),
+    ]
+    return [p4r.Update(type=verb, entity=extern.entity(value)) for verb, extern, value in steps]
+
+
+def decode_change(updates: Iterable[p4r.Update]) -> Change:
+    values: dict[tuple[int, int], list[bytes]] = {}
+    for update in updates:
+        extern = update.entity.extern_entry
+        values.setdefault((update.type, extern.extern_type_id), []).append(extern.entry.value)
+
+    def take(verb: int, extern: Extern, kind: Any) -> list[Any]:
+        return [unpack(value, kind) for value in values.pop((verb, extern), ())]
+
+    revisions = take(p4r.Update.MODIFY, Extern.REVISION, tuple[str, int])
+    if len(revisions) != 1:
+        raise InputError("A write must name the node's boot and a revision, once.")
+    commits = take(p4r.Update.MODIFY, Extern.COMMITS, dict[str, tuple[int, ...]])
+    change = Change(
+        boot=revisions[0][0],
+        revision=revisions[0][1],
+        remove_generations=frozenset(take(p4r.Update.DELETE, Extern.ROUTES, int)),
+        remove_banks=frozenset(take(p4r.Update.DELETE, Extern.BANK, BankKey)),
+        add_banks=dict(take(p4r.Update.INSERT, Extern.BANK, tuple[BankKey, bytes])),
+        add_routes=tuple(values.pop((p4r.Update.INSERT, Extern.ROUTES), ())),
+        commits={name: generations for each in commits for name, generations in each.items()},
+    )
+    if values:
+        raise InputError("Only routes, banks and commits can be written. Table entries go in a bank.")
+    return change

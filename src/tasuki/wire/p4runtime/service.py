@@ -1,0 +1,87 @@
+"""The gRPC service: its methods, election ids, credentials, and which status means what."""
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+from finsy.proto import p4r
+from grpclib.const import Cardinality, Status
+
+from tasuki.errors import (
+    ConflictError,
+    ForbiddenError,
+    InputError,
+    NotFoundError,
+    TasukiError,
+    UnavailableError,
+)
+from tasuki.wire.security import proof
+
+API_VERSION = "1.4.1"
+AUTHORIZATION = "authorization"
+
+
+class Method(NamedTuple):
+    name: str
+    cardinality: Cardinality
+    request: Any
+    response: Any
+
+    @property
+    def path(self) -> str:
+        return f"/p4.v1.P4Runtime/{self.name}"
+
+
+WRITE = Method("Write", Cardinality.UNARY_UNARY, p4r.WriteRequest, p4r.WriteResponse)
+READ = Method("Read", Cardinality.UNARY_STREAM, p4r.ReadRequest, p4r.ReadResponse)
+SET_PIPELINE = Method(
+    "SetForwardingPipelineConfig",
+    Cardinality.UNARY_UNARY,
+    p4r.SetForwardingPipelineConfigRequest,
+    p4r.SetForwardingPipelineConfigResponse,
+)
+GET_PIPELINE = Method(
+    "GetForwardingPipelineConfig",
+    Cardinality.UNARY_UNARY,
+    p4r.GetForwardingPipelineConfigRequest,
+    p4r.GetForwardingPipelineConfigResponse,
+)
+STREAM = Method(
+    "StreamChannel", Cardinality.STREAM_STREAM, p4r.StreamMessageRequest, p4r.StreamMessageResponse
+)
+CAPABILITIES = Method(
+    "Capabilities", Cardinality.UNARY_UNARY, p4r.CapabilitiesRequest, p4r.CapabilitiesResponse
+)
+
+_STATUSES: Mapping[type[TasukiError], Status] = {
+    InputError: Status.INVALID_ARGUMENT,
+    NotFoundError: Status.NOT_FOUND,
+    ForbiddenError: Status.PERMISSION_DENIED,
+    ConflictError: Status.FAILED_PRECONDITION,
+}
+
+
+class ElectionId(NamedTuple):
+    """The leader's epoch, and the number that the leader gave this handing of the node to a controller."""
+
+    epoch: int
+    assignment: int
+
+    @classmethod
+    def decode(cls, message: p4r.Uint128) -> "ElectionId":
+        return cls(message.high, message.low)
+
+    def encode(self) -> p4r.Uint128:
+        return p4r.Uint128(high=self.epoch, low=self.assignment)
+
+
+def credential(secret: bytes, node: str) -> str:
+    """What a client sends as `AUTHORIZATION` to be allowed to change this one node."""
+    return "Bearer " + proof(secret, b"p4runtime", node.encode()).hex()
+
+
+def status_of(error: TasukiError) -> Status:
+    return next((code for kind, code in _STATUSES.items() if isinstance(error, kind)), Status.UNAVAILABLE)
+
+
+def error_of(status: Status, message: str) -> TasukiError:
+    return next((kind for kind, code in _STATUSES.items() if code is status), UnavailableError)(message)

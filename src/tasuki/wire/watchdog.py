@@ -1,0 +1,62 @@
+"""Notices peers that have fallen silent, with one timer for all of them.
+
+Silence is counted in ticks that came on time, never read off a clock. So a process that was itself
+paused or starved, and has not yet read what its peers sent meanwhile, blames none of them.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+TICK_S = 0.25
+_TICKS_TO_PROBE = 2
+_TICKS_TO_GIVE_UP = 6
+
+
+class Watch:
+    """One peer's silence."""
+
+    def __init__(self, timeout: asyncio.Timeout) -> None:
+        self._timeout = timeout
+        self._quiet_ticks = 0
+        self._probe_due = asyncio.Event()
+
+    def heard(self) -> None:
+        self._quiet_ticks = 0
+
+    async def probe_due(self) -> None:
+        """Returns once in each silence, early enough for an answer to end it."""
+        await self._probe_due.wait()
+        self._probe_due.clear()
+
+    def tick(self) -> None:
+        self._quiet_ticks += 1
+        if self._quiet_ticks == _TICKS_TO_PROBE:
+            self._probe_due.set()
+        elif self._quiet_ticks == _TICKS_TO_GIVE_UP and not self._timeout.expired():
+            self._timeout.reschedule(0)
+
+
+class Watchdog:
+    def __init__(self) -> None:
+        self._watches: set[Watch] = set()
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            due = loop.time() + TICK_S
+            await asyncio.sleep(TICK_S)
+            if loop.time() - due < TICK_S:
+                for watch in self._watches:
+                    watch.tick()
+
+    @contextlib.asynccontextmanager
+    async def watching(self) -> AsyncIterator[Watch]:
+        """Ends the block with TimeoutError if the peer goes unheard for about 1.5 s."""
+        async with asyncio.timeout(None) as timeout:
+            watch = Watch(timeout)
+            self._watches.add(watch)
+            try:
+                yield watch
+            finally:
+                self._watches.remove(watch)
