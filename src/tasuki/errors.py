@@ -27,3 +27,7 @@ class ConflictError(TasukiError):
 
 class UnavailableError(TasukiError):
     """Nobody is at fault and the outcome is unknown: try again."""
+
+
+class DeposedError(UnavailableError):
+    """This process no longer leads. Whether its last write took effect is for the next leader to find."""

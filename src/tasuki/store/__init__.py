@@ -1,0 +1,32 @@
+"""Durable state and leader election, on SQLite or etcd.
+
+```
+term, election, backup     what the orchestrator and the operator use
+ledger, blobs              atomic changes of any size; content-addressed data
+records                    values of any size, cut into pieces
+fence                      every write of a term, each guarded by the one before
+interface                  get, scan and compare-and-swap: all that `sqlite` and `etcd` provide
+```
+"""
+
+from tasuki.errors import DeposedError
+from tasuki.store.backup import back_up, restore
+from tasuki.store.blobs import digest
+from tasuki.store.election import Timing, campaign, current_leader
+from tasuki.store.interface import Store, TlsFiles
+from tasuki.store.term import Term
+from tasuki.store.urls import open_store
+
+__all__ = [
+    "DeposedError",
+    "Store",
+    "Term",
+    "Timing",
+    "TlsFiles",
+    "back_up",
+    "campaign",
+    "current_leader",
+    "digest",
+    "open_store",
+    "restore",
+]

@@ -1,0 +1,89 @@
+"""Who leads: whoever last swapped the head (see `fence`).
+
+A leader writes several times a second. The others poll, and bid once the head has stood still for a
+while. A bid swaps the very value that stood still, so it fails if the leader has written since.
+"""
+
+import asyncio
+import secrets
+import time
+from dataclasses import dataclass
+
+import structlog
+
+from tasuki.errors import UnavailableError
+from tasuki.store.fence import HEAD_KEY, Fence, Head
+from tasuki.store.interface import Store, Write
+from tasuki.store.term import Term
+
+log = structlog.get_logger()
+
+
+@dataclass(frozen=True, slots=True)
+class Timing:
+    """These decide how soon a failure is noticed. No value of them is unsafe."""
+
+    heartbeat_s: float = 0.25
+    poll_s: float = 0.1
+    silence_s: float = 2.0
+    """A leader that writes nothing for this long, while the store answers others, is replaced."""
+    give_up_s: float = 10.0
+    """A leader that cannot reach the store for this long ends its term."""
+
+
+DEFAULT_TIMING = Timing()
+
+
+async def current_leader(store: Store) -> str | None:
+    """The address of the last to take the lead, unless it resigned. It may have died since."""
+    value = await store.get(HEAD_KEY)
+    return (Head.decode(value).address or None) if value else None
+
+
+async def campaign(store: Store, name: str, address: str, *, timing: Timing = DEFAULT_TIMING) -> Term:
+    """Wait until this process leads. It does not wait for a former self, which has the same `name`."""
+    last_error = ""
+    while True:
+        try:
+            vacant = await _wait_for_vacancy(store, name, timing)
+            if term := await bid(store, vacant, name, address, timing=timing):
+                return term
+        except UnavailableError as error:
+            if str(error) != last_error:
+                log.warning("cannot campaign", error=(last_error := str(error)))
+        await asyncio.sleep(timing.poll_s)
+
+
+async def bid(
+    store: Store,
+    seen: bytes | None,
+    name: str,
+    address: str,
+    *,
+    above_epoch: int = 0,
+    timing: Timing = DEFAULT_TIMING,
+) -> Term | None:
+    """Take the lead, if the head is still as it was `seen`."""
+    epoch = max(above_epoch, Head.decode(seen).epoch if seen else 0) + 1
+    head = Head(epoch, name, address, nonce=secrets.token_hex(8))
+    if await store.swap(HEAD_KEY, seen, head.encode(), Write()) != head.encode():
+        return None
+    term = Term(store, Fence(store, head, give_up_s=timing.give_up_s))
+    await term.begin(heartbeat_s=timing.heartbeat_s)
+    return term
+
+
+async def _wait_for_vacancy(store: Store, name: str, timing: Timing) -> bytes | None:
+    seen, silent_s = None, 0.0
+    while True:
+        asked_at = time.monotonic()
+        value = await store.get(HEAD_KEY)
+        if value is None or (head := Head.decode(value)).address is None or head.name == name:
+            return value
+        if value != seen:
+            seen, silent_s = value, 0.0
+        if silent_s >= timing.silence_s:
+            return value
+        await asyncio.sleep(timing.poll_s)
+        # Time in which the store or this process was stalled is not the leader's silence.
+        silent_s += min(time.monotonic() - asked_at, 2 * timing.poll_s)

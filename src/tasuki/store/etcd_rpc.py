@@ -1,0 +1,51 @@
+"""Calls to one etcd member: aetcd's messages over grpclib, and only those that etcd 3.4 to 3.6 share."""
+
+import asyncio
+import ssl
+from typing import Any
+
+from aetcd.rpc import rpc_pb2
+from grpclib.client import Channel, UnaryUnaryMethod
+from grpclib.encoding.proto import ProtoCodec
+from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
+from h2.exceptions import H2Error
+
+from tasuki.errors import InputError, UnavailableError
+from tasuki.store.interface import TlsFiles
+
+messages: Any = rpc_pb2
+
+
+class EtcdConnection:
+    """Connects when first used, and afresh after a failure, since a dead peer may never say goodbye."""
+
+    def __init__(self, address: str, tls: TlsFiles | None) -> None:
+        host, _, port = address.rpartition(":")
+        if not host or not port.isdecimal():
+            raise InputError(f"The etcd member {address!r} is not HOST:PORT.")
+        self._address = address
+        # Without an explicit codec, grpclib loads a status.proto that clashes with P4Runtime's.
+        self._channel = Channel(host, int(port), ssl=_context(tls) if tls else None, codec=ProtoCodec())
+
+    async def call(self, method: str, request: Any, *, timeout_s: float) -> Any:
+        """`method` is as in `KV/Range`."""
+        reply_type = getattr(messages, type(request).__name__.replace("Request", "Response"))
+        stub = UnaryUnaryMethod(self._channel, f"/etcdserverpb.{method}", type(request), reply_type)
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await stub(request)
+        except GRPCError as error:
+            raise UnavailableError(f"etcd at {self._address} answered: {error.message}.") from error
+        except (OSError, StreamTerminatedError, ProtocolError, H2Error) as error:
+            self.close()
+            raise UnavailableError(f"etcd at {self._address} did not answer: {error!r}.") from error
+
+    def close(self) -> None:
+        self._channel.close()
+
+
+def _context(tls: TlsFiles) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=tls.authority)
+    context.load_cert_chain(tls.certificate, tls.key)
+    context.set_alpn_protocols(["h2"])
+    return context

@@ -1,0 +1,65 @@
+"""The little that is asked of a store."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Protocol, Self
+
+# Both are well inside etcd's default limits of 128 operations and 1.5 MiB to a request.
+MAX_OPERATIONS = 100
+MAX_WRITE_BYTES = 512 << 10
+
+
+class TlsFiles(Protocol):
+    """PEM files: whom to trust, and what to show."""
+
+    @property
+    def authority(self) -> Path: ...
+    @property
+    def certificate(self) -> Path: ...
+    @property
+    def key(self) -> Path: ...
+
+
+@dataclass(frozen=True, slots=True)
+class KeyRange:
+    """From `start`, up to but without `end`. Keys are ASCII."""
+
+    start: str
+    end: str
+
+    @classmethod
+    def under(cls, prefix: str) -> Self:
+        return cls(prefix, prefix + "\x7f")
+
+
+@dataclass(frozen=True, slots=True)
+class Write:
+    """At most MAX_OPERATIONS and MAX_WRITE_BYTES. No key may be both put and deleted."""
+
+    puts: Mapping[str, bytes] = field(default_factory=dict)
+    deletes: Sequence[KeyRange] = ()
+
+
+class Store(Protocol):
+    """Every call is linearizable, and ends within seconds.
+
+    After `UnavailableError` the outcome is unknown, and a write may yet take effect at any later time.
+    """
+
+    async def get(self, key: str) -> bytes | None: ...
+
+    async def scan(self, keys: KeyRange, *, keys_only: bool = False) -> dict[str, bytes]:
+        """The range as it was at one instant, in order. With `keys_only`, every value is empty."""
+
+    async def swap(self, key: str, old: bytes | None, new: bytes, write: Write) -> bytes | None:
+        """If `key` holds `old`, make it `new` and apply `write`, atomically and durably.
+
+        Returns what `key` holds afterwards. So a caller whose `new` is unique can repeat the call,
+        and learns whether any of its attempts succeeded.
+        """
+
+    async def compact(self) -> None:
+        """Free the room that deleted and overwritten values take."""
+
+    async def close(self) -> None: ...

@@ -1,0 +1,95 @@
+"""A map from names to bytes, changed atomically however large the change.
+
+Commit *n* is the record `ledger/n.changes`. Now and then the whole map after commit *n* is saved as
+`ledger/n.whole`, and everything before that is deleted. A record appears in one step, so a commit does.
+"""
+
+import asyncio
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+import msgspec
+
+from tasuki.store import records
+from tasuki.store.fence import Fence
+from tasuki.store.interface import KeyRange, Write
+
+Changes = Mapping[str, bytes | None]
+
+PREFIX = "ledger/"
+_RECORD_OVERHEAD_BYTES = 256
+_LEAST_LOG_BYTES = 512 << 10
+
+
+@dataclass
+class Replay:
+    """The map after commit `number`, and the room that its records take."""
+
+    values: dict[str, bytes] = field(default_factory=dict)
+    number: int = 0
+    whole_bytes: int = 0
+    log_bytes: int = 0
+
+    def apply(self, changes: Changes) -> None:
+        for key, value in changes.items():
+            if value is None:
+                self.values.pop(key, None)
+            else:
+                self.values[key] = value
+
+
+def replay(pairs: Mapping[str, bytes]) -> Replay:
+    state = Replay()
+    for name, packed in records.assemble(pairs).items():
+        number, _, kind = name.removeprefix(PREFIX).partition(".")
+        if kind == "whole":
+            state = Replay(whole_bytes=len(packed))
+        else:
+            state.log_bytes += len(packed) + _RECORD_OVERHEAD_BYTES
+        state.number = int(number)
+        state.apply(msgspec.msgpack.decode(records.decompress(packed), type=dict[str, bytes | None]))
+    return state
+
+
+class Ledger:
+    def __init__(self, fence: Fence, state: Replay) -> None:
+        self._fence = fence
+        self._state = state
+        self._turn = asyncio.Lock()
+
+    @classmethod
+    async def read(cls, fence: Fence) -> "Ledger":
+        return cls(fence, await asyncio.to_thread(replay, await fence.scan(KeyRange.under(PREFIX))))
+
+    async def values(self) -> dict[str, bytes]:
+        async with self._turn:
+            return dict(self._state.values)
+
+    async def commit(self, changes: Changes) -> None:
+        async with self._turn:
+            size = await self._save(_name(self._state.number + 1, "changes"), changes)
+            self._state.apply(changes)
+            self._state.number += 1
+            self._state.log_bytes += size + _RECORD_OVERHEAD_BYTES
+
+    async def checkpoint_if_due(self) -> None:
+        """Due once the log outweighs the map, so that at most half of all writing is checkpoints.
+
+        Commits go on meanwhile.
+        """
+        state = self._state
+        if state.log_bytes < max(_LEAST_LOG_BYTES, state.whole_bytes):
+            return
+        name, state.log_bytes = _name(state.number, "whole"), 0
+        state.whole_bytes = await self._save(name, state.values)
+        await self._fence.write(Write(deletes=[KeyRange(PREFIX, name)]))
+
+    async def _save(self, name: str, changes: Changes) -> int:
+        packed = await records.compress(msgspec.msgpack.encode(changes))
+        for write in records.writes_for({name: packed}):
+            await self._fence.write(write)
+        return len(packed)
+
+
+def _name(number: int, kind: str) -> str:
+    return f"{PREFIX}{number:016}.{kind}"

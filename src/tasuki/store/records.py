@@ -1,0 +1,72 @@
+"""Named values of any size, compressed and cut into pieces that a store will take.
+
+A record's pieces are `NAME/0`, `NAME/1` and so on. Piece 0 holds their number and is written last, so a
+record exists only once it is whole, and what a failed writer left behind is never read.
+"""
+
+import asyncio
+from collections.abc import Iterator, Mapping
+
+import zstandard
+
+from tasuki.store.interface import MAX_OPERATIONS, MAX_WRITE_BYTES, KeyRange, Write
+
+_PIECE_BYTES = MAX_WRITE_BYTES // 4
+_COUNT_BYTES = 4
+_WORTH_A_THREAD_BYTES = 256 << 10
+
+
+async def compress(data: bytes) -> bytes:
+    compressor = zstandard.ZstdCompressor(write_checksum=True)
+    if len(data) < _WORTH_A_THREAD_BYTES:
+        return compressor.compress(data)
+    return await asyncio.to_thread(compressor.compress, data)
+
+
+def decompress(packed: bytes) -> bytes:
+    return zstandard.decompress(packed)
+
+
+def keys_of(name: str) -> KeyRange:
+    return KeyRange.under(f"{name}/")
+
+
+def name_of(key: str) -> str:
+    return key.rpartition("/")[0]
+
+
+def is_whole(name: str, pairs: Mapping[str, bytes]) -> bool:
+    return f"{name}/0" in pairs
+
+
+def writes_for(records: Mapping[str, bytes]) -> Iterator[Write]:
+    """The writes that store these records, to be made in order."""
+    puts: dict[str, bytes] = {}
+    size = 0
+    for name, packed in records.items():
+        for key, piece in _pieces(name, packed):
+            if len(puts) == MAX_OPERATIONS or size + len(piece) > MAX_WRITE_BYTES:
+                yield Write(puts)
+                puts, size = {}, 0
+            puts[key] = piece
+            size += len(piece)
+    if puts:
+        yield Write(puts)
+
+
+def assemble(pairs: Mapping[str, bytes]) -> dict[str, bytes]:
+    """The whole records among these keys and values, still compressed, in the order of their names."""
+    records = {}
+    for name in sorted(set(map(name_of, pairs))):
+        if is_whole(name, pairs):
+            first = pairs[f"{name}/0"]
+            rest = (pairs[f"{name}/{index}"] for index in range(1, int.from_bytes(first[:_COUNT_BYTES])))
+            records[name] = b"".join([first[_COUNT_BYTES:], *rest])
+    return records
+
+
+def _pieces(name: str, packed: bytes) -> Iterator[tuple[str, bytes]]:
+    starts = range(0, len(packed), _PIECE_BYTES)
+    for index, start in enumerate(starts[1:], 1):
+        yield f"{name}/{index}", packed[start : start + _PIECE_BYTES]
+    yield f"{name}/0", len(starts).to_bytes(_COUNT_BYTES) + packed[:_PIECE_BYTES]

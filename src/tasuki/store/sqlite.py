@@ -1,0 +1,82 @@
+"""The store as one SQLite file, which the processes of one machine may share."""
+
+import asyncio
+import sqlite3
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from tasuki.errors import UnavailableError
+from tasuki.store.interface import KeyRange, Write
+
+T = TypeVar("T")
+
+_LOCK_TIMEOUT_S = 1.0
+_SET_UP = """
+    PRAGMA auto_vacuum = INCREMENTAL;
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA journal_size_limit = 8388608;
+    CREATE TABLE IF NOT EXISTS pairs (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+"""
+
+
+class SqliteStore:
+    """One thread owns the connection, so that no fsync holds up the event loop."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._thread = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
+        self._connection: sqlite3.Connection | None = None
+
+    async def get(self, key: str) -> bytes | None:
+        return await self._run(lambda database: _get(database, key))
+
+    async def scan(self, keys: KeyRange, *, keys_only: bool = False) -> dict[str, bytes]:
+        value = "x''" if keys_only else "value"
+        query = f"SELECT key, {value} FROM pairs WHERE key >= ? AND key < ? ORDER BY key"
+        return await self._run(lambda database: dict(database.execute(query, (keys.start, keys.end))))
+
+    async def swap(self, key: str, old: bytes | None, new: bytes, write: Write) -> bytes | None:
+        def transaction(database: sqlite3.Connection) -> bytes | None:
+            with database:
+                database.execute("BEGIN IMMEDIATE")
+                if (found := _get(database, key)) != old:
+                    return found
+                ranges = [(keys.start, keys.end) for keys in write.deletes]
+                database.executemany("DELETE FROM pairs WHERE key >= ? AND key < ?", ranges)
+                database.executemany("REPLACE INTO pairs VALUES (?, ?)", [(key, new), *write.puts.items()])
+            return new
+
+        return await self._run(transaction)
+
+    async def compact(self) -> None:
+        await self._run(lambda database: database.executescript("PRAGMA incremental_vacuum"))
+
+    async def close(self) -> None:
+        await asyncio.wrap_future(self._thread.submit(self._disconnect))
+        self._thread.shutdown()
+
+    async def _run(self, work: Callable[[sqlite3.Connection], T]) -> T:
+        return await asyncio.wrap_future(self._thread.submit(self._run_in_thread, work))
+
+    def _run_in_thread(self, work: Callable[[sqlite3.Connection], T]) -> T:
+        try:
+            if self._connection is None:
+                self._connection = sqlite3.connect(self._path, _LOCK_TIMEOUT_S, isolation_level=None)
+                self._connection.executescript(_SET_UP)
+            return work(self._connection)
+        except sqlite3.Error as error:
+            self._disconnect()
+            raise UnavailableError(f"The store {self._path} failed: {error}.") from error
+
+    def _disconnect(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+
+def _get(database: sqlite3.Connection, key: str) -> bytes | None:
+    row = database.execute("SELECT value FROM pairs WHERE key = ?", (key,)).fetchone()
+    return bytes(row[0]) if row else None

@@ -1,0 +1,130 @@
+"""One leader's time in office, and all that it may do to the store."""
+
+import asyncio
+from collections.abc import Callable, Coroutine, Iterable, Set
+from contextlib import suppress
+from typing import Any, TypeVar
+
+import structlog
+
+from tasuki.errors import DeposedError, UnavailableError
+from tasuki.store.blobs import Blobs
+from tasuki.store.fence import Fence
+from tasuki.store.interface import Store, Write
+from tasuki.store.ledger import Changes, Ledger
+
+T = TypeVar("T")
+
+_CHECKPOINT_PERIOD_S = 0.5
+_COMPACT_PERIOD_S = 15.0
+_RESIGN_TIMEOUT_S = 1.0
+
+log = structlog.get_logger()
+
+
+class Term:
+    """A method returns only if it took effect. Otherwise it raises `DeposedError`, as will all later calls.
+
+    Cancelling a caller does not cancel its write.
+    """
+
+    _ledger: Ledger
+    _blobs: Blobs
+
+    def __init__(self, store: Store, fence: Fence) -> None:
+        self.epoch = fence.epoch
+        self._store = store
+        self._fence = fence
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._next_confirmation: asyncio.Task[None] | None = None
+        self._confirming = asyncio.Lock()
+
+    async def begin(self, *, heartbeat_s: float) -> None:
+        """Read what earlier terms left. The heartbeat starts first, since reading may take a while."""
+        self._start(self._repeat(heartbeat_s, lambda: self._fence.write(Write())))
+        try:
+            self._ledger = await Ledger.read(self._fence)
+            self._blobs = await Blobs.read(self._fence)
+        except BaseException:
+            self._fence.end("it could not read the store")
+            raise
+        self._start(self._repeat(_CHECKPOINT_PERIOD_S, self._ledger.checkpoint_if_due))
+        self._start(self._repeat(_COMPACT_PERIOD_S, self._compact))
+
+    async def lost(self) -> None:
+        """Wait until this term is known to be over."""
+        await self._fence.ended.wait()
+
+    async def confirm(self) -> None:
+        """Return only if this term was the latest at some instant after the call began.
+
+        A read that is already under way proves nothing to a new caller, so callers share the next one.
+        """
+        if self._next_confirmation is None:
+            self._next_confirmation = self._start(self._confirm())
+        await asyncio.shield(self._next_confirmation)
+
+    async def resign(self) -> None:
+        """End the term, so that the next leader need not wait. Never raises."""
+        with suppress(DeposedError, TimeoutError):
+            await asyncio.wait_for(self._fence.resign(), _RESIGN_TIMEOUT_S)
+        self._fence.end("it resigned")
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def load(self) -> dict[str, bytes]:
+        """The ledger, with every commit so far."""
+        self._fence.check()
+        return await self._ledger.values()
+
+    async def commit(self, changes: Changes) -> None:
+        """Set these keys, and delete those given None: all or none, durably, in the order of the calls."""
+        await self._finish(self._ledger.commit(dict(changes)))
+
+    async def put_blobs(self, blobs: Iterable[bytes]) -> list[str]:
+        """Store each durably, unless it is there already. Returns their digests."""
+        return await self._finish(self._blobs.put(list(blobs)))
+
+    async def get_blob(self, digest: str) -> bytes:
+        return await self._blobs.get(digest)
+
+    async def sweep_blobs(self, keep: Callable[[], Set[str]]) -> None:
+        """Delete the blobs that are not in `keep()`, and were not put since the last sweep.
+
+        `keep` is asked anew before each deletion, and no put runs meanwhile. So a blob is safe if it is
+        in `keep()` before `put_blobs` is called, or if it gets there before the second sweep after.
+        """
+        await self._finish(self._blobs.sweep(keep))
+
+    async def _confirm(self) -> None:
+        async with self._confirming:
+            self._next_confirmation = None
+            await self._fence.confirm()
+
+    async def _compact(self) -> None:
+        try:
+            await self._store.compact()
+        except UnavailableError as error:
+            log.warning("compaction failed", error=str(error))
+
+    async def _repeat(self, period_s: float, chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        while not self._fence.ended.is_set():
+            try:
+                await asyncio.wait_for(self.lost(), period_s)
+            except TimeoutError:
+                await chore()
+
+    async def _finish(self, work: Coroutine[Any, Any, T]) -> T:
+        return await asyncio.shield(self._start(work))
+
+    def _start(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._forget)
+        return task
+
+    def _forget(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        error = None if task.cancelled() else task.exception()
+        if error is not None and not isinstance(error, DeposedError):
+            log.error("the term's work failed", epoch=self.epoch, exc_info=error)
+            self._fence.end(repr(error))

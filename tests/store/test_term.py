@@ -1,0 +1,216 @@
+"""What an orchestrator relies on. Every test runs on SQLite and on etcd."""
+
+import asyncio
+import random
+from contextlib import asynccontextmanager
+
+import pytest
+
+from tasuki.errors import InputError, NotFoundError, UnavailableError
+from tasuki.store import DeposedError, Timing, back_up, campaign, current_leader, digest, open_store, restore
+from tasuki.store.interface import KeyRange
+
+QUICK = Timing(heartbeat_s=0.02, poll_s=0.02, silence_s=0.2)
+SILENT = Timing(heartbeat_s=3600, give_up_s=0)
+
+
+def noise(size, seed=0):
+    return random.Random(seed).randbytes(size)
+
+
+@asynccontextmanager
+async def leading(store, name="a", timing=QUICK):
+    term = await campaign(store, name, f"http://{name}", timing=timing)
+    try:
+        yield term
+    finally:
+        await term.resign()
+
+
+async def ledger_of(store):
+    async with leading(store) as term:
+        return await term.load()
+
+
+class Unreliable:
+    """A real store behind a network that loses requests and answers, and delivers requests late."""
+
+    def __init__(self, store, fate):
+        self.get, self.scan, self.compact = store.get, store.scan, store.compact
+        self.store, self.fate, self.delayed = store, fate, []
+
+    async def swap(self, *request):
+        fate = self.fate()
+        if fate == "delivered":
+            return await self.store.swap(*request)
+        if fate == "answer lost":
+            await self.store.swap(*request)
+        self.delayed.append(request)
+        raise UnavailableError("Timed out.")
+
+    async def deliver_delayed(self):
+        for request in self.delayed:
+            await self.store.swap(*request)
+
+
+async def test_the_next_term_reads_what_the_last_committed(store):
+    async with leading(store) as first:
+        await first.commit({"a": b"1", "b": b"2", "empty": b""})
+        await first.commit({"a": None, "é/\0": b"3"})
+    async with leading(store, "b") as second:
+        assert second.epoch > first.epoch
+        assert await second.load() == {"b": b"2", "empty": b"", "é/\0": b"3"}
+
+
+async def test_a_commit_may_pass_every_limit_of_one_request(store):
+    changes = {f"key{n}": noise(500, n) for n in range(3000)} | {"huge": noise(3 << 20)}
+    async with leading(store) as term:
+        await term.commit(changes)
+    assert await ledger_of(store) == changes
+
+
+@pytest.mark.parametrize("writes_before_failure", range(4))
+@pytest.mark.parametrize("last", ["request lost", "answer lost"])
+async def test_a_commit_cut_short_is_all_or_nothing(store, writes_before_failure, last):
+    before, after = {"x": b"old", "y": b"old"}, {"x": noise(900_000, 1), "y": noise(900_000, 2)}
+    fates = iter(["delivered"] * (2 + writes_before_failure) + [last])
+    async with leading(Unreliable(store, lambda: next(fates)), timing=SILENT) as term:
+        await term.commit(before)
+        with pytest.raises(DeposedError):
+            await term.commit(after)
+    async with leading(store) as term:
+        found = await term.load()
+        assert found in (before, after)
+        await term.commit({"z": b"later"})
+    assert await ledger_of(store) == found | {"z": b"later"}
+
+
+async def test_lost_and_late_messages_change_nothing(store):
+    rng = random.Random(1)
+    network = Unreliable(store, lambda: rng.choice(["delivered", "delivered", "answer lost", "request lost"]))
+    async with leading(network) as term:
+        for n in range(12):
+            await term.commit({"n": bytes([n])})
+        await network.deliver_delayed()
+        await term.confirm()
+    assert await ledger_of(store) == {"n": bytes([11])}
+
+
+async def test_a_silent_leader_is_replaced_and_can_change_nothing(store):
+    async with leading(store, "a", SILENT) as old:
+        [name] = await old.put_blobs([b"kept"])
+        await old.sweep_blobs(lambda: {name})
+        async with leading(store, "b") as new:
+            assert await current_leader(store) == "http://b"
+            for attempt in (old.sweep_blobs(set), old.commit({"k": b"v"}), old.put_blobs([b"x"])):
+                with pytest.raises(DeposedError):
+                    await attempt
+            await old.lost()
+            assert await new.get_blob(name) == b"kept"
+    assert await ledger_of(store) == {}
+
+
+async def test_confirm_fails_as_soon_as_another_leads(store):
+    async with leading(store, "a", SILENT) as old:
+        await asyncio.gather(*(old.confirm() for _ in range(100)))
+        async with leading(store, "b"):
+            with pytest.raises(DeposedError):
+                await old.confirm()
+
+
+async def test_nobody_waits_for_a_former_self_or_for_one_who_resigned(store):
+    patient = Timing(silence_s=3600)
+    async with leading(store, "a", patient) as former, leading(store, "a", patient):
+        await former.lost()
+    assert await current_leader(store) is None
+    async with leading(store, "b", patient):
+        pass
+
+
+async def test_rivals_lose_no_acknowledged_commit(url):
+    hasty, acknowledged = Timing(heartbeat_s=3600, poll_s=0.001, silence_s=0), {}
+
+    async def rival(name):
+        async with open_store(url) as own:
+            for n in range(10):
+                async with leading(own, name, hasty) as term:
+                    try:
+                        await term.commit({f"{name}{n}": b""})
+                    except DeposedError:
+                        continue
+                    assert term.epoch not in acknowledged
+                    acknowledged[term.epoch] = f"{name}{n}"
+
+    await asyncio.gather(*map(rival, "abc"))
+    async with open_store(url) as own:
+        assert set(acknowledged.values()) <= set(await ledger_of(own))
+
+
+async def test_a_cancelled_commit_still_lands_in_order(store):
+    async with leading(store) as term:
+        abandoned = asyncio.create_task(term.commit({"k": noise(2 << 20), "first": b""}))
+        await asyncio.sleep(0)
+        abandoned.cancel()
+        await term.commit({"k": b"second"})
+    assert await ledger_of(store) == {"k": b"second", "first": b""}
+
+
+async def test_the_ledger_levels_off(store):
+    async with leading(store) as term:
+        for n in range(60):
+            await term.commit({"k": noise(100_000, n)})
+        while sum(map(len, (await store.scan(KeyRange.under(""))).values())) > 1_000_000:  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+        for _ in range(2):
+            await store.compact()
+            await term.commit({"last": b""})
+    assert await ledger_of(store) == {"k": noise(100_000, 59), "last": b""}
+
+
+async def test_blobs_of_any_size_come_back(store):
+    blobs = [b"", bytes(20 << 20), noise(2 << 20), *(noise(10, n) for n in range(250))]
+    async with leading(store) as term:
+        assert await term.put_blobs(blobs) == [digest(blob) for blob in blobs]
+    async with leading(store) as term:
+        for blob in blobs[:5]:
+            assert await term.get_blob(digest(blob)) == blob
+
+
+async def test_a_sweep_spares_what_is_kept_or_was_just_put(store):
+    async with leading(store) as term:
+        kept, again, *unwanted = await term.put_blobs(noise(10, n) for n in range(150))
+    async with leading(store) as term:
+        await asyncio.gather(term.put_blobs([noise(10, 1)]), term.sweep_blobs(lambda: {kept}))
+        assert [await term.get_blob(name) for name in (kept, again)] == [noise(10, 0), noise(10, 1)]
+        with pytest.raises(NotFoundError):
+            await term.get_blob(unwanted[0])
+    assert len(await store.scan(KeyRange.under("blobs/"))) == 2
+
+
+async def test_a_backup_restores_over_a_running_leader_and_into_another_store(store, tmp_path):
+    file = tmp_path / "backup"
+    async with leading(store) as term:
+        [name] = await term.put_blobs([noise(1 << 20)])
+        await term.commit({"program": name.encode()})
+        await back_up(store, file)
+        await term.commit({"program": None, "later": b""})
+        await restore(store, file)
+        await term.lost()
+    async with open_store(f"sqlite:{tmp_path / 'other.db'}") as other:
+        await restore(other, file)
+        for restored in (store, other):
+            async with leading(restored) as successor:
+                assert successor.epoch > term.epoch
+                assert await successor.load() == {"program": name.encode()}
+                assert await successor.get_blob(name) == noise(1 << 20)
+
+
+async def test_a_damaged_backup_is_refused(store, tmp_path):
+    file = tmp_path / "backup"
+    async with leading(store) as term:
+        await term.commit({"k": noise(1000)})
+        await back_up(store, file)
+        file.write_bytes(file.read_bytes().replace(noise(1000)[:8], bytes(8)))
+        with pytest.raises(InputError, match="damaged"):
+            await restore(store, file)
+        await term.confirm()
