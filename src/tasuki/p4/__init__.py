@@ -13,7 +13,10 @@ from tasuki.p4.access import (
     statements_in,
     writes,
 )
-from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries
+from tasuki.p4.bmv2.dump import dump_program
+from tasuki.p4.bmv2.load import load_program
+from tasuki.p4.bmv2.pipelines import in_program_order
+from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence
 from tasuki.p4.expressions import (
     COMPARISONS,
     CONNECTIVES,
@@ -28,13 +31,19 @@ from tasuki.p4.expressions import (
     Operator,
     Param,
     fields_in,
+    is_boolean,
     op,
     rewrite,
     substitute,
     valid,
     walk,
 )
+from tasuki.p4.hashes import HASHES
+from tasuki.p4.interpreter.state import State
+from tasuki.p4.interpreter.switch import Interpreter, Outcome, Step
+from tasuki.p4.interpreter.values import apply_operator, stored
 from tasuki.p4.program import (
+    CORE_ERRORS,
     DROP_PORT,
     EGRESS_PORT,
     EGRESS_SPEC,
@@ -69,6 +78,7 @@ from tasuki.p4.program import (
     Table,
     Verify,
 )
+from tasuki.p4.runtime import dump_entries, fit_together, load_entries
 from tasuki.p4.statements import (
     Assign,
     Calculation,
@@ -97,10 +107,12 @@ from tasuki.p4.statements import (
 __all__ = [
     "COMPARISONS",
     "CONNECTIVES",
+    "CORE_ERRORS",
     "DROP_PORT",
     "EGRESS_PORT",
     "EGRESS_SPEC",
     "GLUE_OPERATORS",
+    "HASHES",
     "INGRESS_PORT",
     "INSTANCE_TYPE",
     "MCAST_GRP",
@@ -137,6 +149,7 @@ __all__ = [
     "Hash",
     "Header",
     "If",
+    "Interpreter",
     "Key",
     "LastField",
     "Literal",
@@ -149,6 +162,7 @@ __all__ = [
     "Node",
     "Op",
     "Operator",
+    "Outcome",
     "Param",
     "Parameter",
     "Parser",
@@ -163,25 +177,37 @@ __all__ = [
     "SetInvalid",
     "SetValid",
     "ShiftStack",
+    "State",
     "Statement",
+    "Step",
     "Table",
     "TableEntries",
     "Truncate",
     "Verify",
     "WriteRegister",
+    "apply_operator",
     "arrays",
+    "by_precedence",
     "calculation_reads",
+    "dump_entries",
+    "dump_program",
     "fields_in",
+    "fit_together",
     "flatten",
     "implicit_reads",
     "implicit_writes",
+    "in_program_order",
+    "is_boolean",
     "is_glue",
+    "load_entries",
+    "load_program",
     "op",
     "operands",
     "reads",
     "rewrite",
     "rewrite_statement",
     "statements_in",
+    "stored",
     "substitute",
     "valid",
     "walk",

@@ -1,6 +1,6 @@
 """The contents of tables. Keys go by position and actions by name, so entries outlive a rewrite."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass, field
 
 
@@ -45,6 +45,18 @@ class Entry:
     match: tuple[Match, ...]
     calls: tuple[Call, ...]
     priority: int = 0
+
+
+def by_precedence(rows: Iterable[Entry], *, priorities: bool) -> tuple[Entry, ...]:
+    """Higher priority and then earlier, or without priorities the longer prefix and then the lower key."""
+    if priorities:
+        return tuple(sorted(rows, key=lambda row: -row.priority))
+
+    def rank(row: Entry) -> tuple[int, list[int]]:
+        match = [m for m in row.match if isinstance(m, Masked)]
+        return -sum(m.mask.bit_count() for m in match), [m.value for m in match]
+
+    return tuple(sorted(rows, key=rank))
 
 
 @dataclass(frozen=True, slots=True)

@@ -88,6 +88,13 @@ def op(operator: Operator, *operands: Expression | int) -> Op:
     return Op(operator, tuple(Const(o) if isinstance(o, int) else o for o in operands))
 
 
+def is_boolean(expression: Expression) -> bool:
+    """Whether its form alone shows that it is 0 or 1."""
+    if isinstance(expression, Op):
+        return expression.operator in COMPARISONS or expression.operator in CONNECTIVES
+    return expression.name == VALID if isinstance(expression, Field) else expression in (Const(0), Const(1))
+
+
 def walk(expression: Expression) -> Iterator[Expression]:
     """The expression and everything in it, parents first."""
     pending = [expression]

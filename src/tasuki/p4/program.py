@@ -28,6 +28,12 @@ EGRESS_PORT = Field(STANDARD_METADATA, "egress_port")
 PACKET_LENGTH = Field(STANDARD_METADATA, "packet_length")
 INSTANCE_TYPE = Field(STANDARD_METADATA, "instance_type")
 
+# simple_switch numbers those that a program leaves out in this order, after the program's own.
+CORE_ERRORS = (
+    "NoError", "PacketTooShort", "NoMatch", "StackOutOfBounds", "HeaderTooShort", "ParserTimeout",
+    "ParserInvalidArgument",
+)  # fmt: skip
+
 MatchKind = typing.Literal["exact", "lpm", "ternary", "range"]
 ArrayKind = typing.Literal["register", "counter", "meter"]
 
@@ -56,6 +62,9 @@ class Header:
     @property
     def fixed_bits(self) -> int:
         return sum(kind.bits for kind in self.fields.values() if not kind.varbit)
+
+    def type_of(self, name: str) -> FieldType:
+        return _ONE_BIT if name == VALID else self.fields[name]
 
     def all_fields(self) -> list[Field]:
         """In wire order, and then the validity bit."""
@@ -276,7 +285,7 @@ class Program:
     aliases: Mapping[str, Field] = field(default_factory=dict)
 
     def type_of(self, of: Field) -> FieldType:
-        return _ONE_BIT if of.name == VALID else self.headers[of.header].fields[of.name]
+        return self.headers[of.header].type_of(of.name)
 
     def bits(self, of: Field) -> int:
         return self.type_of(of).bits
@@ -288,6 +297,13 @@ class Program:
 
     def tables(self) -> dict[str, Table]:
         return {node.name: node for node in self.nodes() if isinstance(node, Table)}
+
+    def error_code(self, name: str) -> int:
+        """parser_error's value for one of `CORE_ERRORS`."""
+        if name in self.errors:
+            return self.errors[name]
+        missing = [core for core in CORE_ERRORS if core not in self.errors]
+        return max(self.errors.values(), default=-1) + 1 + missing.index(name)
 
     def intrinsic(self, name: str) -> Field | None:
         """The field that the switch calls, say, "intrinsic_metadata.mcast_grp", if the program has it."""

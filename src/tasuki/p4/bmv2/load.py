@@ -1,0 +1,169 @@
+"""Reads p4c's JSON into a `Program`. Whatever this returns can be written and run without a fault."""
+
+from collections.abc import Mapping
+
+from tasuki.errors import InputError, UnsupportedError
+from tasuki.p4.bmv2 import schema
+from tasuki.p4.bmv2.operands import Scope
+from tasuki.p4.bmv2.parser import read_parser
+from tasuki.p4.bmv2.pipelines import PipelineReader
+from tasuki.p4.bmv2.primitives import writable
+from tasuki.p4.expressions import VALID, Const, op, valid
+from tasuki.p4.faults import Document, Place, by_name, decode, find
+from tasuki.p4.limits import MAX_FIELD_BITS, MAX_FIELDS, MAX_HEADER_BITS
+from tasuki.p4.program import (
+    EGRESS_PORT,
+    EGRESS_SPEC,
+    INGRESS_PORT,
+    INSTANCE_TYPE,
+    PACKET_LENGTH,
+    STANDARD_METADATA,
+    Array,
+    Checksum,
+    FieldType,
+    Header,
+    Program,
+)
+from tasuki.p4.statements import Calculation, Literal
+
+
+def load_program(document: Document) -> Program:
+    """Raises `InputError` with the place at fault, or `UnsupportedError` with the feature's name."""
+    with Place("program"):
+        raw = decode(document, schema.Program)
+        _refuse_unsupported(raw)
+        headers = _headers(raw)
+        scope = Scope(headers, _stacks(raw, headers), _arrays(raw))
+        for calculation in by_name(raw.calculations, "calculation").values():
+            with Place("calculation", calculation.name):
+                scope.calculations[calculation.name] = scope.calculation(calculation)
+        pipelines, reader = by_name(raw.pipelines, "pipeline"), PipelineReader(raw, scope)
+        program = Program(
+            headers=headers,
+            parser=read_parser(find(by_name(raw.parsers, "parser"), "parser", "parser"), scope),
+            ingress=reader.read(find(pipelines, "ingress", "pipeline")),
+            egress=reader.read(find(pipelines, "egress", "pipeline")),
+            deparser=_deparser(find(by_name(raw.deparsers, "deparser"), "deparser", "deparser"), headers),
+            stacks=scope.stacks,
+            arrays=scope.arrays,
+            checksums=tuple(_checksum(checksum, scope) for checksum in raw.checksums),
+            errors=_errors(raw),
+            aliases={name: writable(scope.field(target), scope) for name, target in raw.field_aliases},
+        )
+        by_name(program.nodes(), "table or conditional")
+        _check_standard_metadata(program, scope)
+        scope.spend(0)
+        return program
+
+
+def _refuse_unsupported(raw: schema.Program) -> None:
+    if raw.header_unions:
+        raise UnsupportedError(f"the header union {raw.header_unions[0].name!r} is not supported")
+    if raw.extern_instances:
+        extern = raw.extern_instances[0]
+        raise UnsupportedError(f"the extern {extern.name!r} of type {extern.type!r} is not supported")
+
+
+def _check_standard_metadata(program: Program, scope: Scope) -> None:
+    for field in (INGRESS_PORT, EGRESS_SPEC, EGRESS_PORT, PACKET_LENGTH, INSTANCE_TYPE):
+        writable(scope.field(field), scope)
+    if not program.headers[STANDARD_METADATA].metadata:
+        raise InputError(f"{STANDARD_METADATA} must be metadata")
+
+
+def _headers(raw: schema.Program) -> dict[str, Header]:
+    layouts = {name: _layout(kind) for name, kind in by_name(raw.header_types, "header type").items()}
+    headers, field_count, bits = {}, 0, 0
+    for name, declared in by_name(raw.headers, "header").items():
+        with Place("header", name):
+            header = Header(name, find(layouts, declared.header_type, "header type"), declared.metadata)
+            if header.fixed_bits % 8 and not header.metadata:
+                raise InputError(f"its {header.fixed_bits} bits are not whole bytes")
+        headers[name] = header
+        field_count, bits = field_count + 1 + len(header.fields), bits + _most_bits(header)
+        if field_count > MAX_FIELDS or bits > MAX_HEADER_BITS:
+            raise InputError(f"the headers have more than {MAX_FIELDS} fields or {MAX_HEADER_BITS} bits")
+    return headers
+
+
+def _most_bits(header: Header) -> int:
+    return sum(kind.bits for kind in header.fields.values())
+
+
+def _layout(raw: schema.HeaderType) -> dict[str, FieldType]:
+    with Place("header type", raw.name):
+        declared = by_name(raw.fields, "field")
+        fixed = [field.bits for field in raw.fields if isinstance(field.bits, int)]
+        room = 8 * raw.max_length - sum(fixed) if raw.max_length else MAX_FIELD_BITS
+        if VALID in declared:
+            raise InputError(f"{VALID} cannot be declared")
+        if any(field.signed and (field.bits == "*" or field.bits < 2) for field in raw.fields):
+            raise InputError("a signed field needs a fixed width of at least two bits")
+        if len(fixed) < len(declared):
+            if raw.length_exp:
+                raise UnsupportedError("length_exp is not supported: compile the program with p4c")
+            if len(fixed) < len(declared) - 1 or not 0 <= room <= MAX_FIELD_BITS:
+                raise InputError(f"a header can have one varbit, of 0 to {MAX_FIELD_BITS} bits")
+    return {
+        name: FieldType(room, varbit=True)
+        if f.bits == "*"
+        else FieldType(f.bits, bool(f.signed), bool(f.saturating))
+        for name, f in declared.items()
+    }
+
+
+def _stacks(raw: schema.Program, headers: Mapping[str, Header]) -> dict[str, tuple[str, ...]]:
+    unclaimed = {header.id: headers[header.name] for header in raw.headers if not header.metadata}
+    stacks = {}
+    for name, stack in by_name(raw.header_stacks, "header stack").items():
+        with Place("header stack", name):
+            elements = []
+            for header_id in stack.header_ids:
+                elements.append(find(unclaimed, header_id, "header outside a stack with id"))
+                del unclaimed[header_id]
+            if len({tuple(element.fields.items()) for element in elements}) > 1:
+                raise InputError("its elements are of different types")
+        stacks[name] = tuple(element.name for element in elements)
+    return stacks
+
+
+def _arrays(raw: schema.Program) -> dict[str, Array]:
+    arrays = [Array(a.name, "register", a.size, a.bitwidth) for a in raw.register_arrays]
+    arrays += [Array(a.name, "counter", a.size) for a in raw.counter_arrays if not a.is_direct]
+    arrays += [Array(a.name, "meter", a.size) for a in raw.meter_arrays if not a.is_direct]
+    return by_name(arrays, "array")
+
+
+def _errors(raw: schema.Program) -> dict[str, int]:
+    errors = dict(raw.errors)
+    if len(set(errors.values())) != len(raw.errors):
+        raise InputError("two errors have the same name or code")
+    return errors
+
+
+def _deparser(raw: schema.Deparser, headers: Mapping[str, Header]) -> tuple[str, ...]:
+    with Place("deparser"):
+        if raw.primitives:
+            raise UnsupportedError(f"{raw.primitives[0].op!r:.120} is not supported here")
+        size = 0
+        for name in raw.order:
+            header = find(headers, name, "header")
+            if header.metadata:
+                raise UnsupportedError(f"emitting the metadata {name!r} is not supported")
+            if (size := size + _most_bits(header) + len(header.fields)) > MAX_HEADER_BITS:
+                raise InputError(f"it emits more than {MAX_HEADER_BITS} bits")
+    return tuple(raw.order)
+
+
+def _checksum(raw: schema.Checksum, scope: Scope) -> Checksum:
+    with Place("checksum", raw.name):
+        target = writable(scope.field(raw.target), scope)
+        condition = Const(1) if raw.if_cond is None else scope.expression(raw.if_cond)
+        if raw.type == "generic":
+            calculation = find(scope.calculations, raw.calculation, "calculation")
+        else:
+            fields = scope.headers[target.header].all_fields()[:-1]
+            calculation = Calculation("csum16", tuple(Literal(0, 16) if f == target else f for f in fields))
+            condition = op("and", valid(target.header), condition)
+        scope.spend(len(calculation.inputs))
+    return Checksum(target, calculation, condition, raw.verify, raw.update)

@@ -1,0 +1,224 @@
+"""Reads actions, tables and conditionals, and puts each pipeline's nodes in program order."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+
+from tasuki.errors import InputError, UnsupportedError
+from tasuki.p4.bmv2 import schema
+from tasuki.p4.bmv2.operands import Scope
+from tasuki.p4.bmv2.primitives import read_body, writable
+from tasuki.p4.entries import Call, Entry, Masked, Match, Range, by_precedence
+from tasuki.p4.expressions import VALID
+from tasuki.p4.faults import Place, by_name, find, hexadecimal, shown
+from tasuki.p4.program import (
+    Action,
+    ByAction,
+    ByHit,
+    Conditional,
+    DirectMeter,
+    Key,
+    MatchKind,
+    Node,
+    Parameter,
+    Pipeline,
+    Table,
+)
+from tasuki.p4.statements import Calculation
+
+_KINDS: dict[str, MatchKind] = {
+    "exact": "exact",
+    "valid": "exact",
+    "lpm": "lpm",
+    "ternary": "ternary",
+    "optional": "ternary",
+    "range": "range",
+}
+
+
+class PipelineReader:
+    """Reads each action once, when a table first uses it: one that nothing runs cannot be at fault."""
+
+    def __init__(self, raw: schema.Program, scope: Scope) -> None:
+        self._scope = scope
+        self._raw_actions = {action.id: action for action in raw.actions}
+        if len(self._raw_actions) != len(raw.actions):
+            raise InputError("two actions have the same id")
+        self._action_ids = {action.name: action.id for action in raw.actions}
+        self._actions: dict[int, tuple[Action, int]] = {}
+        self._direct_counters = {array.binding: array.name for array in raw.counter_arrays if array.is_direct}
+        self._direct_meters = {array.name: array for array in raw.meter_arrays if array.is_direct}
+
+    def read(self, raw: schema.Pipeline) -> Pipeline:
+        nodes: list[Node] = []
+        profiles = by_name(raw.action_profiles, "action profile")
+        for table in raw.tables:
+            with Place("table", table.name):
+                nodes.append(self._table(table, profiles))
+        for test in raw.conditionals:
+            with Place("conditional", test.name):
+                condition = self._scope.expression(test.expression)
+                nodes.append(Conditional(test.name, condition, test.true_next, test.false_next))
+        for call in raw.action_calls:
+            with Place("action call", call.name):
+                action = self._action(call.action_id)
+                default = _call(schema.Call(call.action_id), {call.action_id: action})
+                nodes.append(Table(call.name, (), (action,), default, call.next_node, const_default=True))
+        return Pipeline(
+            raw.init_table, in_program_order(raw.init_table, by_name(nodes, "table or conditional"))
+        )
+
+    def _action(self, action_id: int) -> Action:
+        scope = self._scope
+        if action_id in self._actions:
+            action, parts = self._actions[action_id]
+            scope.spend(parts)
+            return action
+        raw, before = find(self._raw_actions, action_id, "action with id"), scope.parts
+        with Place("action", raw.name):
+            declared = by_name(raw.runtime_data, "parameter").values()
+            scope.parameter_count = len(declared)
+            body = read_body(raw.primitives, scope)
+            scope.parameter_count = 0
+            scope.spend(len(declared) + len(raw.primitives))
+        action = Action(raw.name, tuple(Parameter(p.name, p.bitwidth) for p in declared), body)
+        self._actions[action_id] = action, scope.parts - before
+        return action
+
+    def _table(self, raw: schema.Table, profiles: Mapping[str, schema.Profile]) -> Table:
+        ids = raw.action_ids or [find(self._action_ids, name, "action") for name in raw.actions]
+        actions = {action_id: self._action(action_id) for action_id in ids}
+        by_name(actions.values(), "action")
+        keys = tuple(map(self._key, raw.key))
+        if sum(key.kind == "lpm" for key in keys) > 1:
+            raise InputError("it has more than one lpm key")
+        if raw.max_size is None and not raw.entries:
+            raise InputError("it has no max_size")
+        default = _call(raw.default_entry, actions) if raw.default_entry else None
+        table = Table(
+            name=raw.name,
+            keys=keys,
+            actions=tuple(actions.values()),
+            default=default,
+            next=_next(raw, [action.name for action in actions.values()], has_default=default is not None),
+            max_size=max(raw.max_size or 0, len(raw.entries)),
+            const_default=bool(raw.default_entry and raw.default_entry.action_const),
+            selector=self._selector(raw, profiles),
+            direct_counter=self._direct_counters.get(raw.name, raw.name if raw.with_counters else None),
+            direct_meter=self._direct_meter(raw.direct_meters),
+        )
+        if table.selector and (raw.entries or table.const_default):
+            raise InputError("a table with a selector can have neither const entries nor a const default")
+        return (
+            replace(table, const_entries=self._const_entries(raw.entries, table, actions))
+            if raw.entries
+            else table
+        )
+
+    def _key(self, raw: schema.Key) -> Key:
+        field = self._scope.field((raw.target, VALID) if isinstance(raw.target, str) else raw.target)
+        kind = self._scope.type_of(field)
+        if kind.varbit:
+            raise UnsupportedError(f"matching on the varbit {field} is not supported")
+        name = raw.name or (raw.target if isinstance(raw.target, str) else str(field))
+        mask = None if raw.mask is None else hexadecimal(raw.mask) % (1 << kind.bits)
+        return Key(name, field, _KINDS[raw.match_type], mask)
+
+    def _selector(self, raw: schema.Table, profiles: Mapping[str, schema.Profile]) -> Calculation | None:
+        """A profile without a selector only shares action data, which no packet can tell."""
+        if raw.type != "indirect_ws":
+            return None
+        selector = raw.selector or find(profiles, raw.action_profile, "action profile").selector
+        if selector is None:
+            raise InputError(f"action profile {shown(raw.action_profile)} has no selector")
+        self._scope.spend(len(selector.input))
+        return self._scope.calculation(selector)
+
+    def _direct_meter(self, name: str | None) -> DirectMeter | None:
+        if name is None:
+            return None
+        target = self._scope.field(find(self._direct_meters, name, "direct meter").result_target)
+        return DirectMeter(name, writable(target, self._scope))
+
+    def _const_entries(
+        self, raw: Sequence[schema.Entry], table: Table, actions: Mapping[int, Action]
+    ) -> tuple[Entry, ...]:
+        """In the JSON the lower priority wins. In the model the higher does, as in P4Runtime."""
+        rows: dict[tuple[Match, ...], Call] = {}
+        for number, entry in sorted(enumerate(raw), key=lambda pair: pair[1].priority):
+            with Place("const entry", number):
+                if len(entry.match_key) != len(table.keys) or not table.keys:
+                    raise InputError(
+                        f"it has {len(entry.match_key)} keys, and the table has {len(table.keys)}"
+                    )
+                match = tuple(
+                    _const_match(given, key, self._scope.type_of(key.field).bits)
+                    for given, key in zip(entry.match_key, table.keys, strict=True)
+                )
+                rows.setdefault(match, _call(entry.action_entry, actions))
+        priorities = table.has_priorities
+        entries = (
+            Entry(m, (call,), len(rows) - rank if priorities else 0)
+            for rank, (m, call) in enumerate(rows.items())
+        )
+        return by_precedence(entries, priorities=priorities)
+
+
+def _call(raw: schema.Call, actions: Mapping[int, Action]) -> Call:
+    action = find(actions, raw.action_id, "action of this table with id")
+    if len(raw.action_data) != len(action.parameters):
+        raise InputError(
+            f"{action.name!r} takes {len(action.parameters)} arguments, and has {len(raw.action_data)}"
+        )
+    return Call(action.name, tuple(map(hexadecimal, raw.action_data)))
+
+
+def _const_match(raw: schema.Match, key: Key, bits: int) -> Match:
+    if _KINDS.get(raw.match_type) != key.kind:
+        raise InputError(f"key {key.name!r} is {key.kind}, and not {shown(raw.match_type)}")
+    ones = (1 << bits) - 1
+    visible = ones if key.mask is None else key.mask
+    if key.kind == "range":
+        return Range(hexadecimal(raw.start) & visible, max(0, min(hexadecimal(raw.end), ones)))
+    mask = ones
+    if key.kind == "ternary" and raw.mask is not None:
+        mask &= hexadecimal(raw.mask)
+    elif key.kind == "lpm":  # simple_switch counts a const entry's prefix from the top of the first byte
+        mask &= -1 << max(0, -(-bits // 8) * 8 - raw.prefix_length)
+    value = int(raw.key) if isinstance(raw.key, bool) else hexadecimal(raw.key)
+    return Masked(value & mask & visible, mask)
+
+
+def _next(raw: schema.Table, actions: Sequence[str], *, has_default: bool) -> str | ByHit | ByAction | None:
+    targets = raw.next_tables
+    if "__HIT__" in targets or "__MISS__" in targets:
+        hit, miss = (find(targets, outcome, "next table for") for outcome in ("__HIT__", "__MISS__"))
+        return hit if hit == miss else ByHit(hit, miss)
+    pairs = tuple((action, find(targets, action, "next table for action")) for action in actions)
+    distinct = {target for _, target in pairs} | (set() if has_default else {raw.base_default_next})
+    return (
+        distinct.pop()
+        if len(distinct) == 1
+        else ByAction(pairs, None if has_default else raw.base_default_next)
+    )
+
+
+def in_program_order(start: str | None, nodes: Mapping[str, Node]) -> dict[str, Node]:
+    """The reachable nodes, each before its successors, and a first branch before a second."""
+    finished: dict[str, Node] = {}
+    path: dict[str, list[str | None]] = {}  # in order from the start, with the successors left to visit
+
+    def enter(name: str | None) -> None:
+        if name in path:
+            raise InputError(f"the control flow has a cycle through {shown(name)}")
+        if name is not None and name not in finished:
+            path[name] = list(find(nodes, name, "table or conditional").successors)
+
+    enter(start)
+    while path:
+        name = next(reversed(path))
+        if path[name]:
+            with Place("after", name):
+                enter(path[name].pop())
+        else:
+            finished[name] = nodes[path.popitem()[0]]
+    return dict(reversed(finished.items()))

@@ -1,0 +1,96 @@
+"""Errors that name their place, such as "table 'acl': action 'deny': there is no field 'ipv4.tll'"."""
+
+import difflib
+from collections.abc import Iterable, Mapping
+from types import TracebackType
+from typing import Any, Protocol, TypeVar
+
+import msgspec
+
+from tasuki.errors import InputError
+from tasuki.p4.limits import MAX_DOCUMENT_BYTES, MAX_FIELD_BITS
+
+Document = bytes | Mapping[str, Any]
+T = TypeVar("T")
+_SHOWN_LENGTH = 120
+_CANDIDATES = 2000
+
+
+class Named(Protocol):
+    @property
+    def name(self) -> str: ...
+
+
+N = TypeVar("N", bound=Named)
+
+
+class Place:
+    """Puts itself in front of the message of an `InputError` raised inside it."""
+
+    def __init__(self, kind: str, name: str | int | None = None) -> None:
+        self._kind, self._name = kind, name
+
+    def __enter__(self) -> None:
+        return None
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
+        if isinstance(error, InputError):
+            place = self._kind if self._name is None else f"{self._kind} {shown(self._name)}"
+            error.args = (f"{place}: {error}",)
+
+
+def shown(value: object) -> str:
+    """A tenant's value, short enough for a message."""
+    if isinstance(value, int) and value.bit_length() > _SHOWN_LENGTH:
+        return f"a number of {value.bit_length()} bits"
+    text = repr(value)
+    return text if len(text) <= _SHOWN_LENGTH else f"{text[:_SHOWN_LENGTH]}..."
+
+
+def unknown(kind: str, name: object, known: Iterable[object]) -> InputError:
+    candidates = [c for c in known if isinstance(c, str) and len(c) <= _SHOWN_LENGTH][:_CANDIDATES]
+    nearest = []
+    if isinstance(name, str) and len(name) <= _SHOWN_LENGTH:
+        nearest = [c for c in candidates if c.endswith(f".{name}")] or difflib.get_close_matches(
+            name, candidates, 1
+        )
+    return InputError(
+        f"there is no {kind} {shown(name)}" + (f"; did you mean {nearest[0]!r}?" if nearest else "")
+    )
+
+
+def find(among: Mapping[Any, T], name: object, kind: str) -> T:
+    if isinstance(name, str | int) and name in among:
+        return among[name]
+    raise unknown(kind, name, among)
+
+
+def by_name(items: Iterable[N], kind: str) -> dict[str, N]:
+    found: dict[str, N] = {}
+    for item in items:
+        if item.name in found:
+            raise InputError(f"{kind} {shown(item.name)} is defined twice")
+        found[item.name] = item
+    return found
+
+
+def hexadecimal(text: object) -> int:
+    try:
+        if isinstance(text, str) and (value := int(text, 16)).bit_length() <= MAX_FIELD_BITS + 1:
+            return value
+    except ValueError:
+        pass
+    raise InputError(f"{shown(text)} is not a hexadecimal number of at most {MAX_FIELD_BITS} bits")
+
+
+def decode(document: Document, schema: type[T]) -> T:
+    """A mapping goes by way of JSON, so that both forms are held to the same rules and bounds."""
+    try:
+        text = document if isinstance(document, bytes) else msgspec.json.encode(dict(document))
+        if len(text) > MAX_DOCUMENT_BYTES:
+            raise InputError(f"it has {len(text)} bytes, and the limit is {MAX_DOCUMENT_BYTES}")
+        return msgspec.json.decode(text, type=schema)
+    except RecursionError:
+        raise InputError("it is nested too deeply") from None
+    except (msgspec.MsgspecError, TypeError, ValueError, OverflowError) as error:
+        raise InputError(str(error)[:500]) from None

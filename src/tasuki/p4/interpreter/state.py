@@ -1,0 +1,26 @@
+"""What outlives a packet."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from tasuki.p4.entries import Match
+
+# An array's cell, or for a direct counter or meter the match of the entry that was hit.
+Cell = tuple[str, int | tuple[Match, ...]]
+
+
+@dataclass(slots=True)
+class State:
+    """Sparse, so a huge array costs nothing: a cell that is absent is 0.
+
+    Cells go by the array's name, so one state can serve every segment of a program, or its next version.
+    `packets` and `octets` are what counters and meters have seen.
+    """
+
+    registers: dict[str, dict[int, int]] = field(default_factory=dict)
+    packets: Counter[Cell] = field(default_factory=Counter)
+    octets: Counter[Cell] = field(default_factory=Counter)
+
+    def count(self, cell: Cell, size_bytes: int) -> None:
+        self.packets[cell] += 1
+        self.octets[cell] += size_bytes

@@ -1,0 +1,160 @@
+"""Takes a packet through the steps that `tasuki.p4.program` lists."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from random import Random
+
+from tasuki.p4.access import MCAST_GRP
+from tasuki.p4.entries import Call, Entries, Entry
+from tasuki.p4.expressions import Field
+from tasuki.p4.interpreter.packet import GREEN, Packet
+from tasuki.p4.interpreter.parser import parse
+from tasuki.p4.interpreter.state import State
+from tasuki.p4.program import (
+    DROP_PORT,
+    EGRESS_PORT,
+    EGRESS_SPEC,
+    INGRESS_PORT,
+    INSTANCE_TYPE,
+    PACKET_LENGTH,
+    Conditional,
+    Pipeline,
+    Program,
+    Table,
+)
+
+_QUEUE_FIELDS = ("enq_timestamp", "enq_qdepth", "deq_timedelta", "deq_qdepth")
+
+
+@dataclass(frozen=True, slots=True)
+class Step:
+    """A node that ran. For a conditional, `hit` is its outcome. `values` are the fields afterwards."""
+
+    node: str
+    hit: bool
+    key: tuple[int, ...]
+    call: Call | None
+    values: Mapping[Field, int]
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    """`port` is None where the program dropped the packet.
+
+    `emitted` gives each deparsed header's size in bytes, in wire order. `trace` is empty unless asked for.
+    """
+
+    port: int | None
+    frame: bytes = b""
+    emitted: tuple[tuple[str, int], ...] = ()
+    trace: tuple[Step, ...] = ()
+
+    @property
+    def dropped(self) -> bool:
+        return self.port is None
+
+
+class Interpreter:
+    """One program with its entries. `state` is changed in place, and interpreters may share it."""
+
+    def __init__(
+        self,
+        program: Program,
+        entries: Entries | None = None,
+        *,
+        state: State | None = None,
+        random: Random | None = None,
+    ) -> None:
+        self.program = program
+        self.entries = entries or Entries()
+        self.state = state or State()
+        self._random = random or Random(0)
+
+    def process(self, port: int, frame: bytes, *, now_us: int = 0, trace: bool = False) -> Outcome:
+        """The switch takes no time and its queues are empty, so every timestamp is `now_us`."""
+        steps: list[Step] | None = [] if trace else None
+        packet = self._arrive(port, frame, now_us)
+        self._run(self.program.ingress, packet, steps)
+        out_port = packet.unsigned(EGRESS_SPEC)
+        if (
+            out_port == DROP_PORT
+            or packet.get_intrinsic(MCAST_GRP)
+            or packet.get_intrinsic("intrinsic_metadata.priority")
+        ):
+            return Outcome(None, trace=tuple(steps or ()))
+        self._queue(packet, out_port, now_us)
+        self._run(self.program.egress, packet, steps)
+        if packet.unsigned(EGRESS_SPEC) == DROP_PORT:
+            return Outcome(None, trace=tuple(steps or ()))
+        for checksum in self.program.checksums:
+            if checksum.update and packet.evaluate(checksum.condition):
+                packet.put(checksum.target, packet.calculate(checksum.calculation))
+        headers = [
+            (name, packet.header_bytes(name)) for name in self.program.deparser if packet.is_valid(name)
+        ]
+        out = (b"".join(data for _, data in headers) + packet.payload())[: packet.most_bytes]
+        return Outcome(out_port, out, tuple((name, len(data)) for name, data in headers), tuple(steps or ()))
+
+    def _arrive(self, port: int, frame: bytes, now_us: int) -> Packet:
+        packet = Packet(self.program, frame, self.state, self._random)
+        packet.put(INGRESS_PORT, port)
+        packet.put(PACKET_LENGTH, len(frame))
+        packet.put_intrinsic("intrinsic_metadata.ingress_global_timestamp", now_us)
+        error = parse(packet)
+        wrong = any(
+            packet.calculate(checksum.calculation) != packet.get(checksum.target)
+            for checksum in self.program.checksums
+            if checksum.verify
+            and packet.is_valid(checksum.target.header)
+            and packet.evaluate(checksum.condition)
+        )
+        packet.put_intrinsic("standard_metadata.parser_error", error)
+        packet.put_intrinsic("standard_metadata.checksum_error", int(wrong))
+        return packet
+
+    def _queue(self, packet: Packet, port: int, now_us: int) -> None:
+        packet.exited = False
+        packet.put(INSTANCE_TYPE, 0)
+        packet.put(EGRESS_PORT, port)
+        packet.put(EGRESS_SPEC, DROP_PORT + 1)  # which wraps to 0 in v1model's nine bits
+        packet.put(PACKET_LENGTH, packet.length_bytes)
+        packet.put_intrinsic("intrinsic_metadata.egress_global_timestamp", now_us)
+        if all(self.program.intrinsic(f"queueing_metadata.{name}") for name in _QUEUE_FIELDS):
+            for name in (*_QUEUE_FIELDS, "qid"):
+                packet.put_intrinsic(f"queueing_metadata.{name}", now_us if name == "enq_timestamp" else 0)
+
+    def _run(self, pipeline: Pipeline, packet: Packet, steps: list[Step] | None) -> None:
+        name = pipeline.start
+        while name is not None and not packet.exited:
+            node = pipeline.nodes[name]
+            key: tuple[int, ...] = ()
+            if isinstance(node, Conditional):
+                hit, call = bool(packet.evaluate(node.condition)), None
+                name = node.true_next if hit else node.false_next
+            else:
+                key = tuple(packet.unsigned(k.field) & (-1 if k.mask is None else k.mask) for k in node.keys)
+                entry = self._look_up(node, key)
+                hit, call = entry is not None, self._apply(node, entry, packet)
+                name = node.next_after(call.action if call else None, hit=hit)
+            if steps is not None:
+                steps.append(Step(node.name, hit, key, call, dict(packet.values)))
+
+    def _look_up(self, table: Table, key: tuple[int, ...]) -> Entry | None:
+        for entry in table.const_entries or self.entries.of(table.name).rows:
+            if all(match.matches(value) for match, value in zip(entry.match, key, strict=True)):
+                return entry
+        return None
+
+    def _apply(self, table: Table, entry: Entry | None, packet: Packet) -> Call | None:
+        if entry is None:
+            call = self.entries.of(table.name).default or table.default
+        else:
+            call = entry.calls[packet.calculate(table.selector) % len(entry.calls) if table.selector else 0]
+            if table.direct_counter is not None:
+                self.state.count((table.direct_counter, entry.match), len(packet.frame))
+            if table.direct_meter:
+                self.state.count((table.direct_meter.name, entry.match), len(packet.frame))
+                packet.put(table.direct_meter.target, GREEN)
+        if call:
+            packet.run(table.action(call.action).body, call.arguments)
+        return call

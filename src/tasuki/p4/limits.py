@@ -1,0 +1,17 @@
+"""Bounds on what a tenant may send, so that no program or packet can hang or exhaust whoever handles it.
+
+They are far above anything that fits a fabric. What merely does not fit is refused later, with figures.
+"""
+
+MAX_DOCUMENT_BYTES = 64 << 20
+MAX_NAME_LENGTH = 1024
+MAX_FIELD_BITS = 1 << 14
+MAX_FIELDS = 1 << 16
+MAX_HEADER_BITS = 1 << 20  # of all headers together, of what is deparsed, and of one hash's input
+MAX_STACK_SIZE = 256
+MAX_SIZE = (1 << 31) - 1  # of a table or an array, and the highest priority
+MAX_EXPRESSION_DEPTH = 160
+MAX_IF_DEPTH = 48
+MAX_PARTS = 2_000_000  # operands and statements, counting what is shared once for each use
+MAX_VALUE_BITS = 1 << 15  # a product or a left shift keeps this many low bits
+MAX_PARSER_STEPS = 1 << 14  # states and their steps for one packet, after which the error is ParserTimeout
