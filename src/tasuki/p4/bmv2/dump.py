@@ -197,7 +197,8 @@ class _Writer:
             written[array.kind].append({"name": name, "size": array.size, **more})
         direct_meters = {}
         for table in self._tables:
-            binding = {"is_direct": True, "binding": table.name, "size": table.max_size}
+            size = len(table.const_entries) or table.max_size  # what simple_switch takes for the table's
+            binding = {"is_direct": True, "binding": table.name, "size": size}
             if table.direct_counter is not None:
                 written["counter"].append({"name": table.direct_counter, **binding})
             if meter := table.direct_meter:

@@ -133,13 +133,14 @@ class Interpreter:
                 name = node.true_next if hit else node.false_next
             else:
                 key = tuple(packet.unsigned(k.field) & (-1 if k.mask is None else k.mask) for k in node.keys)
-                entry = self._look_up(node, key)
+                entry = self.look_up(node, key)
                 hit, call = entry is not None, self._apply(node, entry, packet)
                 name = node.next_after(call.action if call else None, hit=hit)
             if steps is not None:
                 steps.append(Step(node.name, hit, key, call, dict(packet.values)))
 
-    def _look_up(self, table: Table, key: tuple[int, ...]) -> Entry | None:
+    def look_up(self, table: Table, key: tuple[int, ...]) -> Entry | None:
+        """The entry that a key hits."""
         for entry in table.const_entries or self.entries.of(table.name).rows:
             if all(match.matches(value) for match, value in zip(entry.match, key, strict=True)):
                 return entry

@@ -1,0 +1,145 @@
+"""Runs packets through p4lang's simple_switch, the outside judge of what a BMv2 program means."""
+
+import json
+import os
+import shutil
+import struct
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from tasuki.p4 import Entries, Interpreter, Pipeline, Program, Table, dump_program
+
+Packets = Sequence[tuple[int, bytes]]
+
+BINARY = os.environ.get("SIMPLE_SWITCH") or shutil.which("simple_switch")
+MOST_PACKETS = 64  # its egress queues hold no more, and it reads its input all at once
+
+# Its control server listens on a fixed port of every address, so each run gets a network of its own.
+_ISOLATED = ["unshare", "--map-root-user", "--net"]
+_FILE_HEADER = struct.pack("=IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 1 << 16, 1)
+_RECORD = struct.Struct("=IIII")
+_POLL_S, _QUIET_POLLS, _TIMEOUT_S = 0.03, 8, 120
+
+
+def _can_run() -> bool:
+    if not BINARY or not shutil.which(_ISOLATED[0]):
+        return False
+    return subprocess.run([*_ISOLATED, "true"], capture_output=True, check=False).returncode == 0
+
+
+needs_simple_switch = pytest.mark.skipif(
+    not _can_run(), reason="needs simple_switch (on PATH or as $SIMPLE_SWITCH) and user namespaces"
+)
+
+
+class SwitchExitedError(Exception):
+    """simple_switch rejected the program, or aborted on a packet."""
+
+
+def run_program(program: Program, entries: Entries, packets: Packets, ports: Iterable[int]) -> Packets:
+    """What leaves a fresh switch that has `ports`: by port, and within a port in order."""
+    return run_document(dump_program(with_const_entries(program, entries)), packets, ports)
+
+
+def interpret(program: Program, entries: Entries, packets: Packets) -> Packets:
+    """What `run_program` should return, if it is given every port."""
+    interpreter = Interpreter(program, entries)
+    outcomes = [interpreter.process(port, frame) for port, frame in packets]
+    return sorted(((o.port, o.frame) for o in outcomes if o.port is not None), key=lambda sent: sent[0])
+
+
+def with_const_entries(program: Program, entries: Entries) -> Program:
+    """Builds the entries in, which spares a controller. It cannot express a group of several actions."""
+
+    def fill(table: Table) -> Table:
+        held = entries.of(table.name)
+        if any(len(row.calls) > 1 for row in held.rows):
+            raise ValueError(f"{table.name} has a group of several actions")
+        rows = table.const_entries or held.rows
+        return replace(table, default=held.default or table.default, const_entries=rows, selector=None)
+
+    def filled(pipeline: Pipeline) -> Pipeline:
+        nodes = {
+            name: fill(node) if isinstance(node, Table) else node for name, node in pipeline.nodes.items()
+        }
+        return Pipeline(pipeline.start, nodes)
+
+    return replace(program, ingress=filled(program.ingress), egress=filled(program.egress))
+
+
+def run_document(document: bytes, packets: Packets, ports: Iterable[int]) -> Packets:
+    if len(packets) > MOST_PACKETS:
+        raise ValueError(f"one run takes at most {MOST_PACKETS} packets")
+    inputs = dict.fromkeys(sorted({*ports, *(port for port, _ in packets)}), _FILE_HEADER)
+    for number, (port, frame) in enumerate(packets):
+        inputs[port] += _RECORD.pack(1, number, len(frame), len(frame)) + frame
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        (folder / "program.json").write_text(json.dumps(_with_cleared_headers(json.loads(document))))
+        for port, capture in inputs.items():
+            (folder / f"{port}_in.pcap").write_bytes(capture)
+        _run_until_quiet(folder, [f"--interface={port}@{port}" for port in inputs])
+        return [(port, frame) for port in inputs for frame in _frames(folder / f"{port}_out.pcap")]
+
+
+def _with_cleared_headers(document: dict) -> dict:
+    """simple_switch leaves an earlier packet's values in invalid headers, where the contract says 0."""
+    steps = [
+        {
+            "op": "primitive",
+            "parameters": [{"op": name, "parameters": [{"type": "header", "value": h["name"]}]}],
+        }
+        for h in document["headers"]
+        if not h["metadata"]
+        for name in ("add_header", "remove_header")
+    ]
+    parser = document["parsers"][0]
+    onward = {"type": "default", "next_state": parser["init_state"]}
+    unused_id = max(state["id"] for state in parser["parse_states"]) + 1
+    parser["parse_states"].append(
+        {"name": "$clear", "id": unused_id, "parser_ops": steps, "transitions": [onward]}
+    )
+    parser["init_state"] = "$clear"
+    return document
+
+
+def _run_until_quiet(folder: Path, interfaces: list[str]) -> None:
+    """It does not exit at the end of its input. It is done when its workers are up and all stay asleep."""
+    command = [*_ISOLATED, BINARY, "--use-files=0", *interfaces, "program.json"]
+    log = folder / "log"
+    with (
+        log.open("wb") as output,
+        subprocess.Popen(command, cwd=folder, stdout=output, stderr=output) as switch,
+    ):
+        try:
+            quiet, deadline = 0, time.monotonic() + _TIMEOUT_S
+            while quiet < _QUIET_POLLS:
+                time.sleep(_POLL_S)
+                if switch.poll() is not None or time.monotonic() > deadline:
+                    raise SwitchExitedError(log.read_text(errors="replace")[-600:])
+                quiet = quiet + 1 if _is_asleep(switch.pid) else 0
+        finally:
+            switch.kill()
+
+
+def _is_asleep(pid: int) -> bool:
+    try:
+        threads = [status.read_text() for status in Path(f"/proc/{pid}/task").glob("*/status")]
+    except OSError:
+        return False
+    return len(threads) > 6 and all("State:\tS" in status for status in threads)
+
+
+def _frames(capture: Path) -> list[bytes]:
+    rest, frames = capture.read_bytes()[len(_FILE_HEADER) :], []
+    while rest:
+        end = _RECORD.size + _RECORD.unpack_from(rest)[2]
+        frames.append(rest[_RECORD.size : end])
+        rest = rest[end:]
+    return frames
