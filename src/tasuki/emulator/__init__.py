@@ -1,0 +1,1 @@
+"""Switch and endpoint processes, and the traffic generator."""

@@ -1,0 +1,158 @@
+"""The native machine's instruction set, and an assembler for it.
+
+The machine has 65,536 slots of 64 bits. Fields, constants and temporaries all live in slots, so an
+instruction is one word, `opcode d a b`, with no addressing modes. Below, a, b and d stand for those
+slots' contents, and #b for the number itself. Results of arithmetic are cut to the instruction's `bits`.
+"""
+
+import enum
+from array import array
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from tasuki.emulator.engine.memory import WORD_BITS
+from tasuki.errors import UnsupportedError
+
+SLOT_COUNT = 1 << 16
+NO_PORT = 0xFFFF
+
+# The caller fills in PORT, LENGTH (bytes) and NOW (microseconds). At the end PORT is where the output
+# goes, CARRIED how many of its bytes are carried values, and LIMIT the length that it is cut to.
+ZERO, PORT, LENGTH, NOW, CURSOR, CARRIED, LIMIT, _FIRST_VARIABLE = range(8)
+FIRST_ARGUMENT = 32_768
+_FIRST_TEMPORARY = 36_864
+FIRST_CONSTANT = 45_056
+_MAX_INSTRUCTIONS = 1 << 24
+
+
+class Opcode(enum.IntEnum):
+    """In the order of native/machine.c."""
+
+    END = 0
+    ADD = enum.auto()
+    SUBTRACT = enum.auto()
+    MULTIPLY = enum.auto()
+    DIVIDE = enum.auto()  # unsigned, like MODULO, and 0 where b is 0
+    MODULO = enum.auto()
+    AND = enum.auto()
+    OR = enum.auto()
+    XOR = enum.auto()
+    SHIFT_LEFT = enum.auto()  # b may be 64 or more, in all three shifts
+    SHIFT_RIGHT = enum.auto()
+    SHIFT_SIGNED = enum.auto()
+    EQUAL = enum.auto()
+    UNEQUAL = enum.auto()
+    LESS = enum.auto()  # unsigned
+    MOVE_IF = enum.auto()  # d = a if b is not 0
+    DEPOSIT = enum.auto()  # `bits` bits of d, from bit #b up, = a
+    JUMP_EQUAL = enum.auto()  # these three compare a with b, and hold an address in place of d
+    JUMP_UNEQUAL = enum.auto()
+    JUMP_LESS = enum.auto()
+    JUMP_TO = enum.auto()  # to address a
+    LOOKUP = enum.auto()  # the slots from d on = the data of the winning row of table #b
+    FETCH = enum.auto()  # d = word a + #b of the bank
+    LOAD = enum.auto()  # d = word a of region #b
+    STORE = enum.auto()  # word a of region #b = d
+    MARK = enum.auto()  # notes a write to cell a in region #b, which is a `Cells.marks`
+    COUNT = enum.auto()  # adds a packet of d bytes to cell a of region #b
+    TAKE = enum.auto()  # the slots from d on = b bits of the frame from bit a, left-aligned
+    PUT = enum.auto()  # appends the leading b bits of the slots from a on to the output
+    PUT_SLICE = enum.auto()  # appends `bits` bits of a, skipping its leading #b
+    PUT_PAYLOAD = enum.auto()  # pads the output to a byte, and appends the frame from CURSOR, up to LIMIT
+    CRC = enum.auto()  # d = a reflected CRC of the output, from state a, by the table in the slots from b
+    SUM16 = enum.auto()  # d = the ones' complement sum of the output's 16-bit words
+    XOR32 = enum.auto()  # d = the exclusive or of its 32-bit words
+    IDENTITY = enum.auto()  # d = its first eight bytes; this and the three above empty the output
+    RANDOM = enum.auto()
+    ESCAPE = enum.auto()  # d = Python function #b of the output, which is emptied
+
+
+Escape = Callable[[bytes], int]
+
+
+@dataclass(eq=False, slots=True)
+class Label:
+    address: int = -1
+
+
+class Assembler:
+    """Collects instructions, and hands out slots. Variables start each packet as 0."""
+
+    def __init__(self) -> None:
+        self.constants = array("Q")
+        self.escapes: list[Escape] = []
+        self.variable_count = _FIRST_VARIABLE
+        self._code: list[int] = []
+        self._jumps: list[tuple[int, Label]] = []
+        self._constant_slots: dict[tuple[int, ...], int] = {(0,): ZERO}
+        self._next_temporary = _FIRST_TEMPORARY
+        self._placed_at = 0
+
+    def variables(self, count: int = 1) -> int:
+        first = self.variable_count
+        self.variable_count = _within(first + count, FIRST_ARGUMENT, "words of fields")
+        return first
+
+    def arguments(self, count: int) -> range:
+        """Where a lookup leaves its row's data. All tables share these."""
+        return range(FIRST_ARGUMENT, _within(FIRST_ARGUMENT + count, _FIRST_TEMPORARY, "action data"))
+
+    def temporaries(self, count: int = 1) -> int:
+        first = self._next_temporary
+        self._next_temporary = _within(first + count, FIRST_CONSTANT, "operations in one statement")
+        return first
+
+    def release_temporaries(self) -> None:
+        self._next_temporary = _FIRST_TEMPORARY
+
+    def constant(self, *words: int) -> int:
+        """The first of consecutive slots that hold these."""
+        if words not in self._constant_slots:
+            self._constant_slots[words] = FIRST_CONSTANT + len(self.constants)
+            self.constants.extend(words)
+            _within(FIRST_CONSTANT + len(self.constants), SLOT_COUNT, "constants")
+        return self._constant_slots[words]
+
+    def escape(self, function: Escape) -> int:
+        self.escapes.append(function)
+        return _within(len(self.escapes), SLOT_COUNT, "operations on wide values") - 1
+
+    def emit(self, opcode: Opcode, d: int = 0, a: int = 0, b: int = 0, bits: int = WORD_BITS) -> int:
+        """Returns d, so that a result can be used at once."""
+        self._code.append(opcode | (WORD_BITS - bits) << 8 | d << 16 | a << 32 | b << 48)
+        return d
+
+    def move(self, target: int, source: int) -> int:
+        return target if target == source else self.emit(Opcode.OR, target, source, ZERO)
+
+    def move_all(self, targets: Sequence[int], sources: Sequence[int]) -> None:
+        for target, source in zip(targets, sources, strict=True):
+            self.move(target, source)
+
+    def jump(self, to: Label, opcode: Opcode = Opcode.JUMP_EQUAL, a: int = ZERO, b: int = ZERO) -> None:
+        """With no condition given, always."""
+        self._jumps.append((len(self._code), to))
+        self.emit(opcode, 0, a, b)
+
+    def place(self, label: Label) -> None:
+        """Drops a jump to the very next instruction."""
+        if (
+            self._jumps
+            and self._jumps[-1] == (len(self._code) - 1, label)
+            and self._placed_at < len(self._code)
+        ):
+            del self._jumps[-1], self._code[-1]
+        label.address = self._placed_at = len(self._code)
+
+    def finish(self) -> "array[int]":
+        _within(len(self._code), _MAX_INSTRUCTIONS, "instructions")
+        code = array("Q", self._code)
+        for at, label in self._jumps:
+            code[at] |= (label.address >> 16) << 8 | (label.address & 0xFFFF) << 16
+        return code
+
+
+def _within(used: int, limit: int, what: str) -> int:
+    if used > limit:
+        raise UnsupportedError(f"The program has more {what} than a switch can run.")
+    return used

@@ -1,0 +1,262 @@
+"""Unbounded integers on a machine of 64-bit words.
+
+Nothing is computed at its full width. A user asks for a *window* of a value: up to 64 bits, from any
+position, of its endless two's complement form. Each operator works out which windows it needs of its
+operands, so `(a + b) & 0xFF` is one instruction, and a slice of an IPv6 address reads one word.
+
+What has no cheap form, such as the upper words of a product, escapes to Python's integers.
+"""
+
+from functools import partial, reduce
+
+from tasuki.emulator.engine.bytecode import ZERO, Assembler, Label, Opcode
+from tasuki.emulator.engine.codegen.values import (
+    Applied,
+    Number,
+    Piece,
+    Stored,
+    Value,
+    apply,
+    fits_signed,
+    fits_unsigned,
+)
+from tasuki.emulator.engine.memory import WORD_BITS, WORD_MASK
+from tasuki.p4 import COMPARISONS, CONNECTIVES, apply_operator
+from tasuki.p4.limits import MAX_VALUE_BITS
+
+_WIDEST_UNROLLED_BITS = 1024
+_BITWISE = {"&": Opcode.AND, "|": Opcode.OR, "^": Opcode.XOR}
+_WRAPPING = {"+": Opcode.ADD, "-": Opcode.SUBTRACT, "*": Opcode.MULTIPLY}
+_UNSIGNED = {"/": Opcode.DIVIDE, "%": Opcode.MODULO, ">>": Opcode.SHIFT_RIGHT}
+
+
+class Arithmetic:
+    """Emits the code for values. Windows are remembered until `forget`, so shared parts run once."""
+
+    def __init__(self, code: Assembler) -> None:
+        self._code = code
+        self._known: dict[tuple[Value, int, int], int] = {}
+
+    def forget(self) -> None:
+        """To be called wherever a slot may have changed, or control may arrive from elsewhere."""
+        self._known.clear()
+        self._code.release_temporaries()
+
+    def window(self, value: Value, low: int = 0, bits: int = WORD_BITS) -> int:
+        """A slot that holds `value >> low` cut to `bits`. It may be a field's own, so it is only read."""
+        key = (value, low, bits)
+        if (slot := self._known.get(key)) is None:
+            slot = self._known[key] = self._window(value, low, bits, None)
+        return slot
+
+    def assign(self, target: Stored, value: Value) -> None:
+        """Wraps the value to the target's width."""
+        if len(target.pieces) != 1:
+            # The value may be made from the target, so all of it is computed before any is written.
+            words = [self._into(self._code.temporaries(), value, low, p.bits) for low, p in target.placed()]
+            for piece, word in zip(target.pieces, words, strict=True):
+                self._code.emit(Opcode.DEPOSIT, piece.slot, word, piece.shift, piece.bits)
+        elif (piece := target.pieces[0]).alone:
+            self._into(piece.slot, value, 0, piece.bits)
+        else:
+            self._code.emit(Opcode.DEPOSIT, piece.slot, self.window(value), piece.shift, piece.bits)
+        self.forget()
+
+    def jump_unless(self, condition: Value, to: Label) -> None:
+        match condition:
+            case Number(value) if value:
+                return
+            case Applied("and", (first, second)):
+                self.jump_unless(first, to)
+                self.jump_unless(second, to)
+            case Applied("==" | "!=" as operator, (a, b)) if fits_unsigned(a) and fits_unsigned(b):
+                opcode = Opcode.JUMP_UNEQUAL if operator == "==" else Opcode.JUMP_EQUAL
+                self._code.jump(to, opcode, self.window(a), self.window(b))
+            case Applied("<", (a, Number(limit))) if limit > 0:
+                self.jump_unless(apply("<=", a, limit - 1), to)
+            case Applied("<=", (a, b)) if fits_unsigned(a) and fits_unsigned(b):
+                self._code.jump(to, Opcode.JUMP_LESS, self.window(b), self.window(a))
+            case _:
+                self._code.jump(to, Opcode.JUMP_EQUAL, self._nonzero(condition), ZERO)
+        self.forget()
+
+    def put(self, piece: Piece) -> None:
+        """Appends a piece to the output."""
+        self._code.emit(Opcode.PUT_SLICE, 0, piece.slot, WORD_BITS - piece.shift - piece.bits, piece.bits)
+
+    def _into(self, slot: int, value: Value, low: int, bits: int) -> int:
+        return self._code.move(slot, self._window(value, low, bits, slot))
+
+    def _emit(self, opcode: Opcode, a: int, b: int, bits: int = WORD_BITS, into: int | None = None) -> int:
+        return self._code.emit(opcode, self._code.temporaries() if into is None else into, a, b, bits)
+
+    def _window(self, value: Value, low: int, bits: int, into: int | None) -> int:
+        """Only the last instruction may write `into`, which an operand may be."""
+        if isinstance(value, Number):
+            word = value.value >> low if low >= 0 else value.value << min(-low, WORD_BITS)
+            return self._code.constant(word & (1 << bits) - 1)
+        if low + bits <= 0 or (low >= value.bits and not value.signed):
+            return ZERO
+        if low < 0:
+            return self._emit(Opcode.SHIFT_LEFT, self.window(value), self._code.constant(-low), bits, into)
+        if isinstance(value, Stored):
+            return self._read(value, low, bits, into)
+        if value.operator in COMPARISONS or value.operator in CONNECTIVES:
+            return self._truth(value, into)
+        slot = self._bit_by_bit(value, low, bits, into)
+        if slot is None:
+            slot = (self._upper(value, low, bits, into)) if low else self._lowest(value, bits, into)
+        return self._escape(value, low, bits) if slot is None else slot
+
+    def _read(self, stored: Stored, low: int, bits: int, into: int | None) -> int:
+        parts = []
+        for position, piece in stored.placed():
+            start, end = max(low, position), min(low + bits, position + piece.bits)
+            if start >= end:
+                continue
+            part = piece.slot
+            if not piece.alone or end - start < piece.bits:
+                shift = self._code.constant(piece.shift + start - position)
+                last = into if len(stored.pieces) == 1 else None
+                part = self._emit(Opcode.SHIFT_RIGHT, part, shift, end - start, last)
+            if start > low:
+                part = self._emit(Opcode.SHIFT_LEFT, part, self._code.constant(start - low))
+            parts.append(part)
+        return reduce(partial(self._emit, Opcode.OR), parts)
+
+    def _bit_by_bit(self, value: Applied, low: int, bits: int, into: int | None) -> int | None:
+        """Operators whose every window is made from one window of each operand."""
+        match value.operator, value.operands:
+            case "&", (inner, Number(mask)) if _is_all_ones(kept := mask >> low & (1 << bits) - 1):
+                return self._window(inner, low, kept.bit_length(), into) if kept else ZERO
+            case "&" | "|" | "^", (a, b):
+                return self._emit(
+                    _BITWISE[value.operator], self.window(a, low), self.window(b, low), bits, into
+                )
+            case "~", (a,):
+                return self._emit(Opcode.XOR, self.window(a, low), self._code.constant(WORD_MASK), bits, into)
+            case "<<" | ">>", (a, Number(count)) if value.bits < MAX_VALUE_BITS:
+                return self._window(a, low + count if value.operator == ">>" else low - count, bits, into)
+            case "?", (condition, then, otherwise):
+                chosen = self._into(self._code.temporaries(), otherwise, low, bits)
+                return self._emit(
+                    Opcode.MOVE_IF, self.window(then, low, bits), self._nonzero(condition), into=chosen
+                )
+        return None
+
+    def _lowest(self, value: Applied, bits: int, into: int | None) -> int | None:
+        a, b = value.operands
+        if value.operator in _WRAPPING:
+            opcode = _WRAPPING[value.operator]
+        elif value.operator in _UNSIGNED and fits_unsigned(a) and fits_unsigned(b):
+            opcode = _UNSIGNED[value.operator]
+        elif value.operator == "<<" and fits_unsigned(b):
+            opcode = Opcode.SHIFT_LEFT
+        elif value.operator == ">>" and fits_signed(a) and fits_unsigned(b):
+            opcode = Opcode.SHIFT_SIGNED
+        else:
+            return None
+        return self._emit(opcode, self.window(a), self.window(b), bits, into)
+
+    def _upper(self, value: Applied, low: int, bits: int, into: int | None) -> int | None:
+        if fits_unsigned(value) or fits_signed(value):
+            opcode = Opcode.SHIFT_SIGNED if value.signed else Opcode.SHIFT_RIGHT
+            return self._emit(
+                opcode, self.window(value), self._code.constant(min(low, WORD_BITS)), bits, into
+            )
+        if value.operator not in ("+", "-") or low > _WIDEST_UNROLLED_BITS:
+            return None
+        a, b = value.operands
+        below = (1 << low) - 1
+        # A sum carries where a's lower bits pass what b's leave room for, and a difference borrows.
+        if value.operator == "+":
+            carry = self._less(apply("&", apply("~", b), below), apply("&", a, below))
+        else:
+            carry = self._less(apply("&", a, below), apply("&", b, below))
+        opcode = _WRAPPING[value.operator]
+        return self._emit(
+            opcode, self._emit(opcode, self.window(a, low), self.window(b, low)), carry, bits, into
+        )
+
+    def _truth(self, value: Applied, into: int | None) -> int:
+        a, b = value.operands[0], value.operands[-1]
+        if max(a.bits, b.bits) > _WIDEST_UNROLLED_BITS:
+            return self._escape(value, 0, 1)
+        match value.operator:
+            case "==" | "!=":
+                opcode = Opcode.EQUAL if value.operator == "==" else Opcode.UNEQUAL
+                if fits_unsigned(a) and fits_unsigned(b):
+                    return self._emit(opcode, self.window(a), self.window(b), into=into)
+                return self._emit(opcode, self._nonzero(apply("^", a, b)), ZERO, into=into)
+            case "<" | ">":
+                return self._less(a, b) if value.operator == "<" else self._less(b, a)
+            case "<=" | ">=":
+                opposite = self._less(b, a) if value.operator == "<=" else self._less(a, b)
+                return self._emit(Opcode.EQUAL, opposite, ZERO, into=into)
+            case "not":
+                return self._emit(Opcode.EQUAL, self._nonzero(a), ZERO, into=into)
+            case connective:
+                opcode = Opcode.AND if connective == "and" else Opcode.OR
+                return self._emit(opcode, self._bit(a), self._bit(b), into=into)
+
+    def _bit(self, value: Value) -> int:
+        word = self._nonzero(value)
+        return word if value.bits <= 1 and not value.signed else self._emit(Opcode.UNEQUAL, word, ZERO)
+
+    def _nonzero(self, value: Value) -> int:
+        """A word that is 0 only if the value is."""
+        if value.bits > _WIDEST_UNROLLED_BITS:
+            return self._escape(apply("!=", value, 0), 0, 1)
+        lows = range(0, max(1, value.bits + value.signed), WORD_BITS)
+        return reduce(partial(self._emit, Opcode.OR), [self.window(value, low) for low in lows])
+
+    def _less(self, a: Value, b: Value) -> int:
+        """Word by word from the lowest, each that differs overruling those below it."""
+        signed = a.signed or b.signed
+        lows = range(0, max(a.bits, b.bits, 1) + signed, WORD_BITS)
+        result = self._code.temporaries()
+        for low in lows:
+            x, y = self.window(a, low), self.window(b, low)
+            if signed and low == lows[-1]:
+                sign = self._code.constant(1 << WORD_BITS - 1)
+                x, y = self._emit(Opcode.XOR, x, sign), self._emit(Opcode.XOR, y, sign)
+            if low:
+                self._emit(
+                    Opcode.MOVE_IF, self._emit(Opcode.LESS, x, y), self._emit(Opcode.XOR, x, y), into=result
+                )
+            else:
+                self._emit(Opcode.LESS, x, y, into=result)
+        return result
+
+    def _escape(self, value: Value, low: int, bits: int) -> int:
+        """Hands the fields to Python end to end, by way of the output."""
+        fields = list(dict.fromkeys(_fields_in(value)))
+        for stored in reversed(fields):
+            for piece in reversed(stored.pieces):
+                self.put(piece)
+        number = self._code.escape(partial(_window_in_python, value, fields, low, bits))
+        return self._emit(Opcode.ESCAPE, 0, number)
+
+
+def _is_all_ones(mask: int) -> bool:
+    return mask & mask + 1 == 0
+
+
+def _fields_in(value: Value) -> list[Stored]:
+    if isinstance(value, Applied):
+        return [stored for operand in value.operands for stored in _fields_in(operand)]
+    return [value] if isinstance(value, Stored) else []
+
+
+def _window_in_python(value: Value, fields: list[Stored], low: int, bits: int, packed: bytes) -> int:
+    rest = int.from_bytes(packed, "big") >> -sum(stored.bits for stored in fields) % 8
+    contents = {}
+    for stored in fields:
+        rest, contents[stored] = divmod(rest, 1 << stored.bits)
+    return _evaluate(value, contents) >> low & (1 << bits) - 1
+
+
+def _evaluate(value: Value, contents: dict[Stored, int]) -> int:
+    if isinstance(value, Applied):
+        return apply_operator(value.operator, *(_evaluate(operand, contents) for operand in value.operands))
+    return value.value if isinstance(value, Number) else contents[value]

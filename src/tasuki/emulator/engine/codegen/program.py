@@ -1,0 +1,196 @@
+"""Code for a whole program, in the steps that `tasuki.p4.program` lists."""
+
+from array import array
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from tasuki import p4
+from tasuki.emulator.engine.bytecode import CARRIED, LENGTH, NO_PORT, NOW, PORT, Escape, Label, Opcode
+from tasuki.emulator.engine.codegen.parser import ParserCode
+from tasuki.emulator.engine.codegen.statements import GREEN, Region, Statements
+from tasuki.emulator.engine.codegen.values import Number, Value, apply, as_signed, in_words
+from tasuki.emulator.engine.memory import WORD_BITS, words_for
+from tasuki.emulator.engine.tables import TablePlan
+from tasuki.fabric import CARRIED_HEADER_PREFIX
+
+_QUEUE_FIELDS = ("enq_timestamp", "enq_qdepth", "deq_timedelta", "deq_qdepth")
+
+
+@dataclass(frozen=True, slots=True)
+class Compiled:
+    """Tables, regions and escapes are in the order by which the code numbers them."""
+
+    code: "array[int]"
+    constants: "array[int]"
+    variable_count: int
+    tables: tuple[TablePlan, ...]
+    regions: tuple[Region, ...]
+    escapes: tuple[Escape, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class _Sequel:
+    """All that follows a lookup. Outcomes with equal sequels share their code, and need no jump."""
+
+    counted: bool
+    widths: tuple[int, ...]
+    body: tuple[p4.Statement, ...]
+    next: str | None
+
+
+def compile_program(program: p4.Program) -> Compiled:
+    return _ProgramCode(program).emit()
+
+
+class _ProgramCode:
+    def __init__(self, program: p4.Program) -> None:
+        self._program = program
+        self._out = Statements(program)
+        self._code, self._storage, self._arithmetic = self._out.code, self._out.storage, self._out.arithmetic
+        self._tables: list[TablePlan] = []
+        self._dropped = Label()
+
+    def emit(self) -> Compiled:
+        code = self._code
+        self._arrive()
+        self._pipeline(self._program.ingress)
+        self._queue()
+        self._pipeline(self._program.egress)
+        self._leave()
+        code.emit(Opcode.END)
+        code.place(self._dropped)
+        code.move(PORT, code.constant(NO_PORT))
+        code.emit(Opcode.END)
+        tables, regions = tuple(self._tables), tuple(self._out.regions)
+        return Compiled(
+            code.finish(), code.constants, code.variable_count, tables, regions, tuple(code.escapes)
+        )
+
+    def _arrive(self) -> None:
+        out = self._out
+        out.put(p4.INGRESS_PORT, in_words(PORT))
+        out.put(p4.PACKET_LENGTH, in_words(LENGTH))
+        out.put_intrinsic("intrinsic_metadata.ingress_global_timestamp", in_words(NOW))
+        error = ParserCode(out).emit()
+        wrong = self._storage.variable(1)
+        for checksum in self._program.checksums:
+            if checksum.verify:
+                applies = apply(
+                    "and", self._storage.is_valid(checksum.target.header), out.value(checksum.condition)
+                )
+                with out.only_if(applies):
+                    differs = apply(
+                        "!=", out.hashes.calculate(checksum.calculation), out.value(checksum.target)
+                    )
+                    self._arithmetic.assign(wrong, apply("|", wrong, differs))
+        out.put_intrinsic("standard_metadata.parser_error", error)
+        out.put_intrinsic("standard_metadata.checksum_error", wrong)
+
+    def _queue(self) -> None:
+        out, port = self._out, in_words(PORT)
+        self._arithmetic.assign(port, self._storage.unsigned(p4.EGRESS_SPEC))
+        self._arithmetic.jump_unless(apply("!=", port, p4.DROP_PORT), self._dropped)
+        for name in (p4.MCAST_GRP, "intrinsic_metadata.priority"):
+            if field := self._program.intrinsic(name):
+                self._arithmetic.jump_unless(apply("==", out.value(field), 0), self._dropped)
+        self._arithmetic.assign(out.exited, Number(0))
+        out.put(p4.INSTANCE_TYPE, Number(0))
+        out.put(p4.EGRESS_PORT, port)
+        out.put(p4.EGRESS_SPEC, Number(p4.DROP_PORT + 1))
+        out.put(p4.PACKET_LENGTH, apply("+", in_words(LENGTH), as_signed(out.growth_bytes, WORD_BITS)))
+        out.put_intrinsic("intrinsic_metadata.egress_global_timestamp", in_words(NOW))
+        if all(self._program.intrinsic(f"queueing_metadata.{name}") for name in _QUEUE_FIELDS):
+            for name in (*_QUEUE_FIELDS, "qid"):
+                out.put_intrinsic(
+                    f"queueing_metadata.{name}", in_words(NOW) if name == "enq_timestamp" else Number(0)
+                )
+
+    def _leave(self) -> None:
+        out, carried = self._out, in_words(CARRIED)
+        self._arithmetic.jump_unless(
+            apply("!=", self._storage.unsigned(p4.EGRESS_SPEC), p4.DROP_PORT), self._dropped
+        )
+        for checksum in self._program.checksums:
+            if checksum.update:
+                with out.only_if(out.value(checksum.condition)):
+                    out.put(checksum.target, out.hashes.calculate(checksum.calculation))
+        for name in self._program.deparser:
+            header = self._storage.header(name)
+            with out.only_if(self._storage.is_valid(name)):
+                for span in header.spans:
+                    self._code.emit(Opcode.PUT, 0, span.slots.start, self._arithmetic.window(span.length))
+                if name.startswith(CARRIED_HEADER_PREFIX):
+                    self._arithmetic.assign(carried, apply("+", carried, header.length_bytes))
+        self._code.emit(Opcode.PUT_PAYLOAD)
+
+    def _pipeline(self, pipeline: p4.Pipeline) -> None:
+        labels = {name: Label() for name in (*pipeline.nodes, None)}
+        self._arithmetic.jump_unless(apply("==", self._out.exited, 0), labels[None])
+        self._code.jump(labels[pipeline.start])
+        for name, node in pipeline.nodes.items():
+            self._code.place(labels[name])
+            if isinstance(node, p4.Conditional):
+                self._arithmetic.jump_unless(self._out.value(node.condition), labels[node.false_next])
+                self._code.jump(labels[node.true_next])
+            else:
+                self._table(node, labels)
+        self._code.place(labels[None])
+
+    def _table(self, table: p4.Table, labels: dict[str | None, Label]) -> None:
+        sequels: dict[_Sequel, Label] = {}
+        code = {outcome: sequels.setdefault(sequel, Label()) for outcome, sequel in _sequels(table)}
+        dispatches = len(sequels) > 1
+        call_words = dispatches + max(sum(map(words_for, sequel.widths)) for sequel in sequels)
+        plan = TablePlan(
+            table, tuple(self._storage.stored(key.field) for key in table.keys), code, call_words
+        )
+        data = self._code.arguments(1 + max(plan.data_words, call_words))
+        call = data[table.direct_counter is not None :]
+        if plan.data_words:
+            self._code.emit(Opcode.LOOKUP, data.start, 0, len(self._tables))
+            self._tables.append(plan)
+        if table.selector:
+            self._select_member(table.selector, call, call_words)
+        if dispatches:
+            self._code.emit(Opcode.JUMP_TO, 0, call[0])
+        for sequel, label in sequels.items():
+            self._code.place(label)
+            if sequel.counted:
+                self._count_hit(table, in_words(data.start))
+            self._action(sequel, call[dispatches])
+            if any(isinstance(statement, p4.Exit) for statement in p4.flatten(sequel.body)):
+                self._arithmetic.jump_unless(apply("==", self._out.exited, 0), labels[None])
+            self._code.jump(labels[sequel.next])
+
+    def _select_member(self, selector: p4.Calculation, call: range, call_words: int) -> None:
+        member = apply("%", self._out.hashes.calculate(selector), in_words(call[1]))
+        address = self._arithmetic.window(apply("+", in_words(call[0]), apply("*", member, call_words)))
+        address = self._code.move(self._code.temporaries(), address)
+        for word in range(call_words):
+            self._code.emit(Opcode.FETCH, call[word], address, word)
+        self._arithmetic.forget()
+
+    def _count_hit(self, table: p4.Table, row: Value) -> None:
+        if table.direct_counter is not None:
+            self._out.count(Region("direct", table.name), row)
+        if table.direct_meter:
+            self._out.put(table.direct_meter.target, GREEN)
+
+    def _action(self, sequel: _Sequel, first_argument: int) -> None:
+        arguments = []
+        for bits in sequel.widths:
+            arguments.append(in_words(first_argument, bits))
+            first_argument += words_for(bits)
+        self._out.arguments = arguments
+        self._out.run(sequel.body)
+
+
+def _sequels(table: p4.Table) -> Iterator[tuple[tuple[str | None, bool], _Sequel]]:
+    counts = table.direct_counter is not None or table.direct_meter is not None
+    for action in table.actions:
+        widths = tuple(parameter.bits for parameter in action.parameters)
+        for hit in (True, False) if table.keys or table.const_entries else (False,):
+            following = table.next_after(action.name, hit=hit)
+            yield (action.name, hit), _Sequel(counts and hit, widths, action.body, following)
+    if table.default is None:
+        yield (None, False), _Sequel(False, (), (), table.next_after(None, hit=False))

@@ -1,0 +1,161 @@
+"""Expressions whose fields have been given slots, each with a bound on its size."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from tasuki.emulator.engine.memory import WORD_BITS
+from tasuki.p4 import COMPARISONS, CONNECTIVES, Operator, apply_operator
+from tasuki.p4.limits import MAX_VALUE_BITS
+
+
+class Piece(NamedTuple):
+    """`bits` bits of a slot, from bit `shift` up. A piece that is `alone` has only zeros around it."""
+
+    slot: int
+    shift: int
+    bits: int
+    alone: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Stored:
+    """A field's bits as an unsigned number, least significant piece first."""
+
+    pieces: tuple[Piece, ...]
+    bits: int
+    signed = False
+
+    def placed(self) -> Iterator[tuple[int, Piece]]:
+        """Each piece, after the position in the number of its lowest bit."""
+        position = 0
+        for piece in self.pieces:
+            yield position, piece
+            position += piece.bits
+
+
+@dataclass(frozen=True, slots=True)
+class Number:
+    value: int
+
+    @property
+    def bits(self) -> int:
+        return max(self.value, ~self.value).bit_length()
+
+    @property
+    def signed(self) -> bool:
+        return self.value < 0
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Applied:
+    """The result is below 2**bits. It is at least 0, or at least -2**bits if `signed`."""
+
+    operator: Operator
+    operands: tuple["Value", ...]
+    bits: int
+    signed: bool
+
+
+Value = Stored | Number | Applied
+
+
+def in_words(first_slot: int, bits: int = WORD_BITS) -> Stored:
+    """A number with slots of its own, least significant first."""
+    lows = range(0, bits, WORD_BITS)
+    pieces = (Piece(first_slot + low // WORD_BITS, 0, min(WORD_BITS, bits - low), True) for low in lows)
+    return Stored(tuple(pieces), bits)
+
+
+def in_bit_string(first_slot: int, offset: int, bits: int) -> Stored:
+    """Part of a string of bits that runs from the top of one slot on through the next ones."""
+    pieces = []
+    end = offset + bits
+    while end > offset:
+        word = (end - 1) // WORD_BITS
+        start = max(offset, word * WORD_BITS)
+        pieces.append(Piece(first_slot + word, -end % WORD_BITS, end - start, end - start == WORD_BITS))
+        end = start
+    return Stored(tuple(pieces), bits)
+
+
+def fits_unsigned(value: Value) -> bool:
+    return not value.signed and value.bits <= WORD_BITS
+
+
+def fits_signed(value: Value) -> bool:
+    return value.bits < WORD_BITS
+
+
+def apply(operator: Operator, *given: Value | int) -> Value:
+    """Folds constants, and spells a cast to a known width in simpler operators."""
+    operands = [Number(operand) if isinstance(operand, int) else operand for operand in given]
+    numbers = [operand.value for operand in operands if isinstance(operand, Number)]
+    if len(numbers) == len(operands):
+        return Number(apply_operator(operator, *numbers))
+    match operator, operands:
+        case "two_comp_mod", [value, Number(bits)] if 0 < bits <= MAX_VALUE_BITS:
+            return as_signed(apply("&", value, (1 << bits) - 1), bits)
+        case "sat_cast", [value, Number(bits)] if 0 < bits <= MAX_VALUE_BITS:
+            return _clamp(value, -(1 << bits - 1), (1 << bits - 1) - 1)
+        case "usat_cast", [value, Number(bits)] if 0 < bits <= MAX_VALUE_BITS:
+            return _clamp(value, 0, (1 << bits) - 1)
+        case "&", [Number() as mask, value]:
+            return apply("&", value, mask)
+        case "&", [Stored() as value, Number(mask)] if ~mask & (1 << value.bits) - 1 == 0:
+            return value
+        case "+" | "|" | "^", [value, Number(0)] | [Number(0), value]:
+            return value
+        case "or", [Number(0), value] if value.bits == 1 and not value.signed:
+            return value
+        case "<<" | ">>", [value, Number(count)]:
+            operands[1] = Number(max(0, min(count, MAX_VALUE_BITS)))
+    bits, signed = _bound(operator, operands)
+    wraps = operator in ("*", "<<") and bits > MAX_VALUE_BITS - signed
+    return Applied(operator, tuple(operands), *((MAX_VALUE_BITS, True) if wraps else (bits, signed)))
+
+
+def as_signed(raw: Value, bits: int) -> Value:
+    """The two's complement reading of an unsigned value of that width."""
+    sign = Number(1 << bits - 1)
+    return Applied("-", (apply("^", raw, sign), sign), bits - 1, signed=True)
+
+
+def _clamp(value: Value, lowest: int, highest: int) -> Value:
+    capped = apply("?", apply(">", value, highest), highest, value)
+    chosen = (apply("<", value, lowest), Number(lowest), capped)
+    return Applied("?", chosen, highest.bit_length(), signed=lowest < 0)
+
+
+def _bound(operator: Operator, operands: Sequence[Value]) -> tuple[int, bool]:
+    if operator in COMPARISONS or operator in CONNECTIVES:
+        return 1, False
+    if operator == "?":
+        operands = operands[1:]
+    left, right = operands[0], operands[-1]
+    widest, signed = max(left.bits, right.bits), left.signed or right.signed
+    match operator:
+        case "&":
+            return min(
+                (o.bits for o in operands if not o.signed), default=widest
+            ), left.signed and right.signed
+        case "|" | "^" | "?":
+            return widest, signed
+        case "+":
+            return widest + 1, signed
+        case "-" | "~":
+            return widest + (signed and operator == "-"), True
+        case "*":
+            return left.bits + right.bits + signed, signed
+        case "<<" | ">>":
+            return _shifted_bits(operator, left, right), left.signed
+        case "/" | "%":
+            return widest + signed, signed
+        case _:
+            return MAX_VALUE_BITS, True
+
+
+def _shifted_bits(operator: Operator, value: Value, count: Value) -> int:
+    if isinstance(count, Number):
+        return value.bits + count.value if operator == "<<" else max(0, value.bits - count.value)
+    return value.bits if operator == ">>" else value.bits + (1 << count.bits) - 1

@@ -1,0 +1,129 @@
+"""State that outlives a packet, in buffers that Python and the native machine share."""
+
+import mmap
+from array import array
+from collections.abc import Iterator
+
+WORD_BYTES = 8
+WORD_BITS = 64
+WORD_MASK = (1 << WORD_BITS) - 1
+
+_INDEX_BYTES = 4
+_WRITES, _CHANGED, _HEAD_WORDS = range(3)
+_HEAD_BYTES = _HEAD_WORDS * WORD_BYTES
+_DIRTY, _CLEAN = b"\x01", b"\x02"
+
+
+def words_for(bits: int) -> int:
+    return max(1, -(-bits // WORD_BITS))
+
+
+def zeroed(words: int) -> mmap.mmap:
+    """A page costs nothing until it is written, so a large and mostly empty array is cheap."""
+    return mmap.mmap(-1, max(words, 1) * WORD_BYTES, flags=mmap.MAP_PRIVATE)
+
+
+def wrapping(words: "array[int]") -> mmap.mmap:
+    """The words, padded to a power of two so that the machine can wrap addresses and need not check them."""
+    buffer = zeroed(1 << len(words).bit_length())
+    buffer.write(words)
+    return buffer
+
+
+class Cells:
+    """The contents of one register array, apart from any segment that uses it.
+
+    Cells travel as records of an index and an absolute value, so applying one twice does no harm.
+    `values` holds each cell in whole words, least significant first. `marks` holds the write count,
+    a flag for any change, and a byte for each cell: never written, dirty, or written and since taken.
+    """
+
+    def __init__(self, width_bits: int, size: int) -> None:
+        self.width_bits = width_bits
+        self.size = size
+        self.values = zeroed(size * words_for(width_bits))
+        self.marks = zeroed(_HEAD_WORDS + -(-size // WORD_BYTES))
+        self._head = memoryview(self.marks).cast("Q")
+        self._stride = words_for(width_bits) * WORD_BYTES
+        self._value_bytes = -(-width_bits // 8)
+
+    @property
+    def writes(self) -> int:
+        """How many writes packets have made. Whoever applies another holder's cells sets it to theirs."""
+        return self._head[_WRITES]
+
+    @writes.setter
+    def writes(self, count: int) -> None:
+        self._head[_WRITES] = count
+
+    @property
+    def changed(self) -> bool:
+        """Whether `take_changes` has anything to give."""
+        return bool(self._head[_CHANGED])
+
+    @property
+    def record_bytes(self) -> int:
+        """Records may be cut into several messages at multiples of this."""
+        return _INDEX_BYTES + self._value_bytes
+
+    def __getitem__(self, index: int) -> int:
+        return int.from_bytes(self._value(index), "little")
+
+    def nonzero(self) -> dict[int, int]:
+        return {index: value for index in self._written() if (value := self[index])}
+
+    def snapshot(self) -> bytes:
+        """Records of every cell that was ever written."""
+        return b"".join(map(self._record, self._written()))
+
+    def take_changes(self) -> bytes:
+        """Records of the cells written or applied since the last call."""
+        if not self.changed:
+            return b""
+        self._head[_CHANGED] = 0
+        dirty = list(self._marked(_DIRTY))
+        for index in dirty:
+            self.marks[_HEAD_BYTES + index] = _CLEAN[0]
+        return b"".join(map(self._record, dirty))
+
+    def apply(self, records: bytes, *, replace: bool = False) -> None:
+        """With `replace`, as for a snapshot, every other cell becomes 0."""
+        if replace:
+            for index in self._written():
+                self._store(index, bytes(self._value_bytes))
+        step = self.record_bytes
+        for at in range(0, len(records), step):
+            index = int.from_bytes(records[at : at + _INDEX_BYTES], "little")
+            self._store(index, records[at + _INDEX_BYTES : at + step])
+
+    def _value(self, index: int) -> bytes:
+        start = index * self._stride
+        return self.values[start : start + self._value_bytes]
+
+    def _record(self, index: int) -> bytes:
+        return index.to_bytes(_INDEX_BYTES, "little") + self._value(index)
+
+    def _store(self, index: int, value: bytes) -> None:
+        start = index * self._stride
+        self.values[start : start + self._value_bytes] = value
+        self.marks[_HEAD_BYTES + index] = _DIRTY[0]
+        self._head[_CHANGED] = 1
+
+    def _written(self) -> list[int]:
+        return sorted([*self._marked(_DIRTY), *self._marked(_CLEAN)])
+
+    def _marked(self, mark: bytes) -> Iterator[int]:
+        at = _HEAD_BYTES - 1
+        while (at := self.marks.find(mark, at + 1)) >= 0:
+            yield at - _HEAD_BYTES
+
+
+class Counters:
+    """A counter array: the packets and the bytes of each cell."""
+
+    def __init__(self, size: int) -> None:
+        self.values = zeroed(2 * size)
+
+    def nonzero(self) -> dict[int, tuple[int, int]]:
+        words = memoryview(self.values).cast("Q")
+        return {index: (count, words[2 * index + 1]) for index, count in enumerate(words[::2]) if count}

@@ -1,0 +1,122 @@
+"""A segment as a switch holds it: code, banks of entries, and counters."""
+
+import random
+from collections.abc import Mapping
+from dataclasses import dataclass
+from mmap import mmap
+from typing import NamedTuple
+
+from tasuki.emulator.engine._native import Machine
+from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT, SLOT_COUNT
+from tasuki.emulator.engine.codegen.program import compile_program
+from tasuki.emulator.engine.codegen.statements import Region
+from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Cells, Counters, wrapping, zeroed
+from tasuki.emulator.engine.tables import lay_out, rows_of
+from tasuki.errors import InputError
+from tasuki.p4 import Entries, Match, Program
+
+Counts = dict[int, tuple[int, int]]
+
+
+class Result(NamedTuple):
+    """`port` is None where the program dropped the packet. `frame` includes its carried bytes."""
+
+    port: int | None
+    frame: bytes
+    carried_bytes: int
+
+
+@dataclass(frozen=True, slots=True)
+class Runner:
+    """A segment with one bank and its registers."""
+
+    machine: Machine
+
+    def process(self, port: int, frame: bytes, now_us: int = 0) -> Result:
+        out_port, out, carried_bytes = self.machine.process(port, frame, now_us)
+        return Result(None, b"", 0) if out_port == NO_PORT else Result(out_port, out, carried_bytes)
+
+
+@dataclass(frozen=True, slots=True)
+class Bank:
+    """One version of a segment's entries. `direct` counts the hits of each row, by table."""
+
+    words: mmap
+    direct: Mapping[str, Counters]
+
+
+@dataclass(frozen=True, slots=True)
+class _DirectCounts:
+    """One bank's share of a direct counter. `cells` gives the segment's number for each of its rows."""
+
+    name: str
+    cells: list[int]
+    rows: Counters
+
+
+class Segment:
+    """Compiling and `load_bank` touch nothing that packets use, so they may run in another thread."""
+
+    def __init__(self, program: Program) -> None:
+        self.program = program
+        self._compiled = compile_program(program)
+        self._code = wrapping(self._compiled.code)
+        arrays = program.arrays.values()
+        self._counters = {a.name: Counters(a.size) for a in arrays if a.kind == "counter"}
+        self._own_cells = {a.name: Cells(a.bits, a.size) for a in arrays if a.kind == "register"}
+        self._direct_cells: dict[str, dict[tuple[Match, ...], int]] = {}
+        self._direct_counts: list[_DirectCounts] = []
+
+    def load_bank(self, entries: Entries) -> Bank:
+        direct = {}
+        for table in (plan.table for plan in self._compiled.tables):
+            if table.direct_counter is not None:
+                rows = rows_of(table, entries)
+                cells = self._direct_cells.setdefault(table.direct_counter, {})
+                numbers = [cells.setdefault(row.match, len(cells)) for row in rows]
+                direct[table.name] = Counters(len(rows))
+                self._direct_counts.append(_DirectCounts(table.direct_counter, numbers, direct[table.name]))
+        return Bank(wrapping(lay_out(self._compiled.tables, entries)), direct)
+
+    def bind(self, bank: Bank, registers: Mapping[str, Cells] | None = None) -> Runner:
+        """Register arrays that are not named use cells of the segment's own."""
+        compiled, cells = self._compiled, self._own_cells | dict(registers or {})
+        for name, own in self._own_cells.items():
+            if (cells[name].width_bits, cells[name].size) != (own.width_bits, own.size):
+                raise InputError(f"Register {name!r} needs {own.size} cells of {own.width_bits} bits.")
+        slots = zeroed(SLOT_COUNT)
+        slots.seek(FIRST_CONSTANT * WORD_BYTES)
+        slots.write(compiled.constants)
+        regions = tuple(self._buffer(region, bank, cells) for region in compiled.regions)
+        seed = random.getrandbits(WORD_BITS)
+        return Runner(
+            Machine(self._code, slots, compiled.variable_count, bank.words, regions, compiled.escapes, seed)
+        )
+
+    def counters(self) -> dict[str, Counts]:
+        """The (packets, bytes) of every cell that has counted, by array.
+
+        A direct counter has a cell for each match, whichever banks hold it: see `direct_cell`.
+        """
+        found = {name: counts for name, held in self._counters.items() if (counts := held.nonzero())}
+        for share in self._direct_counts:
+            for row, (packets, octets) in share.rows.nonzero().items():
+                counts = found.setdefault(share.name, {})
+                earlier_packets, earlier_octets = counts.get(share.cells[row], (0, 0))
+                counts[share.cells[row]] = (earlier_packets + packets, earlier_octets + octets)
+        return found
+
+    def direct_cell(self, counter: str, match: tuple[Match, ...]) -> int | None:
+        """Matches are numbered in the order in which banks first held them."""
+        return self._direct_cells.get(counter, {}).get(match)
+
+    def _buffer(self, region: Region, bank: Bank, cells: Mapping[str, Cells]) -> mmap:
+        match region.kind:
+            case "values":
+                return cells[region.name].values
+            case "marks":
+                return cells[region.name].marks
+            case "counter":
+                return self._counters[region.name].values
+            case "direct":
+                return bank.direct[region.name].values
