@@ -87,10 +87,12 @@ def arrays(code: Code) -> set[str]:
 
 
 def implicit_reads(code: Code, program: Program) -> set[Field]:
-    """A selector's inputs, and the validity on which a hash's input or a header statement depends."""
+    """A selector's inputs, and the validity on which a key, a hash or a header statement depends."""
     found: set[Field] = set()
-    if isinstance(code, Table) and code.selector:
-        found |= calculation_reads(code.selector, program)
+    if isinstance(code, Table):
+        found |= _validity_of((key.field for key in code.keys), program)
+        if code.selector:
+            found |= calculation_reads(code.selector, program)
     for statement in statements_in(code):
         if isinstance(statement, Hash):
             found |= calculation_reads(statement.calculation, program)
@@ -110,7 +112,7 @@ def implicit_writes(code: Code, program: Program) -> set[Field]:
 def calculation_reads(calculation: Calculation, program: Program) -> set[Field]:
     """Its fields, and the validity bits that decide whether they are left out."""
     fields = {part for part in calculation.inputs if isinstance(part, Field)}
-    return fields | {valid(f.header) for f in fields if not program.headers[f.header].metadata}
+    return fields | _validity_of(fields, program)
 
 
 def is_glue(table: Table) -> bool:
@@ -122,6 +124,10 @@ def _is_glue_statement(statement: Statement) -> bool:
     parts = (part for operand in operands(statement) for part in walk(operand))
     operators = {part.operator for part in parts if isinstance(part, Op)}
     return isinstance(statement, _GLUE_STATEMENTS) and operators <= GLUE_OPERATORS
+
+
+def _validity_of(fields: Iterable[Field], program: Program) -> set[Field]:
+    return {valid(field.header) for field in fields if not program.headers[field.header].metadata}
 
 
 def _fields_of(headers: Iterable[str], program: Program) -> set[Field]:

@@ -157,7 +157,7 @@ class Action:
 
 @dataclass(frozen=True, slots=True)
 class Key:
-    """Entries match `field & mask`, and call it `name`. The field's header need not be valid."""
+    """Entries match `field & mask`, and call it `name`. A field of an invalid header is matched as 0."""
 
     name: str
     field: Field

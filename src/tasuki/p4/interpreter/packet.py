@@ -8,7 +8,7 @@ from tasuki.p4.expressions import Const, Expression, Field, LastField, Lookahead
 from tasuki.p4.hashes import HASHES
 from tasuki.p4.interpreter.state import State
 from tasuki.p4.interpreter.values import apply_operator, stored
-from tasuki.p4.program import DROP_PORT, EGRESS_SPEC, Program
+from tasuki.p4.program import DROP_PORT, EGRESS_SPEC, Key, Program
 from tasuki.p4.statements import (
     Assign,
     Calculation,
@@ -77,6 +77,10 @@ class Packet:
 
     def is_valid(self, header: str) -> bool:
         return self.program.headers[header].metadata or bool(self.get(valid(header)))
+
+    def key(self, key: Key) -> int:
+        value = self.unsigned(key.field) if self.is_valid(key.field.header) else 0
+        return value if key.mask is None else value & key.mask
 
     def header_bytes(self, header: str) -> bytes:
         return self._pack(self.program.headers[header].all_fields()[:-1])

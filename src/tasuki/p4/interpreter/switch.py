@@ -132,7 +132,7 @@ class Interpreter:
                 hit, call = bool(packet.evaluate(node.condition)), None
                 name = node.true_next if hit else node.false_next
             else:
-                key = tuple(packet.unsigned(k.field) & (-1 if k.mask is None else k.mask) for k in node.keys)
+                key = tuple(map(packet.key, node.keys))
                 entry = self.look_up(node, key)
                 hit, call = entry is not None, self._apply(node, entry, packet)
                 name = node.next_after(call.action if call else None, hit=hit)
