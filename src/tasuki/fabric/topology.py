@@ -66,3 +66,13 @@ class Fabric:
     def capacity_mbps(self) -> Mapping[tuple[str, str], float]:
         """Each direction of each link between switches. Uplinks are not limited, and not listed."""
         return {pair: link.mbps for link in self.links for pair in ((link.a, link.b), (link.b, link.a))}
+
+    @cached_property
+    def cut_switches(self) -> frozenset[str]:
+        """The switches without which the others would fall apart."""
+        import rustworkx  # Switch processes load this module too, and have no use for the library.
+
+        graph: rustworkx.PyGraph[str, None] = rustworkx.PyGraph()
+        index = {name: graph.add_node(name) for name in self.switches}
+        graph.add_edges_from_no_data([(index[link.a], index[link.b]) for link in self.links])
+        return frozenset(graph[i] for i in rustworkx.articulation_points(graph))

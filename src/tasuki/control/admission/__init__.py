@@ -1,0 +1,8 @@
+"""From a request to an acknowledged version: compile, place, recheck, store."""
+
+from tasuki.control.admission.edits import Admission, Caller, Proposal
+from tasuki.control.admission.request import Request, read_request
+from tasuki.control.admission.solvers import Solvers
+from tasuki.control.admission.upkeep import Upkeep
+
+__all__ = ["Admission", "Caller", "Proposal", "Request", "Solvers", "Upkeep", "read_request"]

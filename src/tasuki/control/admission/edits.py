@@ -1,0 +1,235 @@
+"""The way of an edit up to its acknowledgement. Solvers only propose: the gate decides, in the leader."""
+
+import asyncio
+import contextlib
+import secrets
+import time
+import weakref
+from collections.abc import AsyncGenerator, Callable, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+
+import structlog
+
+from tasuki.control.admission.builds import Compiled, Job, compile_version
+from tasuki.control.admission.request import Request, check_deliveries
+from tasuki.control.admission.solvers import Solvers
+from tasuki.control.leader import Leader
+from tasuki.errors import ConflictError, ForbiddenError, InputError, UnavailableError
+from tasuki.fabric import Refusal
+from tasuki.place import Chain, Placement, split_limits
+from tasuki.rollout import (
+    Build,
+    Receipt,
+    Situation,
+    State,
+    intent,
+    occupancy,
+    releases_of,
+    switches_to_avoid,
+    version_key,
+)
+from tasuki.split import Limits
+
+EDIT_SEARCH_S = 1.0
+FIRST_SEARCH_S = 5.0
+LAST_CHANCE_SEARCH_S = 8.0
+QUEUE_SEARCH_S = 10.0
+"""However many first versions wait, their searches together should take about this long."""
+REFUSE_AFTER_S = 20.0
+MOST_CONFLICTS = 12
+
+log = structlog.get_logger()
+
+
+@dataclass(frozen=True, slots=True)
+class Caller:
+    """`tenant` is None for the operator."""
+
+    name: str
+    tenant: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Proposal:
+    compiled: Compiled
+    placement: Placement
+
+
+class Admission:
+    def __init__(self, leader: Leader, solvers: Solvers, deliver_to_networks: Sequence[str]) -> None:
+        self._leader = leader
+        self._solvers = solvers
+        self._deliver_to_networks = deliver_to_networks
+        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+
+    async def submit(
+        self,
+        request: Request,
+        caller: Caller,
+        *,
+        idempotency_key: str | None = None,
+        base_version: int | None = None,
+    ) -> Receipt | Refusal:
+        """A receipt is the acknowledgement. Anything else has changed nothing, but for UnavailableError."""
+        async with self._locks.setdefault(request.name, asyncio.Lock()):
+            edit = self._edit(request, caller, idempotency_key)
+            if receipt := self._earlier_answer(edit):
+                return receipt
+            if base_version not in (None, edit.version - 1):
+                raise ConflictError(f"{request.name} is at version {edit.version - 1}, not {base_version}.")
+            refusals = []
+            async with contextlib.aclosing(self._compilations(edit, request, caller)) as compilations:
+                async for compiled in compilations:
+                    outcome = (
+                        compiled
+                        if isinstance(compiled, Refusal)
+                        else await self._store(edit, request, compiled)
+                    )
+                    if isinstance(outcome, State):
+                        metadata_bytes = outcome.versions[
+                            version_key(edit.deployment, edit.version)
+                        ].metadata_bytes
+                        return Receipt(request.digest, edit.version, metadata_bytes, outcome.serial)
+                    refusals.append(outcome)
+            return refusals[0]
+
+    async def dry_run(self, request: Request, caller: Caller) -> Proposal | Refusal:
+        edit, refusals = self._edit(request, caller, None), []
+        async with contextlib.aclosing(self._compilations(edit, request, caller)) as compilations:
+            async for compiled in compilations:
+                if isinstance(compiled, Refusal):
+                    refusals.append(compiled)
+                    continue
+                async with self._solvers.placing:
+                    placement = await self._place(edit.deployment, compiled.build.chain)
+                if isinstance(placement, Placement):
+                    return Proposal(compiled, placement)
+                refusals.append(placement)
+        return refusals[0]
+
+    def _edit(self, request: Request, caller: Caller, idempotency_key: str | None) -> intent.Edit:
+        state = self._leader.state
+        known = state.named(request.name)
+        if known and caller.tenant not in (None, known.tenant):
+            raise ForbiddenError(f"The name {request.name} is taken.")
+        deployment = known.id if known else f"{request.name}@{secrets.token_hex(4)}"
+        version = known.version + 1 if known else 1
+        return intent.Edit(
+            deployment,
+            request.name,
+            caller.tenant or "",
+            caller.name,
+            version,
+            request.digest,
+            idempotency_key,
+        )
+
+    def _earlier_answer(self, edit: intent.Edit) -> Receipt | None:
+        if edit.idempotency_key is None:
+            return None
+        receipt = self._leader.state.receipts.get(intent.receipt_key(edit.name, edit.idempotency_key))
+        if receipt and receipt.document != edit.document:
+            raise InputError("This Idempotency-Key was already used, for a different request.")
+        return receipt
+
+    async def _compilations(
+        self, edit: intent.Edit, request: Request, caller: Caller
+    ) -> AsyncGenerator[Compiled | Refusal, None]:
+        """The best split first. Each later one gives up bytes to suit the room that is left."""
+        check_deliveries(request.service, self._deliver_to_networks)
+        intent.check_vnis(self._leader.state, edit.deployment, request.service)
+        deadline_s, situation = time.monotonic() + REFUSE_AFTER_S, self._leader.situation()
+        room = await asyncio.to_thread(occupancy, situation, besides=edit.deployment)
+        choices = split_limits(situation.network, request.service, room, switches_to_avoid(situation))
+        for attempt, limits in enumerate(choices):
+            job = replace(
+                await self.job(edit.deployment, edit.version, request, limits), may_keep_split=not attempt
+            )
+            async with self._solvers.turn(caller.tenant):
+                compiled = await self._solvers.run(partial(compile_version, job, self._search_s(job)))
+                if (
+                    isinstance(compiled, Refusal)
+                    and not attempt
+                    and not any(r.proven for r in compiled.reasons)
+                ):
+                    compiled = await self._solvers.run(
+                        partial(compile_version, replace(job, improve=True), LAST_CHANCE_SEARCH_S)
+                    )
+            yield compiled
+            if time.monotonic() > deadline_s or (
+                isinstance(compiled, Refusal) and _is_final(compiled, situation)
+            ):
+                return
+
+    async def job(self, deployment: str, version: int, request: Request, limits: Limits) -> Job:
+        state = self._leader.state
+        known = state.deployments.get(deployment)
+        earlier = tuple(release.build for release in releases_of(state, known)) if known else ()
+        digests = {bank for build in earlier for bank in build.banks} | {
+            build.split for build in earlier[-1:]
+        }
+        blobs = {digest: await self._leader.blobs.get(digest) for digest in digests}
+        return Job(deployment, version, replace(request, body=b""), limits, earlier, blobs)
+
+    def _search_s(self, job: Job) -> float:
+        if job.earlier:
+            return EDIT_SEARCH_S
+        fair_s = QUEUE_SEARCH_S * self._solvers.splitters / self._solvers.waiting
+        return min(FIRST_SEARCH_S, max(EDIT_SEARCH_S, fair_s))
+
+    async def _store(self, edit: intent.Edit, request: Request, compiled: Compiled) -> State | Refusal:
+        blobs = {**compiled.blobs, request.digest: request.body}
+        async with self._leader.blobs.holding(blobs, self._leader.state):
+            return await self.place_and_commit(
+                edit.deployment,
+                compiled.build,
+                lambda placement, s: intent.acknowledge(s, edit, compiled.build, placement),
+            )
+
+    async def place_and_commit(
+        self,
+        deployment: str,
+        build: Build,
+        commit: Callable[[Placement, Situation], State | Refusal],
+        *,
+        avoid: frozenset[str] | None = None,
+    ) -> State | Refusal:
+        """Tries again whenever the gate finds that another deployment took the room first."""
+        async with self._solvers.placing:
+            for attempt in range(MOST_CONFLICTS):
+                placement = await self._place(deployment, build.chain, avoid=avoid, seed=attempt)
+                if isinstance(placement, Refusal):
+                    return placement
+                outcome = await self._leader.change(partial(commit, placement))
+                if isinstance(outcome, State):
+                    return outcome
+                log.info(
+                    "the gate turned a placement back", deployment=deployment, why=outcome.reasons[0].message
+                )
+        raise UnavailableError(f"Other changes kept taking the room for {build.chain.name}.")
+
+    async def _place(
+        self, deployment: str, chain: Chain, *, avoid: frozenset[str] | None = None, seed: int = 0
+    ) -> Placement | Refusal:
+        """Unless told what to avoid, it moves copies off absent switches only if there is room."""
+        situation = self._leader.situation()
+        state = situation.state
+        known = state.deployments.get(deployment)
+        place = partial(
+            self._solvers.place,
+            chain,
+            await asyncio.to_thread(occupancy, situation, besides=deployment),
+            previous=known and intent.placed(state.release(known.target)),
+            serving=known and intent.placed(state.release(known.serving)),
+            seed=seed,
+        )
+        absent = switches_to_avoid(situation)
+        placement = await place(avoid=absent if avoid is None else avoid)
+        return await place() if isinstance(placement, Refusal) and absent and avoid is None else placement
+
+
+def _is_final(refusal: Refusal, situation: Situation) -> bool:
+    """Later limits are tighter, unless they are those of another model."""
+    models = {switch.model for switch in situation.fabric.switches.values() if switch.model.stages}
+    return len(models) <= 1 or any(reason.code == "unsupported" for reason in refusal.reasons)

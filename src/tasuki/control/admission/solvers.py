@@ -1,0 +1,123 @@
+"""The processes that split and place. They yield to packets, and no job may hold one for long."""
+
+import asyncio
+import contextlib
+import multiprocessing
+import multiprocessing.connection
+import os
+import resource
+import signal
+import threading
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from functools import partial
+from typing import Any, TypeVar
+
+from tasuki.errors import InputError, UnavailableError
+from tasuki.fabric import Fabric, Refusal, dump_fabric, load_fabric
+from tasuki.place import Chain, Network, Occupancy, Placement, place
+
+LONGEST_JOB_S = 60
+MOST_MEMORY_BYTES = 8 << 30
+NICENESS = 15
+PLACERS = 4
+"""Placements made side by side may want the same room, so more of them would mostly be thrown away."""
+
+Result = TypeVar("Result")
+_network: Network
+
+
+class Solvers:
+    """Splits and placements have separate processes, so that an edit never waits behind a long search."""
+
+    def __init__(self, fabric: Fabric, processes: int | None = None) -> None:
+        self.splitters = max(2, processes or len(os.sched_getaffinity(0)))
+        self.waiting = 0
+        self._fabric = dump_fabric(fabric)
+        self._context = multiprocessing.get_context("forkserver")
+        self._context.set_forkserver_preload(["tasuki.control.admission"])
+        self._sizes = {"split": self.splitters, "place": min(PLACERS, self.splitters)}
+        self._pools = {kind: self._start(kind) for kind in self._sizes}
+        self._turns = asyncio.Semaphore(self.splitters)
+        self._shares: dict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(max(1, self.splitters // 4))
+        )
+        self.placing = asyncio.Semaphore(self._sizes["place"])
+
+    def _start(self, kind: str) -> ProcessPoolExecutor:
+        fabric = self._fabric if kind == "place" else None
+        pool = ProcessPoolExecutor(self._sizes[kind], self._context, initializer=_begin, initargs=(fabric,))
+        for _ in range(min(PLACERS, self._sizes[kind])):
+            pool.submit(os.getpid)
+        return pool
+
+    @contextlib.asynccontextmanager
+    async def turn(self, tenant: str | None) -> AsyncIterator[None]:
+        """The right to one splitter. A tenant gets a quarter of them at most; None is the operator."""
+        async with contextlib.AsyncExitStack() as stack:
+            if tenant is not None:
+                await stack.enter_async_context(self._shares[tenant])
+            self.waiting += 1
+            stack.callback(self._leave)
+            await stack.enter_async_context(self._turns)
+            yield
+
+    def _leave(self) -> None:
+        self.waiting -= 1
+
+    async def run(self, job: Callable[[], Result]) -> Result:
+        """Runs a picklable job in a splitter. The caller holds a `turn`."""
+        return await self._run("split", job)
+
+    async def place(self, chain: Chain, occupancy: Occupancy, **options: Any) -> Placement | Refusal:
+        return await self._run("place", partial(_place, chain, occupancy, **options))
+
+    async def _run(self, kind: str, job: Callable[[], Result]) -> Result:
+        pool = self._pools[kind]
+        try:
+            return await asyncio.wrap_future(pool.submit(_bounded, job))
+        except BrokenProcessPool:
+            if self._pools[kind] is pool:
+                self._pools[kind] = self._start(kind)
+            raise UnavailableError("A solver process died. Nothing has changed.") from None
+
+    def close(self) -> None:
+        for pool in self._pools.values():
+            pool.shutdown(wait=False, cancel_futures=True)
+
+
+def _begin(fabric: Any) -> None:
+    global _network
+    os.nice(NICENESS)
+    resource.setrlimit(resource.RLIMIT_DATA, (MOST_MEMORY_BYTES, resource.getrlimit(resource.RLIMIT_DATA)[1]))
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGALRM, _give_up)
+    threading.Thread(target=_die_with_parent, daemon=True).start()
+    if fabric is not None:
+        _network = Network(load_fabric(fabric))
+
+
+def _die_with_parent() -> None:
+    if parent := multiprocessing.parent_process():
+        multiprocessing.connection.wait([parent.sentinel])
+        os._exit(0)
+
+
+def _give_up(*_: object) -> None:
+    raise InputError(f"The deployment is too large: compiling it takes more than {LONGEST_JOB_S} s.")
+
+
+def _bounded(job: Callable[[], Result]) -> Result:
+    signal.alarm(LONGEST_JOB_S)
+    try:
+        return job()
+    except MemoryError:
+        raise InputError("The deployment is too large: compiling it takes too much memory.") from None
+    finally:
+        signal.alarm(0)
+
+
+def _place(chain: Chain, occupancy: Occupancy, **options: Any) -> Placement | Refusal:
+    return place(_network, chain, occupancy, **options)

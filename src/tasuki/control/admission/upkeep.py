@@ -1,0 +1,119 @@
+"""Work that nobody asked for: copies moved off absent switches, and better splits of what already runs."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Coroutine
+from dataclasses import replace
+from functools import partial
+
+import structlog
+
+from tasuki.control.admission.builds import compile_version
+from tasuki.control.admission.edits import Admission
+from tasuki.control.admission.request import read_request
+from tasuki.control.admission.solvers import Solvers
+from tasuki.control.leader import Leader
+from tasuki.errors import ConflictError, UnavailableError
+from tasuki.fabric import Refusal
+from tasuki.place import Occupancy, split_limits
+from tasuki.rollout import Deployment, Release, Situation, intent, version_key, wanted_moves
+
+LOOK_EVERY_S = 0.1
+QUIET_S = 20.0
+IMPROVE_SEARCH_S = 15.0
+WORTH_A_ROLLOUT = 0.04
+"""A better split reprograms most of its switches, so it must save this share of the bytes added."""
+
+log = structlog.get_logger()
+
+
+class Upkeep:
+    def __init__(self, leader: Leader, admission: Admission, solvers: Solvers) -> None:
+        self._leader = leader
+        self._admission = admission
+        self._solvers = solvers
+        self._moving: set[str] = set()
+        self._improving: set[str] = set()
+        self._improved_sources: dict[str, str] = {}
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(LOOK_EVERY_S)
+                if self._leader.frozen or not self._leader.has_heard_of_all:
+                    continue
+                situation = self._leader.situation()
+                for name, avoid in wanted_moves(situation).items():
+                    target = situation.state.release(situation.state.deployments[name].target)
+                    if target and name not in self._moving:
+                        self._moving.add(name)
+                        tasks.create_task(_busy(self._moving, name, self._move(name, target, avoid)))
+                if chosen := self._next_to_improve(situation):
+                    self._improving.add(name := chosen[0].id)
+                    tasks.create_task(_busy(self._improving, name, self._improve(situation, *chosen)))
+
+    async def _move(self, deployment: str, old: Release, avoid: frozenset[str]) -> None:
+        why = "Copies move off switches that are dead, blocked or under maintenance."
+        outcome = await self._admission.place_and_commit(
+            deployment,
+            old.build,
+            lambda placement, s: intent.rearrange(s, old, old.build, placement, why),
+            avoid=avoid,
+        )
+        if isinstance(outcome, Refusal):
+            await self._leader.change(lambda situation: intent.note_stuck(situation, old, outcome))
+
+    def _next_to_improve(self, situation: Situation) -> tuple[Deployment, Release] | None:
+        """The one that adds most bytes, of those at rest. It takes a sixteenth of the splitters at most."""
+        state = situation.state
+        busy = len(self._improving) >= max(1, self._solvers.splitters // 16)
+        if busy or self._solvers.waiting > len(self._improving) or state.maintenance:
+            return None
+        self._improved_sources = {d: s for d, s in self._improved_sources.items() if d in state.deployments}
+        resting = [
+            (deployment, release)
+            for deployment in state.deployments.values()
+            if (release := state.release(deployment.target))
+            and deployment.serving == deployment.target
+            and not deployment.paused
+            and deployment.id not in self._improving
+            and time.time() > release.created_s + QUIET_S
+            and len(release.chain.segments) > 1
+            and self._improved_sources.get(deployment.id) != release.build.source
+        ]
+        return max(resting, key=lambda pair: pair[1].chain.metadata_bytes, default=None)
+
+    async def _improve(self, situation: Situation, deployment: Deployment, old: Release) -> None:
+        self._improved_sources[deployment.id] = old.build.source
+        version = situation.state.versions[version_key(deployment.id, old.version)]
+        request = read_request(
+            deployment.name, await self._leader.blobs.get(version.document), situation.fabric
+        )
+        limits = next(split_limits(situation.network, request.service, Occupancy(), frozenset()))
+        job = replace(await self._admission.job(deployment.id, old.version, request, limits), improve=True)
+        async with self._solvers.turn(None):
+            compiled = await self._solvers.run(partial(compile_version, job, IMPROVE_SEARCH_S))
+        if isinstance(compiled, Refusal):
+            return
+        before, after = old.chain.metadata_bytes, compiled.build.chain.metadata_bytes
+        if after <= before * (1 - WORTH_A_ROLLOUT):
+            why = f"A better split adds {after} bytes instead of {before}."
+            async with self._leader.blobs.holding(compiled.blobs, self._leader.state):
+                await self._admission.place_and_commit(
+                    deployment.id,
+                    compiled.build,
+                    lambda placement, s: intent.rearrange(s, old, compiled.build, placement, why),
+                )
+
+
+async def _busy(marks: set[str], deployment: str, work: Coroutine[None, None, None]) -> None:
+    """Work that loses a race is dropped, and begun again if it is still wanted. No failure ends the term."""
+    try:
+        with contextlib.suppress(ConflictError, UnavailableError):
+            await work
+    except Exception:
+        log.exception("upkeep failed", deployment=deployment)
+        await asyncio.sleep(QUIET_S)
+    finally:
+        marks.discard(deployment)

@@ -1,0 +1,5 @@
+"""The HTTP API."""
+
+from tasuki.control.http.server import serve
+
+__all__ = ["serve"]

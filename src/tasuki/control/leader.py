@@ -1,0 +1,142 @@
+"""The thin shell around the planner: decide, save, and only then send.
+
+One change is made at a time, each on the state that the last one left. What `situation` shows is
+always durable, but for the nodes' latest counts, which are saved a little later.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+import structlog
+
+from tasuki.control import ledger
+from tasuki.control.blobs import Blobs
+from tasuki.control.domain import Fleet
+from tasuki.errors import UnavailableError
+from tasuki.fabric import Refusal
+from tasuki.forwarding import NodeReport
+from tasuki.place import Network
+from tasuki.rollout import Observed, Situation, State, changed_nodes, node_configs, step, store_is_behind
+from tasuki.store import Term
+from tasuki.wire.directory import Directory
+
+TICK_S = 0.25
+SAVE_COUNTS_EVERY_S = 2.0
+SWEEP_EVERY_S = 60.0
+
+Decision = TypeVar("Decision", bound=State | Refusal)
+log = structlog.get_logger()
+
+
+class Leader:
+    """One term of office. `frozen` says why nothing may change, if the store has fallen behind the nodes."""
+
+    def __init__(self, term: Term, network: Network, directory: Directory, state: State) -> None:
+        self.term = term
+        self.network = network
+        self.blobs = Blobs(term)
+        self.fleet = Fleet(
+            network.fabric, directory, epoch=term.epoch, blob=self.blobs.get, on_report=self._hear
+        )
+        self.state = self._saved = state
+        self.frozen: str | None = None
+        self._saved_s = 0.0
+        self._configured = False
+        self._reports: dict[str, NodeReport] = {}
+        self._down: dict[str, float] = {}
+        self._back: dict[str, float] = {}
+        self._unheard = set(network.fabric.neighbours)
+        self._lock = asyncio.Lock()
+        self._news = asyncio.Event()
+
+    @property
+    def has_heard_of_all(self) -> bool:
+        return not self._unheard
+
+    def situation(self) -> Situation:
+        observed = Observed(dict(self._reports), dict(self._down), dict(self._back))
+        return Situation(self.network, self.state, observed, time.time())
+
+    async def change(self, decide: Callable[[Situation], Decision]) -> Decision:
+        """Returns once the decided state is durable. A caller who gives up does not cut it short."""
+        if self.frozen:
+            raise UnavailableError(self.frozen)
+        decision = await asyncio.shield(self._change(decide))
+        self._news.set()
+        return decision
+
+    async def run(self) -> None:
+        async with self.fleet, asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._plan())
+            tasks.create_task(self._sweep())
+
+    async def _plan(self) -> None:
+        timer = asyncio.get_running_loop().call_later
+        while True:
+            tick = timer(TICK_S, self._news.set)
+            await self._news.wait()
+            tick.cancel()
+            self._news.clear()
+            if not await self._is_frozen() and self.has_heard_of_all:
+                await asyncio.shield(self._change(step))
+
+    async def _is_frozen(self) -> bool:
+        ahead = store_is_behind(self.situation()) or (self.fleet.ahead and "A node")
+        if ahead and not self.frozen:
+            await self.term.confirm()  # A deposed leader sees the same, and ends here.
+            log.error("frozen: the store is behind the nodes", node=ahead)
+        self.frozen = (
+            f"{ahead} has seen a later state than the store holds. Nothing may change." if ahead else None
+        )
+        return bool(ahead)
+
+    async def _change(self, decide: Callable[[Situation], Decision]) -> Decision:
+        async with self._lock:
+            # In a thread, so that routing sixty deployments does not silence the API or the election.
+            decision = await asyncio.to_thread(decide, self.situation())
+            if isinstance(decision, State):
+                await self._publish(decision)
+            return decision
+
+    async def _publish(self, state: State) -> None:
+        changed = ledger.changed_tables(self._saved, state)
+        if changed - {"tallies"} or (changed and time.monotonic() > self._saved_s + SAVE_COUNTS_EVERY_S):
+            state.next_serial()
+            await self.term.commit(ledger.changes(self._saved, state))
+            self._saved, self._saved_s = state, time.monotonic()
+        else:
+            state.serial = self._saved.serial
+        before, self.state = self.state, state
+        if self.has_heard_of_all:
+            nodes = changed_nodes(before, state) if self._configured else self.network.fabric.neighbours
+            self.fleet.configure(node_configs(self.network.fabric, state, nodes))
+            self._configured = True
+        if "events" in changed:
+            for event in (event for serial, event in state.events.items() if serial > before.serial):
+                log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)
+
+    async def _sweep(self) -> None:
+        while True:
+            await asyncio.sleep(SWEEP_EVERY_S)
+            await self.term.sweep_blobs(lambda: self.blobs.needed(self.state))
+
+    def _hear(self, node: str, report: NodeReport | None) -> None:
+        self._unheard.discard(node)
+        if report is None:
+            self._down.setdefault(node, time.time())
+            self._news.set()
+            return
+        earlier, self._reports[node] = self._reports.get(node), report
+        if node in self._down:
+            self._back[node] = time.time() - self._down.pop(node)
+            self._news.set()
+        elif earlier is None or _standing(earlier) != _standing(report):
+            self._news.set()
+
+
+def _standing(report: NodeReport) -> object:
+    """The part of a report that the planner should not wait a tick to see."""
+    progress = {number: (p.phase, p.cut, p.took_over) for number, p in report.generations.items()}
+    return report.boot, report.pipeline, report.reprogramming, report.rejected, progress

@@ -1,0 +1,37 @@
+"""The planner's state as keys and values: one key for each record, so a step writes only what it changed."""
+
+import typing
+from collections.abc import Mapping
+
+import msgspec
+
+from tasuki.rollout import TABLES, State
+
+_SERIAL = "serial"
+_TYPES = {
+    name: typing.get_args(hint) for name, hint in typing.get_type_hints(State).items() if name in TABLES
+}
+_DECODERS = {name: msgspec.msgpack.Decoder(record) for name, (_, record) in _TYPES.items()}
+
+
+def load_state(stored: Mapping[str, bytes]) -> State:
+    state = State(serial=int(stored.get(_SERIAL, 0)))
+    rows = [(*key.partition("/"), value) for key, value in stored.items() if key != _SERIAL]
+    for table, key, value in sorted((table, _TYPES[table][0](key), value) for table, _, key, value in rows):
+        getattr(state, table)[key] = _DECODERS[table].decode(value)
+    return state
+
+
+def changed_tables(before: State, after: State) -> set[str]:
+    return {table for table in TABLES if getattr(before, table) != getattr(after, table)}
+
+
+def changes(before: State, after: State) -> dict[str, bytes | None]:
+    found: dict[str, bytes | None] = {_SERIAL: b"%d" % after.serial}
+    for table in TABLES:
+        old, new = getattr(before, table), getattr(after, table)
+        found.update((f"{table}/{key}", None) for key in old.keys() - new.keys())
+        found.update(
+            (f"{table}/{k}", msgspec.msgpack.encode(v)) for k, v in new.items() if old.get(k) is not v
+        )
+    return found

@@ -1,0 +1,64 @@
+"""An orchestrator: it always serves HTTP, and leads whenever it wins the election."""
+
+import asyncio
+import sys
+
+import structlog
+import uvloop
+
+from tasuki.control import ledger
+from tasuki.control.admission import Admission, Solvers, Upkeep
+from tasuki.control.http import serve
+from tasuki.control.leader import Leader
+from tasuki.control.office import Office, OrchestratorSettings, Seat
+from tasuki.errors import DeposedError
+from tasuki.place import Network
+from tasuki.store import Term, campaign, open_store
+
+log = structlog.get_logger()
+
+
+def run_orchestrator(settings: OrchestratorSettings) -> None:
+    sys.setswitchinterval(0.001)  # The planner's thread must not keep the event loop waiting.
+    uvloop.run(_run(settings))
+
+
+async def _run(settings: OrchestratorSettings) -> None:
+    network = Network(settings.fabric)
+    solvers = Solvers(settings.fabric, settings.solver_processes)
+    address = str(settings.directory.orchestrators[settings.name])
+    try:
+        async with (
+            open_store(settings.store_url, tls=settings.directory.tls) as store,
+            asyncio.TaskGroup() as tasks,
+        ):
+            seat = Seat(settings, store)
+            tasks.create_task(serve(seat))
+            while True:
+                term = await campaign(store, settings.name, address)
+                log.info("leading", epoch=term.epoch)
+                try:
+                    await _lead(seat, term, network, solvers)
+                except* DeposedError as errors:
+                    log.warning("deposed", epoch=term.epoch, why=str(errors.exceptions[0]))
+                except* Exception:
+                    # All that matters is stored, so the next term, here or elsewhere, starts clean.
+                    log.exception("the leader failed", epoch=term.epoch)
+                    await asyncio.sleep(1)
+                finally:
+                    seat.office = None
+                    await term.resign()
+    finally:
+        solvers.close()
+
+
+async def _lead(seat: Seat, term: Term, network: Network, solvers: Solvers) -> None:
+    state = await asyncio.to_thread(ledger.load_state, await term.load())
+    leader = Leader(term, network, seat.settings.directory, state)
+    admission = Admission(leader, solvers, seat.settings.deliver_to_networks)
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(leader.run())
+        tasks.create_task(Upkeep(leader, admission, solvers).run())
+        seat.office = Office(leader, admission, solvers)
+        await term.lost()
+        raise DeposedError("Another orchestrator leads.")

@@ -1,0 +1,65 @@
+"""From intent and what the nodes report to the next safe steps. Start at `planner.py`."""
+
+from tasuki.rollout import intent
+from tasuki.rollout.accounts import NOT_DROPS, add_cells, owner_of, packet_counts
+from tasuki.rollout.configs import changed_nodes, node_configs
+from tasuki.rollout.moves import switches_to_avoid, wanted_moves
+from tasuki.rollout.planner import step, store_is_behind
+from tasuki.rollout.room import copies_of, occupancy, releases_of
+from tasuki.rollout.situation import Observed, Situation
+from tasuki.rollout.state import (
+    TABLES,
+    Build,
+    Deployment,
+    Duty,
+    Event,
+    Generation,
+    Maintenance,
+    Receipt,
+    Release,
+    Stage,
+    State,
+    Tenant,
+    Totals,
+    Version,
+    version_key,
+)
+from tasuki.rollout.status import MaintenanceProgress, hosts_of, maintenance_progress, waiting_for
+
+__all__ = [
+    "NOT_DROPS",
+    "TABLES",
+    "Build",
+    "Deployment",
+    "Duty",
+    "Event",
+    "Generation",
+    "Maintenance",
+    "MaintenanceProgress",
+    "Observed",
+    "Receipt",
+    "Release",
+    "Situation",
+    "Stage",
+    "State",
+    "Tenant",
+    "Totals",
+    "Version",
+    "add_cells",
+    "changed_nodes",
+    "copies_of",
+    "hosts_of",
+    "intent",
+    "maintenance_progress",
+    "node_configs",
+    "occupancy",
+    "owner_of",
+    "packet_counts",
+    "releases_of",
+    "step",
+    "store_is_behind",
+    "switches_to_avoid",
+    "version_key",
+    "waiting_for",
+    "wanted_moves",
+]

@@ -1,0 +1,169 @@
+"""Carries each deployment's generations through pending, committed and closed, and starts the next.
+
+A packet is never mixed, because a generation is committed only when all its nodes hold it, and its
+tags are freed only when it has closed on every node in reach. See docs/forwarding.md for the rest.
+"""
+
+from dataclasses import replace
+
+from tasuki.fabric import Refusal
+from tasuki.forwarding import Phase
+from tasuki.rollout import accounts
+from tasuki.rollout.routes import install, propose, release_to_run
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, Duty, Generation, Stage, version_key
+
+INSTALL_TIMEOUT_S = 30.0
+SETTLE_S = 2.0
+
+
+def advance(situation: Situation, deployment: Deployment) -> None:
+    """Takes the steps that the nodes' reports have made safe."""
+    state = situation.state
+    if pending := state.pending(deployment.id):
+        if _is_void(situation, deployment, pending):
+            del state.generations[pending.number]
+        elif all(_is_ready(situation, node, pending) for node in pending.routing.entries):
+            _commit(situation, deployment, pending)
+    begun = [g for g in state.generations_of(deployment.id) if g.stage is not Stage.PENDING]
+    if begun:
+        _mark_live(situation, deployment, begun[-1], begun[:-1])
+    for old in begun[:-1]:
+        _retire(situation, old)
+
+
+def _is_ready(situation: Situation, node: str, generation: Generation) -> bool:
+    progress = situation.progress(node, generation)
+    return progress is not None and progress.phase >= Phase.READY
+
+
+def _is_void(situation: Situation, deployment: Deployment, pending: Generation) -> bool:
+    nodes = pending.routing.entries
+    return (
+        pending.release
+        not in (deployment.serving, deployment.serving if deployment.paused else deployment.target)
+        or situation.now_s > pending.created_s + INSTALL_TIMEOUT_S
+        or not all(map(situation.up, nodes))
+        or not all(map(situation.in_service, pending.routing.lasting))
+        or any((progress := situation.progress(node, pending)) and progress.cut for node in nodes)
+    )
+
+
+def _commit(situation: Situation, deployment: Deployment, pending: Generation) -> None:
+    situation.state.generations[pending.number] = replace(pending, stage=Stage.COMMITTED)
+    situation.update_deployment(deployment, serving=pending.release)
+    release = situation.state.release(pending.release)
+    if release and pending.release != deployment.serving:
+        message = f"Traffic flips to version {release.version}, in generation {pending.number}."
+        situation.record("flipped", message, deployment=deployment.id, version=release.version)
+    if release and (stranded := pending.routing.stranded):
+        message = f"{len(stranded)} pairs of ports have no path. {stranded[0].message}"
+        situation.record("stranded", message, deployment=deployment.id, version=release.version)
+
+
+def _endpoints(situation: Situation, generation: Generation) -> list[str]:
+    return [node for node in generation.routing.entries if node in situation.fabric.endpoints]
+
+
+def _admits_nothing(situation: Situation, endpoint: str, old: Generation) -> bool:
+    """An endpoint out of reach may still be stamping old tags, unless its switches have shut it out."""
+    if situation.up(endpoint):
+        return situation.reached(endpoint, old, Phase.SUPERSEDED)
+    uplinks = [s for s in situation.fabric.endpoints[endpoint].switches if s in old.routing.entries]
+    return all(situation.reached(switch, old, Phase.CLOSED) for switch in uplinks)
+
+
+def _mark_live(
+    situation: Situation, deployment: Deployment, current: Generation, older: list[Generation]
+) -> None:
+    state = situation.state
+    release = state.release(current.release)
+    if release is None or release.version == deployment.live_version:
+        return
+    reachable = filter(situation.up, _endpoints(situation, current))
+    if all(situation.reached(endpoint, current, Phase.AWAKE) for endpoint in reachable) and all(
+        _admits_nothing(situation, endpoint, old) for old in older for endpoint in _endpoints(situation, old)
+    ):
+        mark_live(situation, deployment, release.version)
+
+
+def mark_live(situation: Situation, deployment: Deployment, number: int) -> None:
+    versions, key = situation.state.versions, version_key(deployment.id, number)
+    if key in versions:
+        versions[key] = replace(versions[key], live_s=situation.now_s)
+    situation.update_deployment(deployment, live_version=number)
+    situation.record("live", f"Version {number} is live.", deployment=deployment.id, version=number)
+
+
+def _retire(situation: Situation, old: Generation) -> None:
+    """A closed generation leaves the nodes at once, but the books only when its endpoints have been heard."""
+    state = situation.state
+    if old.stage is Stage.COMMITTED:
+        if not all(situation.reached(n, old, Phase.CLOSED) for n in old.routing.entries if situation.up(n)):
+            return
+        accounts.book_register_losses(situation, old)
+        old = state.generations[old.number] = replace(old, stage=Stage.CLOSED)
+    if (lost := accounts.unaccounted(state, old)) > old.lost:
+        old = state.generations[old.number] = replace(old, lost=lost)
+    if all(situation.reached(endpoint, old, Phase.SUPERSEDED) for endpoint in _endpoints(situation, old)):
+        accounts.book_lost_packets(situation, old)
+        del state.generations[old.number]
+
+
+def renew(situation: Situation, deployment: Deployment) -> None:
+    """Starts a generation if the current one is of the wrong release, damaged, or on a needless detour."""
+    state = situation.state
+    if state.pending(deployment.id) or not _wants_renewal(situation, deployment):
+        return
+    proposal = propose(situation, deployment)
+    if not isinstance(proposal, Refusal) and proposal.routing.stranded:
+        proposal = _recall_switches(situation, deployment, proposal)
+    if not isinstance(proposal, Refusal):
+        install(state, proposal)
+
+
+def _wants_renewal(situation: Situation, deployment: Deployment) -> bool:
+    current = situation.state.current(deployment.id)
+    release = situation.state.release(release_to_run(situation, deployment))
+    if current is None or release is None:
+        return release is not None or (current is not None and current.release is not None)
+    if current.release != release.serial or _is_damaged(situation, current):
+        return True
+    away = {m for m in current.missing if m in situation.state.shunned or _is_away(situation, m)}
+    gained = away != current.missing or situation.hosts(release) != current.hosts
+    urgent = not away or bool(current.routing.stranded)
+    return gained and (urgent or situation.now_s > current.created_s + SETTLE_S)
+
+
+def _is_away(situation: Situation, name: str) -> bool:
+    return name in situation.fabric.neighbours and not situation.in_service(name)
+
+
+def _is_damaged(situation: Situation, current: Generation) -> bool:
+    for node in current.routing.lasting:
+        progress = situation.progress(node, current)
+        if progress is None or progress.cut or progress.took_over or not situation.in_service(node):
+            return True
+    return False
+
+
+def _recall_switches(
+    situation: Situation, deployment: Deployment, stranded: Generation
+) -> Generation | Refusal:
+    """A failure may have made a switch that was about to leave the last way through. It then stays."""
+    state = situation.state
+    sacrificed = {
+        s for request in state.maintenance.values() if request.allow_drops for s in request.switches
+    }
+    leaving = [switch for switch in situation.on_duty(Duty.LEAVING) if switch not in sacrificed]
+    if not leaving:
+        return stranded
+    trial = situation.draft()
+    for switch in leaving:
+        trial.update_node(switch, duty=Duty.IN)
+    better = propose(trial, deployment)
+    if isinstance(better, Refusal) or len(better.routing.stranded) >= len(stranded.routing.stranded):
+        return stranded
+    for switch in sorted(better.routing.lasting.intersection(leaving)):
+        situation.update_node(switch, duty=Duty.IN)
+    return propose(situation, deployment)

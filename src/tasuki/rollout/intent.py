@@ -1,0 +1,188 @@
+"""Changes to what is wanted. Each gives a whole new state, or leaves the old one as it was."""
+
+from dataclasses import dataclass, replace
+
+from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
+from tasuki.fabric import Reason, Refusal, Service
+from tasuki.place import Chain, Placement, gate
+from tasuki.rollout.room import occupancy
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import (
+    Build,
+    Deployment,
+    Maintenance,
+    Receipt,
+    Release,
+    Stage,
+    State,
+    Version,
+    version_key,
+)
+
+KEPT_VERSIONS = 10
+KEPT_RECEIPTS = 4096
+
+
+@dataclass(frozen=True, slots=True)
+class Edit:
+    """Who asked for a new version of which deployment. `document` is the digest of the request."""
+
+    deployment: str
+    name: str
+    tenant: str
+    author: str
+    version: int
+    document: str
+    idempotency_key: str | None = None
+
+
+def receipt_key(name: str, idempotency_key: str) -> str:
+    return f"{name}/{idempotency_key}"
+
+
+def find(state: State, name: str) -> Deployment:
+    deployment = state.named(name)
+    if deployment is None:
+        raise NotFoundError(f"There is no deployment named {name}.")
+    return deployment
+
+
+def placed(release: Release | None) -> tuple[Chain, Placement] | None:
+    return (release.chain, release.placement) if release else None
+
+
+def check_vnis(state: State, deployment: str, service: Service) -> None:
+    """A VNI is free once its last user has let go of it and that user's routes have closed."""
+    wanted = {port.vni: port for port in service.ports}
+    running = {(g.deployment, g.release) for g in state.generations.values() if g.stage is not Stage.CLOSED}
+    targets = {(d.id, d.target) for d in state.deployments.values()}
+    for owner, serial in [*targets, *running - targets]:
+        release = state.release(serial) if owner != deployment else None
+        for vni in wanted.keys() & {port.vni for port in release.chain.service.ports} if release else ():
+            if (owner, serial) in targets:
+                raise InputError(f"VNI {vni} of port {wanted[vni].port} is in use by another deployment.")
+            raise UnavailableError(f"VNI {vni} is still being released by its last user.")
+
+
+def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement) -> State | Refusal:
+    """Makes a version the target, if the gate finds that its placement still fits."""
+    situation = given.draft()
+    state = situation.state
+    known = state.named(edit.name)
+    if ((known.id, known.version) if known else (edit.deployment, 0)) != (edit.deployment, edit.version - 1):
+        raise ConflictError(f"{edit.name} changed while this edit was being placed.")
+    check_vnis(state, edit.deployment, build.chain.service)
+    deployment = known or Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
+    state.deployments[deployment.id] = deployment
+    if reasons := _retarget(situation, deployment, edit.version, build, placement):
+        return Refusal(reasons)
+    situation.update_deployment(deployment, version=edit.version)
+    _remember(situation, edit, build.chain.metadata_bytes)
+    return state
+
+
+def _retarget(
+    situation: Situation, deployment: Deployment, version: int, build: Build, placement: Placement
+) -> tuple[Reason, ...]:
+    state = situation.state
+    target = state.release(deployment.target)
+    if target and (target.chain, target.build.banks, target.placement) == (
+        build.chain,
+        build.banks,
+        placement,
+    ):
+        # Nothing that a switch could tell apart has changed, so no switch hears of it.
+        state.releases[target.serial] = replace(target, version=version, build=build)
+        return ()
+    others, serving = occupancy(situation, besides=deployment.id), placed(state.release(deployment.serving))
+    if reasons := gate(situation.fabric, build.chain, placement, others, serving=serving):
+        return reasons
+    release = Release(state.next_serial(), version, build, placement, situation.now_s)
+    state.releases[release.serial] = release
+    situation.update_deployment(deployment, target=release.serial, stuck=())
+    return ()
+
+
+def _remember(situation: Situation, edit: Edit, metadata_bytes: int) -> None:
+    state = situation.state
+    state.versions[version_key(edit.deployment, edit.version)] = Version(
+        edit.deployment, edit.version, edit.document, edit.author, metadata_bytes, situation.now_s
+    )
+    state.versions.pop(version_key(edit.deployment, edit.version - KEPT_VERSIONS), None)
+    if edit.idempotency_key is not None:
+        receipt = Receipt(edit.document, edit.version, metadata_bytes, state.next_serial())
+        state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
+        if len(state.receipts) > KEPT_RECEIPTS:
+            del state.receipts[min(state.receipts, key=lambda key: state.receipts[key].serial)]
+    message = f"Version {edit.version} of {edit.name} is acknowledged, and adds {metadata_bytes} bytes."
+    situation.record(
+        "acknowledged", message, deployment=edit.deployment, version=edit.version, author=edit.author
+    )
+
+
+def rearrange(
+    given: Situation, old: Release, build: Build, placement: Placement, why: str
+) -> State | Refusal:
+    """Runs the same version from other switches, or from a better split."""
+    situation = given.draft()
+    deployment = next((d for d in situation.state.deployments.values() if d.target == old.serial), None)
+    if deployment is None or deployment.version != old.version:
+        raise ConflictError(f"{old.chain.name} changed while it was being placed again.")
+    if reasons := _retarget(situation, deployment, old.version, build, placement):
+        return Refusal(reasons)
+    situation.record("rearranged", why, deployment=deployment.id, version=old.version)
+    return situation.state
+
+
+def note_stuck(given: Situation, old: Release, refusal: Refusal) -> State:
+    situation = given.draft()
+    for deployment in given.state.deployments.values():
+        if deployment.target == old.serial:
+            situation.update_deployment(deployment, stuck=refusal.reasons, stuck_s=situation.now_s)
+    return situation.state
+
+
+def delete(given: Situation, name: str, author: str) -> State:
+    situation = given.draft()
+    deployment = find(situation.state, name)
+    situation.update_deployment(deployment, target=None, paused=False)
+    situation.record("deleted", f"{name} is deleted.", deployment=deployment.id, author=author)
+    return situation.state
+
+
+def pause(given: Situation, name: str, author: str, *, paused: bool) -> State:
+    """A paused deployment stays on the release that serves. Its routes are still repaired."""
+    situation = given.draft()
+    deployment, kind = find(situation.state, name), "paused" if paused else "resumed"
+    situation.update_deployment(deployment, paused=paused)
+    situation.record(kind, f"The rollout of {name} is {kind}.", deployment=deployment.id, author=author)
+    return situation.state
+
+
+def request_maintenance(
+    given: Situation, name: str, switches: tuple[str, ...], author: str, *, allow_drops: bool
+) -> State:
+    situation = given.draft()
+    state = situation.state
+    if unknown := [switch for switch in switches if switch not in situation.fabric.switches]:
+        raise InputError(f"The fabric has no switch named {unknown[0]}.")
+    before = state.maintenance.get(name)
+    created_s = before.created_s if before else situation.now_s
+    state.maintenance[name] = Maintenance(tuple(dict.fromkeys(switches)), allow_drops, created_s)
+    for deployment in given.state.deployments.values():
+        if deployment.stuck:
+            situation.update_deployment(deployment, stuck=())
+    message = f"Maintenance {name} asks for {len(switches)} switches."
+    situation.record("maintenance_requested", message, switches=switches, author=author)
+    return state
+
+
+def end_maintenance(given: Situation, name: str, author: str) -> State:
+    situation = given.draft()
+    request = situation.state.maintenance.pop(name, None)
+    if request is None:
+        raise NotFoundError(f"There is no maintenance named {name}.")
+    situation.record(
+        "maintenance_ended", f"Maintenance {name} has ended.", switches=request.switches, author=author
+    )
+    return situation.state

@@ -1,0 +1,59 @@
+"""Which deployments need copies on other switches: for maintenance, after a failure, or to get unstuck."""
+
+from tasuki.rollout.room import copies_of, releases_of
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment
+
+REBUILD_AFTER_S = 8.0
+"""A switch that is back sooner is reprogrammed with what it had, which disturbs nobody."""
+GIVE_UP_AFTER_S = 3.0
+RETRY_AFTER_S = 10.0
+
+
+def switches_to_avoid(situation: Situation) -> frozenset[str]:
+    down, limit_s = situation.observed.down, situation.now_s - REBUILD_AFTER_S
+    dead = (
+        name for name, since_s in down.items() if since_s <= limit_s and name in situation.fabric.switches
+    )
+    return situation.state.under_maintenance().union(dead)
+
+
+def wanted_moves(situation: Situation) -> dict[str, frozenset[str]]:
+    """For each deployment that should be placed again, the switches that it should keep off."""
+    avoid, moves = switches_to_avoid(situation), {}
+    for deployment in situation.state.deployments.values():
+        target = situation.state.release(deployment.target)
+        if target is None or (deployment.stuck and situation.now_s < deployment.stuck_s + RETRY_AFTER_S):
+            continue
+        unreachable = {
+            copy.switch
+            for segment, _, copy in copies_of(target)
+            if copy.switch in avoid
+            or (_stays_blocked(situation, copy.switch) and segment.id not in situation.loaded(copy.switch))
+        }
+        if unreachable:
+            moves[deployment.id] = avoid | unreachable
+    return moves
+
+
+def _stays_blocked(situation: Situation, switch: str) -> bool:
+    node = situation.state.node(switch)
+    return bool(node.blocked) and situation.now_s > node.blocked_s + GIVE_UP_AFTER_S
+
+
+def awaited_by_maintenance(situation: Situation) -> set[str]:
+    """The switches that stay in service until the copies that replace theirs have taken over."""
+    state = situation.state
+    if not state.maintenance:
+        return set()
+    return {
+        copy.switch
+        for deployment in state.deployments.values()
+        if _can_move(deployment)
+        for release in releases_of(state, deployment)
+        for _, _, copy in copies_of(release)
+    }
+
+
+def _can_move(deployment: Deployment) -> bool:
+    return not (deployment.stuck or deployment.paused)

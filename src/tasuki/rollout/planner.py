@@ -1,0 +1,92 @@
+"""The rollout planner: a pure function from what is stored and what is reported to what to store next.
+
+It keeps nothing between calls, so recovering from a crash is the same as carrying on. The caller must
+store the result before it tells any node of it.
+"""
+
+from tasuki.forwarding import Pipeline
+from tasuki.rollout import accounts, generations, switches
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Duty, Stage, State, link_ends, link_name
+
+SHUN_S = 5.0
+
+
+def step(given: Situation) -> State:
+    situation = given.draft()
+    for node, report in situation.observed.reports.items():
+        if report.boot != situation.state.node(node).boot:
+            _admit(situation, node, report.boot)
+        accounts.absorb(situation.state, node, report)
+    _shun_broken_links(situation)
+    for deployment in list(situation.state.deployments.values()):
+        generations.advance(situation, deployment)
+    switches.advance(situation)
+    situation = switches.claim(situation)
+    switches.advance(situation)
+    for deployment in list(situation.state.deployments.values()):
+        generations.renew(situation, deployment)
+    _forget(situation.state)
+    return situation.state
+
+
+def store_is_behind(situation: Situation) -> str | None:
+    """A node that has seen a revision which the store has not. Nothing may then be planned."""
+    reports = situation.observed.reports
+    return next((node for node, report in reports.items() if report.revision > situation.state.serial), None)
+
+
+def _admit(situation: Situation, name: str, boot: str) -> None:
+    """Stores a node's new boot. Only a config that names it counts, and a deposed leader cannot store one."""
+    state, before = situation.state, situation.state.node(name)
+    duty = Duty.LEAVING if before.duty is Duty.LOADING else before.duty
+    situation.update_node(name, boot=boot, duty=duty, pipeline=Pipeline(), blocked=())
+    for generation in list(state.generations.values()):
+        if generation.stage is Stage.PENDING and name in generation.routing.entries:
+            del state.generations[generation.number]
+    for link in [link for link in state.shunned if name in link_ends(link)]:
+        del state.shunned[link]
+    if before.boot and duty is not Duty.OUT:
+        since_s = situation.observed.back.get(name)
+        gap = f" after at least {since_s:.1f} s" if since_s else ""
+        lost = (
+            "What its hosts sent meanwhile was lost."
+            if name in situation.fabric.endpoints
+            else "It is empty."
+        )
+        situation.record("restarted", f"{name} has restarted{gap}. {lost}", switches=(name,))
+
+
+def _shun_broken_links(situation: Situation) -> None:
+    """New routes keep off a link that broke between two live nodes, and try it again after a while."""
+    state = situation.state
+    for link in [link for link, until_s in state.shunned.items() if until_s <= situation.now_s]:
+        del state.shunned[link]
+    for deployment in state.deployments:
+        for generation in filter(None, (state.current(deployment), state.pending(deployment))):
+            for node in generation.routing.entries:
+                progress = situation.progress(node, generation)
+                for neighbour in sorted(progress.cut) if progress and progress.cut else ():
+                    restarted = generation.stage is Stage.COMMITTED and not situation.holds(
+                        neighbour, generation
+                    )
+                    if situation.up(neighbour) and not restarted:
+                        state.shunned.setdefault(link_name(node, neighbour), situation.now_s + SHUN_S)
+
+
+def _forget(state: State) -> None:
+    """Drops the deleted deployments that have left the fabric, and the releases that nothing runs."""
+    for deployment in list(state.deployments.values()):
+        remaining = state.generations_of(deployment.id) if deployment.target is None else None
+        if remaining is not None and all(
+            g.release is None and g.stage is not Stage.PENDING for g in remaining
+        ):
+            del state.deployments[deployment.id]
+            state.totals.pop(deployment.id, None)
+            for generation in remaining:
+                del state.generations[generation.number]
+            state.versions = {k: v for k, v in state.versions.items() if v.deployment != deployment.id}
+    used = {serial for d in state.deployments.values() for serial in (d.target, d.serving)}
+    used.update(generation.release for generation in state.generations.values())
+    for serial in state.releases.keys() - used:
+        del state.releases[serial]

@@ -1,0 +1,144 @@
+"""Who has reserved what, and so what each switch should hold."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from functools import lru_cache
+from itertools import zip_longest
+
+from tasuki.fabric import StageUse, stage_use
+from tasuki.forwarding import LoadedSegment
+from tasuki.place import ChainSegment, Copy, Load, Occupancy
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, Duty, Release, Stage, State
+
+
+def copies_of(release: Release) -> Iterator[tuple[ChainSegment, str, Copy]]:
+    """Each copy, with its segment and the digest of that segment's program."""
+    columns = release.chain.segments, release.build.programs, release.placement.copies
+    for segment, program, copies in zip(*columns, strict=True):
+        yield from ((segment, program, copy) for copy in copies)
+
+
+def releases_of(state: State, deployment: Deployment) -> list[Release]:
+    """The releases that hold room: the one that serves, then the one that is to."""
+    serials = dict.fromkeys((deployment.serving, deployment.target))
+    return [state.releases[serial] for serial in serials if serial is not None]
+
+
+def wanted_segments(state: State) -> dict[str, dict[str, LoadedSegment]]:
+    """What each switch would be loaded with now. A retired segment stays until that happens anyway."""
+    wanted: dict[str, dict[str, LoadedSegment]] = defaultdict(dict)
+    for deployment in state.deployments.values():
+        serving = state.release(deployment.serving)
+        target = serving if deployment.paused else state.release(deployment.target)
+        if target is None and deployment.target is not None:
+            continue
+        for switch, segment in _wanted_by(serving, target):
+            wanted[switch][segment.id] = segment
+    return wanted
+
+
+@lru_cache(maxsize=1024)
+def _wanted_by(serving: Release | None, target: Release | None) -> tuple[tuple[str, LoadedSegment], ...]:
+    coming = (
+        [row for row in copies_of(target) if serving in (None, target) or not row[2].late] if target else []
+    )
+    evicted = {(copy.switch, segment) for _, _, copy in coming for segment in copy.evicts}
+    staying = (
+        [row for row in copies_of(serving) if (row[2].switch, row[0].id) not in evicted] if serving else []
+    )
+    return tuple((c.switch, LoadedSegment(s.id, program, c.layout)) for s, program, c in staying + coming)
+
+
+def link_occupancy(state: State, *, besides: str | None) -> Occupancy:
+    """The links and route entries that others hold. Each is charged its largest load, old or new."""
+    load: dict[tuple[str, str], float] = defaultdict(float)
+    spare_load: dict[tuple[str, str], float] = defaultdict(float)
+    entries: Counter[str] = Counter()
+    for deployment in state.deployments.values():
+        if deployment.id == besides:
+            continue
+        homes = [release.placement for release in releases_of(state, deployment)]
+        routings = [g.routing for g in state.generations_of(deployment.id) if g.stage is not Stage.CLOSED]
+        for link, mbps in _largest([p.load for p in homes] + [r.load for r in routings]).items():
+            load[link] += mbps
+        for link, mbps in _largest([r.spare_load for r in routings]).items():
+            spare_load[link] += mbps
+        for home in homes[-1:]:
+            entries.update(home.route_entries)
+    return Occupancy(load=dict(load), spare_load=dict(spare_load), route_entries=dict(entries))
+
+
+def _largest(loads: list[Load]) -> Load:
+    largest = dict(loads[0]) if loads else {}
+    for load in loads[1:]:
+        largest.update([(link, mbps) for link, mbps in load.items() if mbps > largest.get(link, 0)])
+    return largest
+
+
+def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
+    """All that a new placement of one deployment must leave to the others."""
+    state = situation.state
+    uses: dict[str, list[tuple[StageUse, ...]]] = defaultdict(list)
+    crossings: Counter[str] = Counter()
+    for deployment in state.deployments.values():
+        releases = releases_of(state, deployment)
+        if deployment.id == besides or not releases:
+            continue
+        for switch, use in _stage_uses(*releases):
+            uses[switch].append(use)
+        crossings.update(_home_switches(releases[-1]))
+    links = link_occupancy(state, besides=besides)
+    return Occupancy(
+        stages={switch: _summed(parts) for switch, parts in uses.items()},
+        load=links.load,
+        spare_load=links.spare_load,
+        route_entries=links.route_entries,
+        crossings=dict(crossings),
+        pinned=frozenset(_pinned(situation)),
+    )
+
+
+@lru_cache(maxsize=1024)
+def _stage_uses(*releases: Release) -> tuple[tuple[str, tuple[StageUse, ...]], ...]:
+    distinct = {(c.switch, s.id): (c.layout, s.needs) for r in releases for s, _, c in copies_of(r)}
+    return tuple((switch, stage_use([part])) for (switch, _), part in distinct.items())
+
+
+def _summed(uses: list[tuple[StageUse, ...]]) -> tuple[StageUse, ...]:
+    if len(uses) == 1:
+        return uses[0]
+    return tuple(
+        StageUse(
+            sum(use.tables for use in stage),
+            sum(use.sram_blocks for use in stage),
+            sum(use.tcam_blocks for use in stage),
+            sum(use.arrays for use in stage),
+        )
+        for stage in zip_longest(*uses, fillvalue=StageUse())
+    )
+
+
+@lru_cache(maxsize=1024)
+def _home_switches(release: Release) -> frozenset[str]:
+    carrying = {switch for route in release.placement.routes if route.share for switch in route.path}
+    return frozenset(carrying | {copy.switch for _, _, copy in copies_of(release)})
+
+
+def _pinned(situation: Situation) -> Iterator[str]:
+    """Switches that could not be reprogrammed without dropping traffic, or at all."""
+    state, fabric = situation.state, situation.fabric
+    away = state.under_maintenance().union(situation.observed.down)
+    yield from away
+    yield from (name for name, node in state.nodes.items() if node.blocked and node.duty is Duty.IN)
+    for deployment in state.deployments.values():
+        for release in releases_of(state, deployment):
+            yield from _home_switches(release) & fabric.cut_switches
+            yield from (copies[0].switch for copies in release.placement.copies if len(copies) == 1)
+            for port in release.chain.service.ports:
+                yield from _the_only(s for s in fabric.endpoints[port.endpoint].switches if s not in away)
+
+
+def _the_only(switches: Iterable[str]) -> list[str]:
+    found = list(switches)
+    return found if len(found) == 1 else []

@@ -1,0 +1,144 @@
+"""Works out a deployment's next generation. Every kind of change goes through `propose`."""
+
+from collections.abc import Mapping
+
+from tasuki.fabric import TAG_BYTES, Reason, Refusal
+from tasuki.place import Outage, Routing, route
+from tasuki.rollout.room import copies_of, link_occupancy
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, Duty, Generation, Release, Stage, State, link_ends
+
+TAGS = 1 << 8 * TAG_BYTES
+BANKS = 2
+PATIENT_WAVES = 2
+
+_NO_ROUTES = Routing(
+    entries={}, lasting=frozenset(), carrying=frozenset(), holders={}, routes=(), load={}, spare_load={}
+)
+
+
+def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
+    """The target once it can take over, and until then the release that serves."""
+    target = situation.state.release(deployment.target)
+    if target is None or target.serial == deployment.serving:
+        return deployment.target
+    ready = all(situation.hosts(target)) and _has_a_bank(situation.state, deployment, target)
+    if deployment.paused or not ready or _awaits_a_copy(situation, target):
+        return deployment.serving
+    return target.serial
+
+
+def _awaits_a_copy(situation: Situation, target: Release) -> bool:
+    """A release could run on one copy, but is safer on all, so it waits a little for those on their way."""
+    for segment, _, copy in copies_of(target):
+        coming = situation.up(copy.switch) and situation.state.node(copy.switch).duty in (
+            Duty.LEAVING,
+            Duty.LOADING,
+        )
+        wave_s = 1 + situation.fabric.switches[copy.switch].model.reprogram_ms / 1000
+        patient = situation.now_s < target.created_s + PATIENT_WAVES * wave_s
+        if coming and patient and segment.id not in situation.loaded(copy.switch):
+            return True
+    return False
+
+
+def _has_a_bank(state: State, deployment: Deployment, target: Release) -> bool:
+    """The target's entries were sized to fit beside those that serve, and beside no older ones."""
+    serials = {g.release for g in state.generations_of(deployment.id) if g.stage is Stage.COMMITTED}
+    in_use = {state.releases[serial].build.banks for serial in serials if serial is not None}
+    return len(in_use) < BANKS
+
+
+def _holders(situation: Situation, deployment: Deployment) -> dict[str, tuple[str, ...]]:
+    """The live nodes that have each register's cells, the one with the latest writes first."""
+    current = situation.state.current(deployment.id)
+    if current is None:
+        return {}
+    holders = {}
+    for register, nodes in current.routing.holders.items():
+        alive = {
+            n: progress for n in nodes if situation.up(n) and (progress := situation.progress(n, current))
+        }
+        holders[register] = tuple(sorted(alive, key=lambda n: register not in alive[n].took_over))
+    return holders
+
+
+def propose(situation: Situation, deployment: Deployment) -> Generation | Refusal:
+    """A generation for the present outage, to replace any that is pending. It takes a serial."""
+    state, outage = situation.state, situation.outage()
+    release = state.release(release_to_run(situation, deployment))
+    if release is None:
+        return Generation(
+            state.next_serial(), deployment.id, None, _NO_ROUTES, {}, (), frozenset(), situation.now_s
+        )
+    hosts = situation.hosts(release)
+    routing = route(
+        situation.network,
+        release.chain,
+        hosts,
+        release.placement.routes,
+        link_occupancy(state, besides=deployment.id),
+        outage=outage,
+        holders=_holders(situation, deployment),
+    )
+    first_tags = _allocate_tags(situation, deployment, routing)
+    if isinstance(first_tags, Refusal):
+        return first_tags
+    missing = _missing(situation, release, routing, outage)
+    return Generation(
+        state.next_serial(),
+        deployment.id,
+        release.serial,
+        routing,
+        first_tags,
+        hosts,
+        missing,
+        situation.now_s,
+    )
+
+
+def install(state: State, generation: Generation) -> None:
+    if pending := state.pending(generation.deployment):
+        del state.generations[pending.number]
+    state.generations[generation.number] = generation
+
+
+def _missing(situation: Situation, release: Release, routing: Routing, outage: Outage) -> frozenset[str]:
+    """What it would have used, had it been there. Flawed routes might gain from anything that returns."""
+    away = outage.nodes | outage.draining
+    if routing.stranded or len(routing.warnings) > len(release.placement.warnings):
+        return away.union(situation.state.shunned)
+    endpoints = {port.endpoint for port in release.chain.service.ports}
+    home = {switch for way in release.placement.routes for switch in way.path} | endpoints
+    home.update(switch for name in endpoints for switch in situation.fabric.endpoints[name].switches)
+    links = {name for name in situation.state.shunned if link_ends(name) <= home}
+    return (away & home) | links
+
+
+def _allocate_tags(
+    situation: Situation, deployment: Deployment, routing: Routing
+) -> Mapping[str, int] | Refusal:
+    taken: dict[str, list[tuple[int, int]]] = {node: [] for node in routing.entries}
+    for other in situation.state.generations.values():
+        replaced = other.stage is Stage.PENDING and other.deployment == deployment.id
+        if other.stage is not Stage.CLOSED and not replaced:
+            for node in taken.keys() & other.first_tags.keys():
+                taken[node].append((other.first_tags[node], len(other.routing.entries[node])))
+    first_tags, reasons = {}, []
+    for node, blocks in taken.items():
+        count, switch = len(routing.entries[node]), situation.fabric.switches.get(node)
+        free = (switch.model.route_entries if switch else TAGS) - sum(size for _, size in blocks)
+        first_tags[node] = _first_gap(blocks, count)
+        if count > free or first_tags[node] + count > TAGS:
+            message = f"{deployment.name} needs {count} route entries on {node}, which has {free} free."
+            reasons.append(Reason("route_entries", message, count, free, subjects=(node,)))
+    return Refusal(tuple(reasons)) if reasons else first_tags
+
+
+def _first_gap(blocks: list[tuple[int, int]], count: int) -> int:
+    start = 0
+    for first, size in sorted(blocks):
+        if first - start >= count:
+            break
+        start = first + size
+    return start

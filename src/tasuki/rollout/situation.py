@@ -1,0 +1,92 @@
+"""The stored state and the nodes' reports together, and the questions that every decision asks of them."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+from tasuki.fabric import Fabric
+from tasuki.forwarding import NodeReport, Phase, Progress
+from tasuki.place import Network, Outage
+from tasuki.rollout.state import Deployment, Duty, Event, Generation, Release, State, link_ends
+
+
+@dataclass(frozen=True, slots=True)
+class Observed:
+    """Each node's latest report, and since when those in `down` have been out of reach.
+
+    `back` has how long each node was out of reach the last time. A report may be stale, and a node
+    that is down may be alive. Neither may cost a right answer.
+    """
+
+    reports: Mapping[str, NodeReport] = field(default_factory=dict)
+    down: Mapping[str, float] = field(default_factory=dict)
+    back: Mapping[str, float] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class Situation:
+    network: Network
+    state: State
+    observed: Observed
+    now_s: float
+
+    @property
+    def fabric(self) -> Fabric:
+        return self.network.fabric
+
+    def draft(self) -> "Situation":
+        return replace(self, state=self.state.draft())
+
+    def up(self, node: str) -> bool:
+        return node in self.observed.reports and node not in self.observed.down
+
+    def progress(self, node: str, generation: Generation) -> Progress | None:
+        """Every node has reported a generation before it is committed, so then None means lost."""
+        report = self.observed.reports.get(node)
+        return report.generations.get(generation.number) if report else None
+
+    def reached(self, node: str, generation: Generation, phase: Phase) -> bool:
+        """Whether a live node has come so far with a committed generation, or no longer holds it."""
+        progress = self.progress(node, generation)
+        return self.up(node) and (progress is None or progress.phase >= phase)
+
+    def holds(self, node: str, generation: Generation) -> bool:
+        return self.up(node) and self.progress(node, generation) is not None
+
+    def loaded(self, switch: str) -> frozenset[str]:
+        pipeline, report = self.state.node(switch).pipeline, self.observed.reports.get(switch)
+        if report is None or report.pipeline != pipeline.number:
+            return frozenset()
+        return frozenset(segment.id for segment in pipeline.segments)
+
+    def in_service(self, node: str) -> bool:
+        return self.up(node) and self.state.node(node).duty is Duty.IN
+
+    def hosts(self, release: Release) -> tuple[tuple[str, ...], ...]:
+        """The copies of each segment that could take traffic now, preferred first."""
+        return tuple(
+            tuple(
+                c.switch for c in copies if self.in_service(c.switch) and segment.id in self.loaded(c.switch)
+            )
+            for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True)
+        )
+
+    def on_duty(self, *duties: Duty) -> list[str]:
+        return sorted(name for name, node in self.state.nodes.items() if node.duty in duties)
+
+    def outage(self) -> Outage:
+        gone = frozenset(self.observed.down).union(self.on_duty(Duty.LOADING, Duty.OUT))
+        return Outage(
+            nodes=gone,
+            links=frozenset(map(link_ends, self.state.shunned)),
+            draining=frozenset(self.on_duty(Duty.LEAVING)) - gone,
+        )
+
+    def update_node(self, name: str, **changes: Any) -> None:
+        self.state.nodes[name] = replace(self.state.node(name), **changes)
+
+    def update_deployment(self, deployment: Deployment, **changes: Any) -> None:
+        self.state.deployments[deployment.id] = replace(self.state.deployments[deployment.id], **changes)
+
+    def record(self, kind: str, message: str, **details: Any) -> None:
+        self.state.record(Event(self.now_s, kind, message, **details))
