@@ -9,9 +9,9 @@ interface                  get, scan and compare-and-swap: all that `sqlite` and
 ```
 """
 
+from tasuki.digests import digest
 from tasuki.errors import DeposedError
 from tasuki.store.backup import back_up, restore
-from tasuki.store.blobs import digest
 from tasuki.store.election import Timing, campaign, current_leader
 from tasuki.store.interface import Store, TlsFiles
 from tasuki.store.term import Term

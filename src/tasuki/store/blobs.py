@@ -1,19 +1,15 @@
 """Immutable data, named by its content."""
 
 import asyncio
-import hashlib
 from collections.abc import Callable, Sequence, Set
 
+from tasuki.digests import digest
 from tasuki.errors import NotFoundError
 from tasuki.store import records
 from tasuki.store.fence import Fence
 from tasuki.store.interface import MAX_OPERATIONS, KeyRange, Write
 
 PREFIX = "blobs/"
-
-
-def digest(data: bytes) -> str:
-    return hashlib.sha256(data).hexdigest()
 
 
 class Blobs:

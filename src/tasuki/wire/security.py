@@ -1,16 +1,10 @@
 """How processes know each other: mutual TLS where it is set, and proofs of the cluster's secret."""
 
 import functools
-import hashlib
 import hmac
 import ssl
 
 from tasuki.wire.directory import Tls
-
-
-def digest(content: bytes) -> str:
-    """The name of a program or a bank."""
-    return hashlib.sha256(content).hexdigest()
 
 
 def proof(secret: bytes, *parts: bytes) -> bytes:

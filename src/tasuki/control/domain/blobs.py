@@ -4,8 +4,8 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import Callable, Iterable
 
+from tasuki.digests import digest
 from tasuki.errors import NotFoundError
-from tasuki.wire.security import digest
 
 _MOST_BYTES = 64 << 20
 

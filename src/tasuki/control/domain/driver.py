@@ -58,16 +58,20 @@ class Driver:
 
     async def run(self) -> None:
         """Dials again and again, until cancelled or outranked."""
+        clock = asyncio.get_running_loop().time
         wait_s, said_unreachable = _FIRST_REDIAL_S, False
         while not self._outranked:
+            dialled_at = clock()
             try:
                 await self._session()
             except* (TasukiError, TimeoutError) as failures:
                 if self._client is not None or not said_unreachable:
                     log.info("node unreachable", node=self._node, why=repr(failures.exceptions[0]))
                     self._report(None)
-                    wait_s, said_unreachable = _FIRST_REDIAL_S, True
+                    said_unreachable = True
             self._client = None
+            if clock() - dialled_at > _LONGEST_REDIAL_S:
+                wait_s = _FIRST_REDIAL_S
             await asyncio.sleep(wait_s)
             wait_s = min(2 * wait_s, _LONGEST_REDIAL_S)
 
@@ -115,6 +119,7 @@ class Driver:
             except InputError as error:
                 # The node's own report says so, and only another config can help.
                 log.warning("config rejected", node=self._node, why=str(error))
+                holdings = _Holdings(client, await client.inventory(), self._around.blobs)
             await self._config_changed.wait()
 
 
