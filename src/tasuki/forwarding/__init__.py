@@ -12,6 +12,18 @@ from tasuki.forwarding.entries import (
     Register,
     Run,
 )
+from tasuki.forwarding.machine import (
+    NO_DEPLOYMENT,
+    Batch,
+    Changed,
+    Delivery,
+    HangUp,
+    NodeMachine,
+    Notice,
+    Outbox,
+    TooBig,
+)
+from tasuki.forwarding.messages import Message
 from tasuki.forwarding.node import (
     Binding,
     LoadedSegment,
@@ -24,22 +36,32 @@ from tasuki.forwarding.node import (
 )
 
 __all__ = [
+    "NO_DEPLOYMENT",
     "Action",
+    "Batch",
     "Binding",
+    "Changed",
     "Deliver",
+    "Delivery",
     "Entry",
     "Export",
     "Forward",
+    "HangUp",
     "Hop",
     "Import",
     "Ingress",
     "LoadedSegment",
+    "Message",
     "NodeConfig",
+    "NodeMachine",
     "NodeReport",
     "NodeRoutes",
+    "Notice",
+    "Outbox",
     "Phase",
     "Pipeline",
     "Progress",
     "Register",
     "Run",
+    "TooBig",
 ]

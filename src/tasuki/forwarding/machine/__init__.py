@@ -1,0 +1,19 @@
+"""The state machine that every node runs. It does no I/O and reads no clock."""
+
+from tasuki.forwarding.machine.core import Changed, HangUp, NodeMachine, Notice
+from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.machine.registers import Cells
+from tasuki.forwarding.machine.traffic import NO_DEPLOYMENT, Delivery, TooBig
+
+__all__ = [
+    "NO_DEPLOYMENT",
+    "Batch",
+    "Cells",
+    "Changed",
+    "Delivery",
+    "HangUp",
+    "NodeMachine",
+    "Notice",
+    "Outbox",
+    "TooBig",
+]

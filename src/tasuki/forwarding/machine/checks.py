@@ -1,0 +1,33 @@
+"""Whether routes make sense on a node. Checked first, so that bad routes change nothing."""
+
+from collections.abc import Container, Iterator
+
+from tasuki.errors import InputError
+from tasuki.forwarding.entries import Deliver, Ingress, Run
+from tasuki.forwarding.node import NodeRoutes
+from tasuki.forwarding.packets import ORIGIN_SHIFT, TAGS
+
+
+def check_routes(
+    routes: NodeRoutes, node: str, neighbours: Container[str], used_tags: Container[int]
+) -> None:
+    for fault in _faults(routes, node, neighbours, used_tags):
+        raise InputError(f"Generation {routes.generation} of {routes.deployment} on {node} {fault}.")
+
+
+def _faults(routes: NodeRoutes, node: str, neighbours: Container[str], used: Container[int]) -> Iterator[str]:
+    ports = {port.port for port in routes.ports}
+    for tag, entry in enumerate(routes.entries, routes.first_tags.get(node, TAGS)):
+        if tag in used or not 0 <= tag < TAGS:
+            yield f"cannot have tag {tag}"
+        if isinstance(entry.action, Run) and entry.action.segment not in routes.bindings:
+            yield f"has no binding for segment {entry.action.segment}"
+        if isinstance(entry.action, Ingress | Deliver) and entry.action.port not in ports:
+            yield f"does not have port {entry.action.port}"
+        yield from (f"hears from {s}, which is no neighbour" for s in entry.sources if s not in neighbours)
+        yield from (f"cannot have way {way}" for way in entry.ways if not 0 <= way < 1 << ORIGIN_SHIFT)
+        for hop in (hop for way in entry.ways.values() for hop in way):
+            if hop.node not in neighbours:
+                yield f"sends to {hop.node}, which is no neighbour"
+            if not 0 <= routes.first_tags.get(hop.node, TAGS) + hop.entry < TAGS:
+                yield f"has no tag for entry {hop.entry} of {hop.node}"

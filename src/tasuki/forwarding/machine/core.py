@@ -1,0 +1,428 @@
+"""Binding, committing and closing generations. docs/forwarding.md gives the rules.
+
+Whoever drives a machine feeds it events, calls `advance`, and moves what is `waiting` to the neighbours
+with `take`, until it is `settled`. What waits for a neighbour with no session belongs to the next one:
+dial it, and call `end_session` if that fails.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from tasuki.fabric import TAG_BYTES, Fabric
+from tasuki.forwarding.entries import Deliver, Export, Forward, Import, Run
+from tasuki.forwarding.machine.checks import check_routes
+from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.machine.registers import Cells, Registers, Update
+from tasuki.forwarding.machine.traffic import NO_DEPLOYMENT, Delivery, TooBig, Traffic
+from tasuki.forwarding.messages import Bind, Close, Commit, Confirm, Message, Unbind, Writes
+from tasuki.forwarding.node import Binding, NodeRoutes, Progress
+from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, PacketLoop, Records, Runner
+
+# How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
+ORDER_PATIENCE_TICKS = 3
+
+
+@dataclass(frozen=True, slots=True)
+class HangUp:
+    """The machine has ended this session, and the link must be closed."""
+
+    neighbour: str
+
+
+@dataclass(frozen=True, slots=True)
+class Changed:
+    """Some generation's progress has changed in more than its balance."""
+
+
+Notice = Delivery | TooBig | HangUp | Changed
+
+
+class NodeMachine:
+    def __init__(
+        self,
+        name: str,
+        fabric: Fabric,
+        *,
+        segments: Callable[[Binding, Mapping[str, Any]], Runner],
+        new_cells: Callable[[int, int], Cells],
+        new_loop: Callable[[int], Loop] = PacketLoop,
+    ) -> None:
+        """`segments` is given a binding's cells by array name, and `new_cells` a width and a size."""
+        self._name = name
+        self._segments = segments
+        self._registers = Registers(new_cells)
+        limited = fabric.capacity_mbps
+        most_bytes = {
+            neighbour: fabric.mtu_bytes - TAG_BYTES if (name, neighbour) in limited else LARGEST_PACKET_BYTES
+            for neighbour in fabric.neighbours[name]
+        }
+        self._traffic = Traffic(new_loop(fabric.metadata_budget_bytes), most_bytes)
+        self._generations: dict[int, Generation] = {}
+        self._committed: dict[str, int] = {}
+        self._offered: defaultdict[str, set[int]] = defaultdict(set)
+        self._notices: list[Notice] = []
+        self._awaited: frozenset[str] | None = None
+        self._unstamped = False
+        # Dictionaries stand in for sets of entries, so that a simulation replays exactly.
+        self._to_examine: dict[Vertex, None] = {}
+        self._behind_packets: dict[Vertex, None] = {}
+        self._patience_ticks: dict[Vertex, int] = {}
+
+    # From the controller
+
+    def install(self, routes: NodeRoutes) -> None:
+        if routes.generation in self._generations:
+            return
+        check_routes(routes, self._name, self._traffic.links, self._traffic.vertices)
+        generation = Generation(routes, routes.first_tags.get(self._name, 0))
+        self._bind_segments(generation)
+        self._generations[generation.number] = generation
+        self._traffic.vertices.update((vertex.tag, vertex) for vertex in generation.vertices)
+        for neighbour in generation.neighbours:
+            self._send(neighbour, Bind(generation.number))
+            if generation.number in self._offered[neighbour]:
+                self._offered[neighbour].remove(generation.number)
+                generation.unbound.remove(neighbour)
+        self._note_change()
+
+    def remove(self, number: int) -> None:
+        self._account()
+        if (generation := self._generations.pop(number, None)) is None:
+            return
+        if generation.awake and not generation.superseded:
+            self._traffic.stop_entering(generation)
+        for vertex in generation.vertices:
+            self._wake_waiters(vertex)
+            vertex.closed = True
+            self._patience_ticks.pop(vertex, None)
+            self._registers.detach(vertex)
+            self._traffic.forget(vertex)
+        for neighbour in generation.live_neighbours():
+            if not generation.awake:
+                self._send(neighbour, Unbind(number))
+            elif generation.has_open_edge(neighbour):
+                self._hang_up(neighbour)
+        self._note_change()
+
+    def commit(self, deployment: str, generations: tuple[int, ...]) -> None:
+        newest = max(generations, default=0)
+        if newest <= self._committed.get(deployment, 0):
+            return
+        self._committed[deployment] = newest
+        self._account()
+        held = sorted(self._generations_of(deployment), key=lambda generation: generation.number)
+        for neighbour in sorted({n for generation in held for n in generation.live_neighbours()}):
+            self._send(neighbour, Commit(deployment, generations))
+        for generation in held:
+            if generation.awake and not generation.superseded:
+                self._traffic.stop_entering(generation)
+                generation.superseded = True
+                self._examine(generation.vertices)
+            elif not generation.awake and generation.number in generations:
+                generation.superseded = generation.number < newest
+                self._wake(generation)
+        self._note_change()
+
+    def reset(self) -> None:
+        """Ends every session, and forgets all but the counts."""
+        for number in list(self._generations):
+            self.remove(number)
+        for neighbour in self._traffic.links:
+            self._hang_up(neighbour)
+        self._committed.clear()
+
+    # From neighbours and hosts
+
+    def receive_packets(self, neighbour: str, records: Records) -> None:
+        self._traffic.loop.process(self._traffic.links[neighbour], records)
+        self._unstamped = self._traffic.moved = True
+
+    def enter(self, datagrams: Records) -> None:
+        self._traffic.loop.enter(datagrams)
+        self._traffic.moved = True
+
+    def receive(self, neighbour: str, message: Message) -> None:
+        """A message that fits no open edge is ignored: its generation may just have been removed."""
+        if isinstance(message, Commit):
+            self.commit(message.deployment, message.generations)
+            return
+        generation = self._generations.get(message.generation)
+        if generation is None:
+            if isinstance(message, Bind):
+                self._offered[neighbour].add(message.generation)
+            elif isinstance(message, Unbind):
+                self._offered[neighbour].discard(message.generation)
+        elif neighbour in generation.dead:
+            if isinstance(message, Bind):
+                self._send(neighbour, Unbind(generation.number))
+        elif isinstance(message, Close | Writes):
+            self._receive_on_edge(neighbour, generation, message)
+        elif neighbour in generation.neighbours:
+            self._receive_about(neighbour, generation, message)
+
+    def end_session(self, neighbour: str) -> None:
+        """The session has died, or could not be opened."""
+        self._sort_output()
+        self._offered.pop(neighbour, None)
+        for generation in self._generations.values():
+            if neighbour in generation.live_neighbours():
+                self._lose(generation, neighbour)
+        self._traffic.take_backups(neighbour)
+        self._examine(self._behind_packets)
+
+    def tick(self) -> None:
+        """To be called every few tens of milliseconds while `needs_tick`. Safety never depends on it."""
+        self._account()
+        self._unstamped = False
+        self._patience_ticks = {vertex: left - 1 for vertex, left in self._patience_ticks.items() if left}
+        self._examine(self._patience_ticks)
+
+    # Outputs
+
+    def advance(self) -> list[Notice]:
+        self._sort_output()
+        while self._to_examine:
+            vertices, self._to_examine = self._to_examine, {}
+            for vertex in vertices:
+                if vertex.is_open:
+                    self._move_on(vertex)
+        notices, self._notices = self._notices, []
+        return notices
+
+    @property
+    def waiting(self) -> Mapping[str, Outbox]:
+        """The neighbours for which something waits."""
+        return self._traffic.waiting
+
+    def take(self, neighbour: str, credit_bytes: float) -> list[Batch | Message]:
+        """What to send now. With no credit, only the messages that are ahead of every packet."""
+        outbox = self._traffic.outboxes[neighbour]
+        items = outbox.take(credit_bytes)
+        if not outbox.items:
+            self._traffic.waiting.pop(neighbour, None)
+        if items and self._behind_packets:
+            self._examine(self._behind_packets)
+        return items
+
+    def shed(self, neighbour: str, keep_bytes: float) -> None:
+        """Drops the newest of the packets that wait for a link, as `link_overload`."""
+        self._traffic.shed(neighbour, keep_bytes)
+        self._examine(self._behind_packets)
+
+    @property
+    def settled(self) -> bool:
+        return not self._to_examine and not self._notices
+
+    @property
+    def needs_tick(self) -> bool:
+        return bool(self._patience_ticks or (self._unstamped and self._registers))
+
+    @property
+    def counts_moved(self) -> bool:
+        """Whether `counts` may have changed since it was last called."""
+        return self._traffic.moved
+
+    @property
+    def awaited(self) -> frozenset[str]:
+        """The neighbours to probe even while idle."""
+        if self._awaited is None:
+            self._awaited = frozenset(n for g in self._generations.values() for n in g.awaited())
+        return self._awaited
+
+    def progress(self) -> dict[int, Progress]:
+        self._account()
+        return {number: generation.progress() for number, generation in self._generations.items()}
+
+    def counts(self) -> dict[str, dict[str, int]]:
+        self._account()
+        self._traffic.moved = False
+        return {deployment: dict(counts) for deployment, counts in self._traffic.counts.items()}
+
+    def count_stray(self, reason: str, packets: int) -> None:
+        """For drops that happened before any deployment was known."""
+        self._traffic.counts[NO_DEPLOYMENT][reason] += packets
+
+    def open_segments(self) -> set[str]:
+        return {
+            vertex.generation.routes.bindings[action.segment].segment
+            for vertex in self._traffic.vertices.values()
+            if isinstance(action := vertex.entry.action, Run) and not vertex.closed
+        }
+
+    def cells(self, register_id: str) -> Cells | None:
+        return self._registers.cells(register_id)
+
+    # Generations
+
+    def _generations_of(self, deployment: str) -> list[Generation]:
+        return [g for g in self._generations.values() if g.routes.deployment == deployment]
+
+    def _bind_segments(self, generation: Generation) -> None:
+        runners: dict[int, Runner] = {}
+        try:
+            for vertex in generation.vertices:
+                cells = self._registers.attach(vertex)
+                if isinstance(run := vertex.entry.action, Run):
+                    if run.segment not in runners:
+                        runners[run.segment] = self._segments(generation.routes.bindings[run.segment], cells)
+                    vertex.runner = runners[run.segment]
+        except Exception:
+            for vertex in generation.vertices:
+                self._registers.detach(vertex)
+            raise
+
+    def _wake(self, generation: Generation) -> None:
+        for neighbour in sorted(generation.unbound - generation.dead):
+            self._send(neighbour, Unbind(generation.number))
+            generation.lose(neighbour)
+        generation.awake = True
+        for vertex in generation.vertices:
+            action = vertex.entry.action
+            if isinstance(action, Export):
+                self._export(self._registers.begin_export(vertex, action.registers))
+            elif isinstance(action, Deliver):
+                self._patience_ticks[vertex] = ORDER_PATIENCE_TICKS
+            vertex.holding = isinstance(action, Run | Deliver) and self._must_wait(vertex)
+            self._traffic.open(vertex)
+        self._examine(generation.vertices)
+
+    def _lose(self, generation: Generation, neighbour: str) -> None:
+        generation.lose(neighbour)
+        for vertex in generation.vertices:
+            if vertex.is_open:
+                self._traffic.open(vertex)
+        self._examine(generation.vertices)
+        self._note_change()
+
+    def _receive_about(
+        self, neighbour: str, generation: Generation, message: Bind | Unbind | Confirm
+    ) -> None:
+        phase = generation.phase
+        if isinstance(message, Bind):
+            generation.unbound.discard(neighbour)
+        elif isinstance(message, Unbind):
+            self._lose(generation, neighbour)
+        elif not generation.outbound[neighbour]:
+            generation.unconfirmed.discard(neighbour)
+        self._awaited = None
+        if generation.phase != phase:
+            self._note_change()
+
+    def _receive_on_edge(self, neighbour: str, generation: Generation, message: Close | Writes) -> None:
+        vertex = generation.vertices[message.entry] if 0 <= message.entry < len(generation.vertices) else None
+        if vertex is None or not vertex.is_open or neighbour not in vertex.sources:
+            return
+        if isinstance(message, Close):
+            vertex.sources.remove(neighbour)
+            vertex.whole |= message.whole
+            generation.inbound[neighbour] -= 1
+            if not generation.inbound[neighbour]:
+                self._send(neighbour, Confirm(generation.number))
+                self._awaited = None
+            self._to_examine[vertex] = None
+        elif isinstance(vertex.entry.action, Forward):
+            self._export([Update(vertex, message.register, message.stamp, message.cells, message.replace)])
+        elif isinstance(vertex.entry.action, Import) and any(
+            r.id == message.register for r in vertex.registers
+        ):
+            self._account()
+            register, stamp, cells = message.register, message.stamp, message.cells
+            self._export(self._registers.apply(register, stamp, cells, replace=message.replace))
+
+    # Holding and closing
+
+    def _must_wait(self, vertex: Vertex) -> bool:
+        if not isinstance(vertex.entry.action, Deliver):
+            return self._registers.must_wait(vertex)
+        return self._patience_ticks.get(vertex, 0) > 0 and any(
+            other.is_open and other.generation.number < vertex.generation.number
+            for other in self._same_deliveries(vertex)
+        )
+
+    def _same_deliveries(self, vertex: Vertex) -> list[Vertex]:
+        generations = self._generations_of(vertex.generation.routes.deployment)
+        return [
+            other for g in generations for other in g.vertices if other.entry.action == vertex.entry.action
+        ]
+
+    def _move_on(self, vertex: Vertex) -> None:
+        if vertex.holding and not self._must_wait(vertex):
+            self._traffic.release(vertex)
+            self._sort_output()
+            self._unstamped = self._traffic.moved = True
+        if not vertex.holding:
+            self._patience_ticks.pop(vertex, None)
+        if vertex.has_input or vertex.held:
+            return
+        if isinstance(vertex.entry.action, Export) and self._must_wait(vertex):
+            return
+        if any(outbox.holds_packets_of(vertex.tag) for outbox in self._traffic.waiting.values()):
+            # They may yet need the backups.
+            self._behind_packets[vertex] = None
+        else:
+            self._close(vertex)
+
+    def _close(self, vertex: Vertex) -> None:
+        generation, action = vertex.generation, vertex.entry.action
+        if vertex.registers:
+            self._account()
+        if isinstance(action, Export):
+            vertex.whole = self._registers.are_whole(action.registers)
+        elif isinstance(action, Import):
+            self._registers.end_import(vertex)
+        vertex.closed = True
+        self._traffic.loop.set_rule(vertex.tag, None)
+        self._patience_ticks.pop(vertex, None)
+        for hop in vertex.live_hops():
+            self._send(hop.node, Close(generation.number, hop.entry, vertex.whole))
+            generation.outbound[hop.node] -= 1
+        self._wake_waiters(vertex)
+        generation.open_vertices -= 1
+        self._awaited = None
+        if not generation.open_vertices:
+            self._note_change()
+
+    def _wake_waiters(self, vertex: Vertex) -> None:
+        self._behind_packets.pop(vertex, None)
+        is_delivery = isinstance(vertex.entry.action, Deliver)
+        self._examine(self._patience_ticks if is_delivery else self._registers.sharing(vertex))
+
+    def _examine(self, vertices: Iterable[Vertex]) -> None:
+        self._to_examine.update(dict.fromkeys(vertices))
+
+    # Sending
+
+    def _account(self) -> None:
+        """Takes in all that the loop has done: its output, its counts, and its writes to registers."""
+        self._sort_output()
+        for vertex in sorted(self._traffic.collect_counts(), key=lambda v: (v.generation.number, v.tag)):
+            generation, action = vertex.generation, vertex.entry.action
+            reported = len(generation.took_over) + len(generation.incomplete)
+            self._export(self._registers.note_use(vertex, standby=isinstance(action, Run) and action.standby))
+            if len(generation.took_over) + len(generation.incomplete) > reported:
+                self._note_change()
+
+    def _sort_output(self) -> None:
+        self._notices += self._traffic.sort_output()
+
+    def _export(self, updates: Iterable[Update]) -> None:
+        for vertex, register, stamp, cells, replace in updates:
+            if hop := vertex.next_hop(0):
+                self._send(
+                    hop.node, Writes(vertex.generation.number, hop.entry, register, stamp, cells, replace)
+                )
+
+    def _send(self, neighbour: str, message: Message) -> None:
+        self._traffic.outbox(neighbour).items.append(message)
+
+    def _hang_up(self, neighbour: str) -> None:
+        self.end_session(neighbour)
+        self._notices.append(HangUp(neighbour))
+
+    def _note_change(self) -> None:
+        self._awaited = None
+        if Changed() not in self._notices:
+            self._notices.append(Changed())

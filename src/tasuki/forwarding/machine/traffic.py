@@ -1,0 +1,204 @@
+"""Keeps the packet loop's rules in step with the entries, and accounts for what comes out of it."""
+
+from array import array
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from dataclasses import dataclass
+from itertools import accumulate
+
+from tasuki.fabric import Port
+from tasuki.forwarding.entries import Deliver, Export, Import, Ingress, Run
+from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.packets import (
+    ORIGIN_BYTES,
+    ORIGIN_SHIFT,
+    TAGS,
+    Event,
+    Exit,
+    IngressRule,
+    Loop,
+    Rule,
+    record,
+)
+
+NO_DEPLOYMENT = ""
+MOST_HELD_BYTES = 256 << 20
+
+# Outlets below this are links. The one at `_OWN + tag` keeps an entry's packets on this node.
+_OWN = TAGS
+# The link by which held packets come back into the loop.
+_RELEASED = 0
+_HASHES = 1 << 32
+
+
+@dataclass(frozen=True, slots=True)
+class Delivery:
+    """Frames, as records, that leave the fabric by a port."""
+
+    port: Port
+    records: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class TooBig:
+    """Frames, as records, that a port's host sent and that should be answered with ICMP."""
+
+    port: Port
+    records: bytes
+    tenant_mtu_bytes: int
+
+
+class Traffic:
+    def __init__(self, loop: Loop, most_bytes: Mapping[str, int]) -> None:
+        """`most_bytes` gives the largest packet that each neighbour's link takes, less the tag."""
+        self.loop = loop
+        self.links = {neighbour: _RELEASED + 1 + i for i, neighbour in enumerate(most_bytes)}
+        self.outboxes: defaultdict[str, Outbox] = defaultdict(Outbox)
+        self.waiting: dict[str, Outbox] = {}
+        self.vertices: dict[int, Vertex] = {}
+        self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        self.moved = False
+        self._most_bytes = most_bytes
+        self._neighbours = {link: neighbour for neighbour, link in self.links.items()}
+        self._held_bytes = 0
+
+    def outbox(self, neighbour: str) -> Outbox:
+        """For putting something in."""
+        outbox = self.waiting[neighbour] = self.outboxes[neighbour]
+        return outbox
+
+    def open(self, vertex: Vertex) -> None:
+        """Sets an entry's rule for its present sources, hops and hold."""
+        action = vertex.entry.action
+        sources = frozenset([_RELEASED, *(self.links[source] for source in vertex.sources)])
+        if isinstance(action, Ingress):
+            if vertex.has_input:
+                self.loop.set_ingress(_port(vertex, action.port).vni, self._ingress_rule(vertex, action))
+        elif vertex.holding or isinstance(action, Deliver):
+            self.loop.set_rule(vertex.tag, Rule(sources, {0: Exit(_OWN + vertex.tag, vertex.tag)}))
+        elif not isinstance(action, Export | Import):
+            in_port = action.in_port if isinstance(action, Run) else 0
+            self.loop.set_rule(vertex.tag, Rule(sources, self._exits(vertex), vertex.runner, in_port))
+
+    def stop_entering(self, generation: Generation) -> None:
+        for port in generation.routes.ports:
+            self.loop.set_ingress(port.vni, None)
+
+    def release(self, vertex: Vertex) -> None:
+        """Ends a hold. The held packets go ahead of any that come later."""
+        vertex.holding = False
+        self.open(vertex)
+        for batch in self._take_held(vertex):
+            self.loop.process(_RELEASED, batch.records)
+
+    def forget(self, vertex: Vertex) -> None:
+        self.loop.set_rule(vertex.tag, None)
+        self._take_held(vertex)
+        del self.vertices[vertex.tag]
+
+    def sort_output(self) -> list[Delivery | TooBig]:
+        """Moves what the loop has put out to outboxes and holds, and gives what is for hosts."""
+        for_hosts: list[Delivery | TooBig] = []
+        for outlet, records, origins in self.loop.take():
+            if outlet < _OWN:
+                self.outbox(self._neighbours[outlet]).put_batch(Batch(records, origins))
+                continue
+            vertex, packets = self.vertices[outlet - _OWN], len(origins) // ORIGIN_BYTES
+            action = vertex.entry.action
+            if vertex.holding:
+                self._hold(vertex, Batch(records, origins))
+            elif isinstance(action, Deliver):
+                self._count_out(vertex.tag, "delivered", packets)
+                for_hosts.append(Delivery(_port(vertex, action.port), records))
+            elif isinstance(action, Ingress):
+                self._count_out(vertex.tag, "too_big", packets)
+                mtu_bytes = vertex.generation.routes.tenant_mtu_bytes
+                for_hosts.append(TooBig(_port(vertex, action.port), records, mtu_bytes))
+        return for_hosts
+
+    def collect_counts(self) -> list[Vertex]:
+        """Brings counts and balances up to date, and gives the `Run` entries that have run since last."""
+        ran = []
+        for tag, event, count in self.loop.take_counts():
+            if event == Event.RAN:
+                ran.append(self.vertices[tag])
+            elif event == Event.ENTERED:
+                generation = self.vertices[tag].generation
+                generation.balance += count
+                self.counts[generation.routes.deployment]["entered"] += count
+            else:
+                self._count_out(tag, Event(event).name.lower(), count)
+        return ran
+
+    def shed(self, neighbour: str, keep_bytes: float) -> None:
+        for batch in self.outboxes[neighbour].shed(keep_bytes):
+            for tag, count in Counter(batch.tags()).items():
+                self._count_out(tag, "link_overload", count)
+
+    def take_backups(self, neighbour: str) -> None:
+        """Sends the packets that a dead link never took along the next hop of their ways."""
+        self.waiting.pop(neighbour, None)
+        by_way: defaultdict[tuple[int, int], list[bytes]] = defaultdict(list)
+        for item in self.outboxes.pop(neighbour, Outbox()).items:
+            if isinstance(item, Batch):
+                for tag, way, packet in item.packets():
+                    by_way[tag, way].append(packet)
+        for (tag, way), packets in by_way.items():
+            if tag in self.vertices:
+                self._resend(self.vertices[tag], way, packets)
+
+    def _resend(self, vertex: Vertex, way: int, packets: list[bytes]) -> None:
+        way_out = self._exit(vertex, way)
+        fitting = [record(way_out.tag, p) for p in packets if len(p) <= way_out.most_bytes] if way_out else []
+        if len(fitting) < len(packets):
+            self._count_out(vertex.tag, "too_big" if way_out else "no_path", len(packets) - len(fitting))
+        if way_out and fitting:
+            origins = array("I", [vertex.tag << ORIGIN_SHIFT | way]) * len(fitting)
+            self.outbox(self._neighbours[way_out.outlet]).put_batch(
+                Batch(b"".join(fitting), origins.tobytes())
+            )
+
+    def _hold(self, vertex: Vertex, batch: Batch) -> None:
+        if self._held_bytes + len(batch.records) > MOST_HELD_BYTES:
+            self._count_out(vertex.tag, "hold_overflow", len(batch.origins) // ORIGIN_BYTES)
+        else:
+            self._held_bytes += len(batch.records)
+            vertex.held.append(batch)
+
+    def _take_held(self, vertex: Vertex) -> list[Batch]:
+        held, vertex.held = vertex.held, []
+        self._held_bytes -= sum(len(batch.records) for batch in held)
+        return held
+
+    def _count_out(self, tag: int, reason: str, packets: int) -> None:
+        self.moved = True
+        if (vertex := self.vertices.get(tag)) is None:
+            self.counts[NO_DEPLOYMENT][reason] += packets
+        else:
+            vertex.generation.balance -= packets
+            self.counts[vertex.generation.routes.deployment][reason] += packets
+
+    def _exit(self, vertex: Vertex, way: int) -> Exit | None:
+        if (hop := vertex.next_hop(way)) is None:
+            return None
+        tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
+        return Exit(self.links[hop.node], tag, self._most_bytes[hop.node])
+
+    def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
+        return {way: self._exit(vertex, way) for way in vertex.entry.ways}
+
+    def _ingress_rule(self, vertex: Vertex, ingress: Ingress) -> IngressRule:
+        total = sum(ingress.shares) or 1
+        bounds = (round(_HASHES * share / total) for share in accumulate(ingress.shares[:-1]))
+        return IngressRule(
+            vertex.tag,
+            tuple(bound for bound in bounds if bound < _HASHES),
+            self._exits(vertex),
+            vertex.generation.routes.tenant_mtu_bytes,
+            too_big=_OWN + vertex.tag,
+        )
+
+
+def _port(vertex: Vertex, number: int) -> Port:
+    return next(port for port in vertex.generation.routes.ports if port.port == number)

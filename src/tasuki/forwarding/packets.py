@@ -1,0 +1,193 @@
+"""All that a node does once for each packet. Everything else happens once for each batch, or more rarely.
+
+Packets travel as *records*, back to back: the length of the packet, its tag, and the packet. The loop knows
+nothing of generations, holds or hosts. It looks a tag up, and appends the packet to an *outlet*, which is
+only a number. That keeps it small enough to have a native twin.
+"""
+
+import enum
+import struct
+from array import array
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+from tasuki.fabric import TAG_BYTES
+from tasuki.forwarding.flows import flow_hash
+
+RECORD_HEADER = struct.Struct("<HH")
+LARGEST_PACKET_BYTES = 0xFFFF
+TAGS = 1 << 8 * TAG_BYTES
+VXLAN_HEADER_BYTES = 8
+VXLAN_HAS_VNI = 0x08
+ETHERNET_HEADER_BYTES = 14
+
+# An origin is a native 32-bit word: the tag that a packet had here, shifted by this, and the way it took.
+ORIGIN_SHIFT = 16
+ORIGIN_BYTES = 4
+NO_TAG = -1
+
+Records = bytes | bytearray | memoryview
+
+
+class Runner(Protocol):
+    """A segment, with its entries and cells."""
+
+    def process(self, port: int, frame: bytes, /) -> tuple[int | None, bytes, int]:
+        """Gives the output port, or None for a drop, the frame, and how many of its bytes are carried."""
+
+
+class Event(enum.IntEnum):
+    """What the loop counts. All but the first two are drops, reported under their name in lower case."""
+
+    ENTERED = 0
+    RAN = 1
+    PROGRAM = 2
+    NO_SUCH_PORT = 3
+    NO_PATH = 4
+    TOO_BIG = 5
+    OVER_BUDGET = 6
+    UNKNOWN_TAG = 7
+    UNKNOWN_VNI = 8
+    MALFORMED = 9
+
+
+class Exit(NamedTuple):
+    """Where a way leads at present. `most_bytes` leaves out the tag."""
+
+    outlet: int
+    tag: int
+    most_bytes: int = LARGEST_PACKET_BYTES
+
+
+@dataclass(frozen=True, slots=True)
+class Rule:
+    """For packets from the links in `sources`: run, and take the output port's way, or else take way 0.
+
+    A way whose exit is None has no live hop.
+    """
+
+    sources: frozenset[int]
+    exits: Mapping[int, Exit | None]
+    runner: Runner | None = None
+    in_port: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class IngressRule:
+    """For a VNI: a flow takes the way whose number is how many of `bounds` are at or below its hash.
+
+    A frame longer than `most_bytes` goes to the outlet `too_big` instead, with this rule's tag.
+    """
+
+    tag: int
+    bounds: tuple[int, ...]
+    exits: Mapping[int, Exit | None]
+    most_bytes: int
+    too_big: int
+
+
+class Loop(Protocol):
+    """What `PacketLoop` and its native twin both offer."""
+
+    def set_rule(self, tag: int, rule: Rule | None, /) -> None: ...
+    def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None: ...
+    def process(self, link: int, records: Records, /) -> None: ...
+    def enter(self, datagrams: Records, /) -> None: ...
+    def take(self) -> list[tuple[int, bytes, bytes]]: ...
+    def take_counts(self) -> list[tuple[int, int, int]]: ...
+
+
+def record(tag: int, packet: bytes) -> bytes:
+    return RECORD_HEADER.pack(len(packet), tag) + packet
+
+
+def split_records(records: Records) -> Iterator[tuple[int, bytes]]:
+    """Each tag and packet. A record that is cut short comes last, as NO_TAG."""
+    data, at = bytes(records), 0
+    while at + RECORD_HEADER.size <= len(data):
+        length, tag = RECORD_HEADER.unpack_from(data, at)
+        end = at + RECORD_HEADER.size + length
+        if end > len(data):
+            break
+        yield tag, data[end - length : end]
+        at = end
+    if at < len(data):
+        yield NO_TAG, data[at:]
+
+
+class PacketLoop:
+    def __init__(self, budget_bytes: int) -> None:
+        self._most_carried_bytes = budget_bytes - TAG_BYTES
+        self._rules: dict[int, Rule | None] = {}
+        self._ingress: dict[int, IngressRule | None] = {}
+        self._outlets: dict[int, tuple[bytearray, array[int]]] = {}
+        self._counts: Counter[tuple[int, Event]] = Counter()
+
+    def set_rule(self, tag: int, rule: Rule | None, /) -> None:
+        self._rules[tag] = rule
+
+    def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:
+        self._ingress[vni] = rule
+
+    def process(self, link: int, records: Records, /) -> None:
+        """Takes a batch that came over a link."""
+        for tag, packet in split_records(records):
+            rule = self._rules.get(tag)
+            if tag == NO_TAG:
+                self._counts[NO_TAG, Event.MALFORMED] += 1
+            elif rule is None or link not in rule.sources:
+                self._counts[NO_TAG, Event.UNKNOWN_TAG] += 1
+            elif rule.runner is None:
+                self._leave(tag, 0, rule.exits.get(0), packet)
+            else:
+                self._counts[tag, Event.RAN] += 1
+                port, packet, carried_bytes = rule.runner.process(rule.in_port, packet)
+                if port is None:
+                    self._counts[tag, Event.PROGRAM] += 1
+                elif port not in rule.exits:
+                    self._counts[tag, Event.NO_SUCH_PORT] += 1
+                elif carried_bytes > self._most_carried_bytes:
+                    self._counts[tag, Event.OVER_BUDGET] += 1
+                else:
+                    self._leave(tag, port, rule.exits[port], packet)
+
+    def enter(self, datagrams: Records, /) -> None:
+        """Takes VXLAN datagrams from hosts, one to a record. Only the VNI decides their tag."""
+        for tag, datagram in split_records(datagrams):
+            frame = datagram[VXLAN_HEADER_BYTES:]
+            if tag == NO_TAG or len(frame) < ETHERNET_HEADER_BYTES or not datagram[0] & VXLAN_HAS_VNI:
+                self._counts[NO_TAG, Event.MALFORMED] += 1
+            elif (rule := self._ingress.get(int.from_bytes(datagram[4:7], "big"))) is None:
+                self._counts[NO_TAG, Event.UNKNOWN_VNI] += 1
+            else:
+                self._counts[rule.tag, Event.ENTERED] += 1
+                if len(frame) > rule.most_bytes:
+                    self._leave(rule.tag, 0, Exit(rule.too_big, rule.tag), frame)
+                else:
+                    way = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
+                    self._leave(rule.tag, way, rule.exits.get(way), frame)
+
+    def take(self) -> list[tuple[int, bytes, bytes]]:
+        """Empties the outlets. For each that has packets: its number, their records, and their origins."""
+        outlets, self._outlets = self._outlets, {}
+        return [(outlet, bytes(records), origins.tobytes()) for outlet, (records, origins) in outlets.items()]
+
+    def take_counts(self) -> list[tuple[int, int, int]]:
+        """Each tag, event and how often it happened since the last call."""
+        counts, self._counts = self._counts, Counter()
+        return [(tag, event, count) for (tag, event), count in counts.items()]
+
+    def _leave(self, tag: int, way: int, way_out: Exit | None, packet: bytes) -> None:
+        if way_out is None:
+            self._counts[tag, Event.NO_PATH] += 1
+        elif len(packet) > way_out.most_bytes:
+            self._counts[tag, Event.TOO_BIG] += 1
+        else:
+            if way_out.outlet not in self._outlets:
+                self._outlets[way_out.outlet] = bytearray(), array("I")
+            records, origins = self._outlets[way_out.outlet]
+            records += record(way_out.tag, packet)
+            origins.append(tag << ORIGIN_SHIFT | way)

@@ -1,0 +1,245 @@
+"""The protocol, on machines joined in memory, under random interleavings."""
+
+import dataclasses
+import random
+from collections import defaultdict
+
+import pytest
+
+from tasuki.errors import InputError
+from tasuki.forwarding import NO_DEPLOYMENT, Phase
+from tasuki.forwarding.packets import record
+from tests.support.graphs import COUNT, VNI, square, stateful, stateless
+from tests.support.network import Network, frame
+
+SEEDS = range(40)
+
+
+class Scene(Network):
+    def __init__(self, first, seed=0):
+        super().__init__(square())
+        self.rng, self.sent, self.committed = random.Random(seed), 0, ()
+        self.prepare(first)
+        self.flip(first)
+        self.run(self.rng)
+
+    def prepare(self, routes):
+        for name in self.rng.sample(sorted(routes), len(routes)):
+            self.install(name, routes[name])
+            self.run(self.rng, steps=self.rng.randrange(4))
+        self.run(self.rng)
+
+    def flip(self, routes):
+        """One write, to any one node."""
+        self.committed += (routes["west"].generation,)
+        self.commit(self.rng.choice(sorted(routes.keys() - self.down)), "tenant", self.committed)
+
+    def traffic(self, packets):
+        for _ in range(packets):
+            self.send("west", VNI, frame(self.rng.randrange(4), self.sent))
+            self.sent += 1
+            self.run(self.rng, steps=self.rng.randrange(6))
+
+    def tick_all(self):
+        for name in self.nodes:
+            self.tick(name)
+        self.run(self.rng)
+
+    def progress(self, generation):
+        return {n: p[generation] for n, node in self.nodes.items() if generation in (p := node.progress())}
+
+    def phases(self, generation):
+        return {progress.phase for progress in self.progress(generation).values()}
+
+    def flows(self):
+        flows = defaultdict(list)
+        for _, packet in self.delivered:
+            flows[packet.flow].append(packet)
+        return flows.values()
+
+    def counts_are_exact(self):
+        return all(p.steps[0].counts["count"] == i for flow in self.flows() for i, p in enumerate(flow, 1))
+
+
+def test_a_generation_is_dormant_until_it_is_committed():
+    scene = Scene(stateless(1))
+    scene.prepare(stateless(2))
+    scene.traffic(5)
+    scene.run()
+    assert scene.phases(2) == {Phase.READY}
+    assert {packet.steps[0].bank for _, packet in scene.delivered} == {"bank1"}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_one_write_flips_everything_with_no_loss_and_no_reordering(seed):
+    scene, second = Scene(stateless(1), seed), stateless(2, shares=(0.3, 0.7))
+    scene.prepare(second)
+    scene.traffic(20)
+    scene.flip(second)
+    scene.traffic(40)
+    scene.run(scene.rng)
+    assert scene.counts("tenant") == {"entered": 60, "delivered": 60}
+    assert all([p.number for p in flow] == sorted(p.number for p in flow) for flow in scene.flows())
+    assert (scene.phases(1), scene.phases(2)) == ({Phase.CLOSED}, {Phase.AWAKE})
+    assert sum(progress.balance for progress in scene.progress(1).values()) == 0
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_counts_have_no_gap_or_repeat_across_overlapping_hand_overs(seed):
+    scene = Scene(stateful(1, "b"), seed)
+    later = [stateful(2, "d", earlier="b"), stateful(3, "d"), stateful(4, "b", earlier="d")]
+    for routes in later:
+        scene.prepare(routes)
+    for routes in later:
+        scene.traffic(scene.rng.randrange(15))
+        scene.flip(routes)
+    scene.traffic(30)
+    scene.run(scene.rng)
+    assert len(scene.delivered) == scene.sent
+    assert scene.counts_are_exact()
+    assert scene.phases(1) | scene.phases(2) | scene.phases(3) == {Phase.CLOSED}
+    assert not any(p.incomplete or p.took_over for g in range(1, 5) for p in scene.progress(g).values())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_standby_takes_over_from_a_dead_owner_and_says_so(seed):
+    scene = Scene(stateful(1, "b"), seed)
+    scene.traffic(20)
+    scene.run()
+    scene.tick_all()
+    scene.kill("b")
+    scene.traffic(20)
+    scene.run(scene.rng)
+    assert len(scene.delivered) == 40
+    assert scene.counts_are_exact()
+    assert scene.progress(1)["d"].took_over == scene.progress(1)["d"].incomplete == {COUNT.id}
+
+
+@pytest.mark.parametrize("neighbour", "ad")
+def test_one_dead_link_does_not_unseat_the_owner(neighbour):
+    scene = Scene(stateful(1, "b"))
+    scene.traffic(10)
+    scene.run()
+    scene.cut(neighbour, "b")
+    scene.traffic(10)
+    scene.run()
+    assert len(scene.delivered) == 20
+    assert scene.counts_are_exact()
+    assert scene.progress(1)[neighbour].cut == {"b"}
+    assert not scene.progress(1)["d"].took_over
+
+
+def test_a_hand_over_whose_route_dies_is_reported_incomplete():
+    scene, second = Scene(stateful(1, "b")), stateful(2, "d", earlier="b")
+    scene.prepare(second)
+    scene.traffic(5)
+    scene.cut("a", "b")
+    scene.flip(second)
+    scene.run()
+    scene.traffic(5)
+    scene.run()
+    assert scene.progress(2)["d"].incomplete == {COUNT.id}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_balances_account_for_what_a_killed_switch_took_with_it(seed):
+    scene, second = Scene(stateless(1, shares=(0.5, 0.5)), seed), stateless(2)
+    scene.prepare(second)
+    scene.traffic(20)
+    scene.flip(second)
+    scene.traffic(scene.rng.randrange(5))
+    scene.kill(scene.rng.choice("abcd"))
+    scene.commit("east", "tenant", scene.committed)
+    scene.traffic(20)
+    scene.run(scene.rng)
+    assert scene.phases(1) == {Phase.CLOSED}
+    balance = sum(progress.balance for g in (1, 2) for progress in scene.progress(g).values())
+    assert balance == scene.sent - len(scene.delivered)
+    assert len({packet.number for _, packet in scene.delivered}) == len(scene.delivered)
+
+
+def test_packets_held_for_a_silent_neighbour_take_the_backup_even_after_a_flip():
+    scene, second = Scene(stateless(1)), stateless(2)
+    scene.prepare(second)
+    scene.paused.add("b")
+    scene.traffic(10)
+    scene.commit("west", "tenant", (1, 2))
+    scene.run()
+    assert not scene.delivered
+    assert "b" in scene.nodes["a"].awaited
+    for neighbour in scene.fabric.neighbours["b"]:
+        scene.cut(neighbour, "b")
+    scene.resume("b")
+    scene.run()
+    assert len(scene.delivered) == 10
+
+
+def test_a_new_generation_delivers_without_waiting_long_for_a_stuck_one():
+    scene, second = Scene(stateless(1)), stateless(2)
+    scene.prepare(second)
+    scene.paused.add("d")
+    scene.commit("west", "tenant", (1, 2))
+    scene.traffic(3)
+    scene.run()
+    while scene.nodes["east"].needs_tick:
+        scene.tick("east")
+    assert len(scene.delivered) == 3
+
+
+def test_a_way_with_no_live_hop_drops_as_no_path():
+    scene = Scene(stateless(1))
+    scene.kill("b")
+    scene.kill("d")
+    scene.traffic(4)
+    scene.run()
+    assert scene.counts("tenant") == {"entered": 4, "no_path": 4}
+
+
+def test_a_restarted_switch_cannot_revive_the_edges_of_its_last_life():
+    first = stateless(1)
+    scene = Scene(first)
+    scene.kill("a")
+    scene.bring_up("a")
+    scene.prepare({"a": first["a"]})
+    assert scene.progress(1)["a"].phase == Phase.INSTALLED
+    assert scene.progress(1)["a"].cut == {"west", "b", "d"}
+
+
+def test_a_tag_is_good_only_from_its_own_sources():
+    scene = Scene(stateless(1))
+    scene.nodes["b"].receive_packets("d", record(100, frame(0, 0)))
+    assert scene.counts(NO_DEPLOYMENT) == {"unknown_tag": 1}
+
+
+def test_removing_a_generation_with_open_edges_ends_their_sessions():
+    scene = Scene(stateless(1))
+    scene.remove("a", 1)
+    scene.traffic(3)
+    scene.run()
+    assert scene.progress(1)["west"].cut == {"a"}
+    assert len(scene.delivered) == 3
+
+
+def test_a_deletion_closes_everything_and_frees_the_cells():
+    scene = Scene(stateful(1, "b"))
+    scene.commit("c", "tenant", (1, 2))
+    scene.run()
+    scene.traffic(1)
+    assert scene.phases(1) == {Phase.CLOSED}
+    assert scene.counts(NO_DEPLOYMENT) == {"unknown_vni": 1}
+    assert not any(node.awaited for node in scene.nodes.values())
+    scene.remove("b", 1)
+    assert scene.nodes["b"].cells(COUNT.id) is None
+
+
+def test_only_the_links_of_register_routes_are_probed_while_idle():
+    assert not any(node.awaited for node in Scene(stateless(1)).nodes.values())
+    assert Scene(stateful(1, "b")).nodes["d"].awaited == {"b", "c"}
+
+
+def test_routes_whose_tags_clash_are_refused_whole():
+    first = stateless(1)
+    scene = Scene(first)
+    with pytest.raises(InputError, match="cannot have tag 100"):
+        scene.install("a", dataclasses.replace(first["a"], generation=2))
+    assert scene.nodes["a"].progress().keys() == {1}

@@ -1,0 +1,98 @@
+"""Hand-written generations on one small fabric.
+
+      a ─── b            Endpoint `west` is on a and c, and `east` on b and d.
+west  │  X  │  east      The four switches are all joined to each other.
+      c ─── d
+"""
+
+from collections import defaultdict
+from itertools import combinations
+
+from tasuki.fabric import Endpoint, Fabric, Link, Port, Switch
+from tasuki.forwarding import (
+    Binding,
+    Deliver,
+    Entry,
+    Export,
+    Forward,
+    Hop,
+    Import,
+    Ingress,
+    NodeRoutes,
+    Register,
+    Run,
+)
+from tasuki.workload import RMT
+
+VNI = 7001
+COUNT = Register("tenant/count", "count", 32, 64)
+TENANT_MTU_BYTES = 1400
+
+
+def square(*, mbps=1000.0):
+    switches = {name: Switch(name, RMT, "all") for name in "abcd"}
+    links = tuple(Link(a, b, mbps) for a, b in combinations(switches, 2))
+    endpoints = {"west": Endpoint("west", ("a", "c")), "east": Endpoint("east", ("b", "d"))}
+    return Fabric("square", 48, 1514, switches, links, endpoints)
+
+
+class Graph:
+    """Built from the egress backwards: `add` gives the hop by which earlier entries reach the new one."""
+
+    def __init__(self, generation, *, registers=(), deliver_to=None):
+        self.generation = generation
+        self._binding = Binding("segment", f"bank{generation}", registers)
+        self._ports = (Port(1, "west", VNI, deliver_to), Port(2, "east", VNI + 1, deliver_to))
+        self._entries = defaultdict(list)
+        self._sources = defaultdict(list)
+
+    def add(self, node, action, ways=None, *, watched=False):
+        for hop in dict.fromkeys(hop for way in (ways or {}).values() for hop in way):
+            self._sources[hop].append(node)
+        self._entries[node].append((action, ways or {}, watched))
+        return Hop(node, len(self._entries[node]) - 1)
+
+    def stream(self, path, export, registers):
+        hop = self.add(path[-1], Import(registers), watched=True)
+        for node in reversed(path[1:-1]):
+            hop = self.add(node, Forward(), {0: (hop,)}, watched=True)
+        self.add(path[0], export, {0: (hop,)}, watched=True)
+
+    def routes(self):
+        return {node: self._routes_of(node) for node in self._entries}
+
+    def _routes_of(self, node):
+        entries = tuple(
+            Entry(action, ways, tuple(self._sources[Hop(node, i)]), watched)
+            for i, (action, ways, watched) in enumerate(self._entries[node])
+        )
+        first_tags = dict.fromkeys(self._entries, 100 * self.generation)
+        ports = tuple(port for port in self._ports if port.endpoint == node)
+        bindings = {0: self._binding}
+        return NodeRoutes("tenant", self.generation, entries, first_tags, bindings, ports, TENANT_MTU_BYTES)
+
+
+def stateless(generation, *, shares=(1.0,), **options):
+    """Runs on a or else c, and leaves by b or else d. A second share prefers c."""
+    graph = Graph(generation, **options)
+    deliver = graph.add("east", Deliver(2))
+    out = tuple(graph.add(node, Forward(), {0: (deliver,)}) for node in "bd")
+    runs = tuple(graph.add(node, Run(0, 1), {2: out}) for node in "ac")
+    graph.add("west", Ingress(1, shares), dict(enumerate([runs, runs[::-1]][: len(shares)])))
+    return graph.routes()
+
+
+def stateful(generation, owner, *, earlier="", **options):
+    """The owner is b or d, and the other is its standby. `earlier` holders hand over to the owner."""
+    graph, standby = Graph(generation, registers=(COUNT,), **options), "d" if owner == "b" else "b"
+    deliver = graph.add("east", Deliver(2))
+    run = graph.add(owner, Run(0, 1), {2: (deliver,)})
+    spare = graph.add(standby, Run(0, 1, standby=True), {2: (deliver,)})
+    detour = graph.add("c", Forward(), {0: (run, spare)})
+    first = graph.add("a", Forward(), {0: (run, detour, spare)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (first, detour)})
+    graph.stream([owner, standby], Export((COUNT,)), (COUNT,))
+    graph.stream([owner, "c", standby], Export((), witness_of=(COUNT,)), (COUNT,))
+    for holder in earlier:
+        graph.stream([holder, "a", owner], Export((COUNT,), hand_over=True), (COUNT,))
+    return graph.routes()
