@@ -1,0 +1,6 @@
+"""The data plane of one switch or endpoint: the forwarding machine, joined to sockets and a clock."""
+
+from tasuki.emulator.node.core import Node
+from tasuki.emulator.node.link import CATCH_UP_S, FENCE_S
+
+__all__ = ["CATCH_UP_S", "FENCE_S", "Node"]

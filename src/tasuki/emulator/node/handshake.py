@@ -1,0 +1,102 @@
+"""Opening a connection between neighbours, each of which proves that it knows the cluster's secret."""
+
+import asyncio
+import contextlib
+import hmac
+import os
+import socket
+import struct
+from collections.abc import Iterable
+
+from tasuki.wire.directory import Address, Directory
+from tasuki.wire.security import proof
+
+_NONCE_BYTES = 16
+_PROOF_BYTES = 32
+_HELLO = struct.Struct(f"!Q{_NONCE_BYTES}s")
+_SEND_BUFFER_BYTES = 2 << 20
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+
+
+def _local_name(address: Address) -> str:
+    """Processes on one machine meet at an abstract Unix socket, which is cheaper than loopback TCP."""
+    return f"\0tasuki-link-{address}"
+
+
+def _family(address: Address) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in address.host else socket.AF_INET
+
+
+def listen(address: Address) -> list[socket.socket]:
+    listeners = [
+        socket.create_server((address.host, address.port), family=_family(address)),
+        socket.create_server(_local_name(address), family=socket.AF_UNIX),
+    ]
+    for listener in listeners:
+        listener.setblocking(False)
+    return listeners
+
+
+def prepare(connection: socket.socket) -> None:
+    """Readies a connection to be a session."""
+    if connection.family == socket.AF_UNIX:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
+    else:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # An orderly close would queue behind the data that a paused neighbour has not read.
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+
+
+class Handshake:
+    """Failures of any kind are an OSError."""
+
+    def __init__(self, name: str, neighbours: Iterable[str], directory: Directory) -> None:
+        self._name = name
+        self._directory = directory
+        self._neighbours = {directory.nodes[neighbour].device_id: neighbour for neighbour in neighbours}
+
+    async def dial(self, neighbour: str) -> socket.socket:
+        here, there = self._directory.nodes[self._name], self._directory.nodes[neighbour]
+        loop, local = asyncio.get_running_loop(), here.link.host == there.link.host
+        with contextlib.ExitStack() as on_failure:
+            connection = socket.socket(socket.AF_UNIX if local else _family(there.link))
+            on_failure.enter_context(connection).setblocking(False)
+            if local:
+                connection.connect(_local_name(there.link))
+            else:
+                await loop.sock_connect(connection, (there.link.host, there.link.port))
+            nonce = os.urandom(_NONCE_BYTES)
+            await loop.sock_sendall(connection, _HELLO.pack(here.device_id, nonce))
+            nonces = nonce + await _read(connection, _NONCE_BYTES)
+            await self._expect_proof(connection, neighbour, nonces, b"answers")
+            await loop.sock_sendall(connection, self._proof(self._name, neighbour, nonces, b"dials"))
+            on_failure.pop_all()
+        return connection
+
+    async def answer(self, connection: socket.socket) -> str:
+        """Gives the neighbour who dialled."""
+        device_id, their_nonce = _HELLO.unpack(await _read(connection, _HELLO.size))
+        if (neighbour := self._neighbours.get(device_id)) is None:
+            raise PermissionError(f"device {device_id} is no neighbour")
+        nonce = os.urandom(_NONCE_BYTES)
+        reply = nonce + self._proof(self._name, neighbour, their_nonce + nonce, b"answers")
+        await asyncio.get_running_loop().sock_sendall(connection, reply)
+        await self._expect_proof(connection, neighbour, their_nonce + nonce, b"dials")
+        return neighbour
+
+    async def _expect_proof(self, connection: socket.socket, sender: str, nonces: bytes, role: bytes) -> None:
+        expected = self._proof(sender, self._name, nonces, role)
+        if not hmac.compare_digest(await _read(connection, _PROOF_BYTES), expected):
+            raise PermissionError(f"{sender} does not know the cluster's secret")
+
+    def _proof(self, sender: str, receiver: str, nonces: bytes, role: bytes) -> bytes:
+        return proof(self._directory.secret, b"link", role, sender.encode(), receiver.encode(), nonces)
+
+
+async def _read(connection: socket.socket, size: int) -> bytes:
+    data = b""
+    while len(data) < size:
+        if not (more := await asyncio.get_running_loop().sock_recv(connection, size - len(data))):
+            raise ConnectionResetError("the connection was closed")
+        data += more
+    return data

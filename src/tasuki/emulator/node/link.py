@@ -1,0 +1,163 @@
+"""One link: its session, whether the neighbour is alive, and how much it may carry.
+
+Packets go only to a neighbour heard from within half the fence time, so a neighbour that freezes takes at
+most that much traffic with it. A busy link stays trusted by a few bytes from the receiver now and then.
+An idle one costs nothing, and one round trip when it is next used.
+"""
+
+import math
+import mmap
+import select
+import socket
+import time
+from collections.abc import Callable
+
+from tasuki.emulator.node import frames
+from tasuki.emulator.node.poller import Poller
+from tasuki.errors import InputError
+from tasuki.forwarding import Batch, NodeMachine, Outbox
+from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER, Records
+
+FENCE_S = 0.9
+CATCH_UP_S = 1.0
+QUEUE_S = 0.05
+
+# As shares of the fence time: when a receiver speaks unasked, a sender probes, and a sender holds packets.
+_VOLUNTEER, _PROBE, _TRUST = 0.2, 0.3, 0.5
+_UPLINK_QUEUE_BYTES = 64 << 20
+_LENGTH_BYTES = RECORD_HEADER.size // 2
+_ENDED = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
+
+# Shared by all links of a process. Mapped, so that only the pages that traffic touches take memory.
+_BUFFER = memoryview(mmap.mmap(-1, 1 << 20, flags=mmap.MAP_PRIVATE))
+
+Tap = Callable[[bool, Records], None]
+
+
+class Capacity:
+    """A token bucket that keeps up to `catch_up_s` of unused capacity.
+
+    A process that is scheduled late sends a burst that real hardware would have spread out. The lull
+    before such a burst has earned the credit for it, so only a lasting overload queues, and then drops.
+    """
+
+    def __init__(self, mbps: float, catch_up_s: float, now: float) -> None:
+        self.bytes_per_s = mbps * 1e6 / 8
+        self.queue_bytes = max(self.bytes_per_s * QUEUE_S, 1 << 14)
+        self._most_bytes = self._credit_bytes = self.bytes_per_s * catch_up_s
+        self._at = now
+
+    def credit_bytes(self, now: float) -> float:
+        self._credit_bytes = min(self._credit_bytes + (now - self._at) * self.bytes_per_s, self._most_bytes)
+        self._at = now
+        return self._credit_bytes
+
+    def spend(self, size_bytes: int) -> None:
+        self._credit_bytes -= size_bytes
+
+
+class Link:
+    """Methods that use the session raise OSError or InputError when it must end."""
+
+    def __init__(
+        self, neighbour: str, machine: NodeMachine, poller: Poller, capacity: Capacity | None, fence_s: float
+    ) -> None:
+        self.neighbour = neighbour
+        self.session: socket.socket | None = None
+        self.taps: list[Tap] = []
+        # How long this process has watched a probe or a dial go unanswered, or None if there is none.
+        self.silent_s: float | None = None
+        self._machine = machine
+        self._poller = poller
+        self._capacity = capacity
+        self._fence_s = fence_s
+        self._reader = frames.FrameReader()
+        self._unsent = bytearray()
+        self._heard_at = self._spoke_at = -math.inf
+
+    def begin(self, session: socket.socket) -> None:
+        self.session, self.silent_s = session, None
+        self._heard_at = self._spoke_at = time.monotonic()
+
+    def end(self) -> None:
+        if self.session:
+            self._poller.discard(self.session.fileno())
+            self.session.close()
+        self.session = self.silent_s = None
+        self._reader, self._unsent = frames.FrameReader(), bytearray()
+
+    def serve(self, session: socket.socket, events: int, now: float) -> bool:
+        """Says whether more may be waiting to be read."""
+        if events & _ENDED:
+            # This node may have been fenced while it was not running, so what is unread is stale.
+            raise ConnectionResetError("the neighbour ended the session")
+        if events & select.EPOLLOUT:
+            del self._unsent[: _send(session, self._unsent)]
+            self._poller.watch_writable(session.fileno(), bool(self._unsent))
+        if not events & select.EPOLLIN:
+            return False
+        size = session.recv_into(_BUFFER)
+        self._heard_at, self.silent_s = now, None
+        answer = now - self._spoke_at > _VOLUNTEER * self._fence_s
+        asked = False
+        for kind, body in self._reader.feed(_BUFFER[:size]):
+            if kind == frames.PACKETS:
+                self._machine.receive_packets(self.neighbour, body)
+                for tap in self.taps:
+                    tap(False, body)
+            elif kind == frames.MESSAGE:
+                self._machine.receive(self.neighbour, frames.decode_message(body))
+            asked |= kind == frames.PROBE or (answer and kind != frames.ALIVE)
+        if asked:
+            self._write(session, frames.ALIVE_FRAME, now)
+        return size == len(_BUFFER)
+
+    def flush(self, session: socket.socket, outbox: Outbox, now: float) -> float:
+        """Sends what may be sent. Gives how long until capacity allows more, or 0 if it is no obstacle."""
+        capacity, quiet = self._capacity, (now - self._heard_at) / self._fence_s
+        credit_bytes = capacity.credit_bytes(now) if capacity else _UPLINK_QUEUE_BYTES
+        keep_bytes = max(credit_bytes, 0) + capacity.queue_bytes if capacity else credit_bytes
+        if outbox.packet_bytes > keep_bytes:
+            self._machine.shed(self.neighbour, keep_bytes)
+        if quiet > _PROBE:
+            self.probe(session, now)
+        if self._unsent or not (items := self._machine.take(self.neighbour, credit_bytes * (quiet < _TRUST))):
+            return -credit_bytes / capacity.bytes_per_s if capacity and credit_bytes < 0 else 0
+        data = frames.encode(items)
+        self._write(session, data, now)
+        framing_bytes = 0
+        for item in items:
+            if isinstance(item, Batch):
+                framing_bytes += frames.HEADER_BYTES + len(item.origins) // ORIGIN_BYTES * _LENGTH_BYTES
+                for tap in self.taps:
+                    tap(True, item.records)
+        if not capacity:
+            return 0
+        capacity.spend(len(data) - framing_bytes)
+        return max(len(data) - credit_bytes, 0) / capacity.bytes_per_s if outbox.items else 0
+
+    def probe(self, session: socket.socket, now: float) -> None:
+        if self.silent_s is None:
+            self.silent_s = 0
+            self._write(session, frames.PROBE_FRAME, now)
+
+    def is_trusted(self, now: float) -> bool:
+        return now - self._heard_at < _TRUST * self._fence_s
+
+    def _write(self, session: socket.socket, data: bytes, now: float) -> None:
+        self._spoke_at = now
+        if self._unsent:
+            self._unsent += data
+        elif (sent := _send(session, data)) < len(data):
+            self._unsent += memoryview(data)[sent:]
+            self._poller.watch_writable(session.fileno(), True)
+
+
+def _send(session: socket.socket, data: bytes | bytearray) -> int:
+    try:
+        return session.send(data)
+    except BlockingIOError:
+        return 0
+
+
+SESSION_ERRORS = (OSError, InputError)

@@ -1,0 +1,202 @@
+"""All of a node's links: opening sessions, moving the machine's output onto them, and fencing the silent.
+
+Of two neighbours only the one with the lower name opens sessions, so two dials can never cross. The other
+*knocks*: it dials, both hang up after the handshake, and the first dials back.
+"""
+
+import asyncio
+import functools
+import socket
+import time
+from collections.abc import Callable
+
+import structlog
+
+from tasuki.emulator.node.handshake import Handshake, listen, prepare
+from tasuki.emulator.node.link import SESSION_ERRORS, Capacity, Link
+from tasuki.emulator.node.poller import Poller
+from tasuki.fabric import Fabric
+from tasuki.forwarding import NodeMachine
+from tasuki.wire.directory import Directory
+
+_CHECKS_PER_FENCE = 6
+# A dial takes several turns of both processes, where a probe takes one.
+_FENCES_PER_DIAL = 3
+_ANSWER_TIMEOUT_S = 30
+_SHORTEST_WAIT_S = 0.001
+
+_log = structlog.get_logger()
+
+
+class Links:
+    def __init__(
+        self,
+        name: str,
+        fabric: Fabric,
+        directory: Directory,
+        machine: NodeMachine,
+        poller: Poller,
+        *,
+        pump: Callable[[], None],
+        fence_s: float,
+        catch_up_s: float,
+    ) -> None:
+        """`pump` is called after events that did not come through the poller."""
+        self.in_service = True
+        self.by_neighbour: dict[str, Link] = {}
+        for neighbour in fabric.neighbours[name]:
+            mbps = fabric.capacity_mbps.get((name, neighbour))
+            capacity = None if mbps is None else Capacity(mbps, catch_up_s, time.monotonic())
+            self.by_neighbour[neighbour] = Link(neighbour, machine, poller, capacity, fence_s)
+        self._name, self._machine, self._poller, self._pump = name, machine, poller, pump
+        self._fence_s = fence_s
+        self._loop = asyncio.get_running_loop()
+        self._handshake = Handshake(name, fabric.neighbours[name], directory)
+        self._dials: dict[str, asyncio.Task[None]] = {}
+        self._answers: set[asyncio.Task[None]] = set()
+        self._next_check: asyncio.TimerHandle | None = None
+        self._next_credit: asyncio.TimerHandle | None = None
+        self._listeners = listen(directory.nodes[name].link)
+        for listener in self._listeners:
+            self._loop.add_reader(listener, self._accept, listener)
+
+    def close(self) -> None:
+        for listener in self._listeners:
+            self._loop.remove_reader(listener)
+            listener.close()
+        for pending in (*self._answers, self._next_check, self._next_credit):
+            if pending:
+                pending.cancel()
+        for neighbour in self.by_neighbour:
+            self.hang_up(neighbour)
+
+    def hang_up(self, neighbour: str) -> None:
+        """Closes the link, and leaves the machine alone."""
+        if dial := self._dials.pop(neighbour, None):
+            dial.cancel()
+        self.by_neighbour[neighbour].end()
+
+    def flush(self) -> None:
+        now, watchful = time.monotonic(), bool(self._machine.awaited)
+        for neighbour, outbox in list(self._machine.waiting.items()):
+            link = self.by_neighbour[neighbour]
+            if link.session is None:
+                self._dial(link)
+            else:
+                try:
+                    wait_s = link.flush(link.session, outbox, now)
+                except SESSION_ERRORS as error:
+                    self._fail(link, error)
+                    continue
+                if wait_s and not self._next_credit:
+                    self._next_credit = self._loop.call_later(max(wait_s, _SHORTEST_WAIT_S), self._on_credit)
+            watchful |= link.silent_s is not None
+        if watchful:
+            self._check_soon()
+
+    def _on_credit(self) -> None:
+        self._next_credit = None
+        self._pump()
+
+    def _serve(self, link: Link, session: socket.socket, events: int, now: float) -> bool:
+        try:
+            return link.serve(session, events, now)
+        except SESSION_ERRORS as error:
+            self._fail(link, error)
+            return False
+
+    def _fail(self, link: Link, reason: object) -> None:
+        _log.debug("session ended", neighbour=link.neighbour, reason=str(reason))
+        self.hang_up(link.neighbour)
+        self._machine.end_session(link.neighbour)
+
+    # Fencing
+
+    def _check_soon(self) -> None:
+        if not self._next_check:
+            self._next_check = self._loop.call_later(self._fence_s / _CHECKS_PER_FENCE, self._check)
+
+    def _check(self) -> None:
+        """Silence is counted in checks, not read off the clock: a process that was not running made none."""
+        self._next_check = None
+        now, awaited = time.monotonic(), self._machine.awaited
+        for link in self.by_neighbour.values():
+            if link.silent_s is not None:
+                patience_s = self._fence_s * (1 if link.session else _FENCES_PER_DIAL)
+                link.silent_s += self._fence_s / _CHECKS_PER_FENCE
+                if link.silent_s > patience_s * (1 - 0.5 / _CHECKS_PER_FENCE):
+                    self._fence(link)
+                self._check_soon()
+            elif link.session and link.neighbour in awaited and not link.is_trusted(now):
+                self._probe(link, link.session)
+        self._pump()
+
+    def _fence(self, link: Link) -> None:
+        self._poller.poll()  # The answer may be waiting.
+        if link.silent_s:
+            _log.warning("fenced a silent neighbour", neighbour=link.neighbour)
+            self._fail(link, "silence")
+
+    def _probe(self, link: Link, session: socket.socket) -> None:
+        try:
+            link.probe(session, time.monotonic())
+        except SESSION_ERRORS as error:
+            self._fail(link, error)
+        self._check_soon()
+
+    # Opening sessions
+
+    def _dial(self, link: Link) -> None:
+        if link.neighbour not in self._dials:
+            link.silent_s = 0
+            self._dials[link.neighbour] = self._loop.create_task(self._keep_dialling(link))
+            self._check_soon()
+
+    async def _keep_dialling(self, link: Link) -> None:
+        try:
+            while link.neighbour < self._name:
+                (await self._handshake.dial(link.neighbour)).close()
+                await asyncio.sleep(self._fence_s / _CHECKS_PER_FENCE)
+            self._begin(link, await self._handshake.dial(link.neighbour))
+        except OSError as error:
+            self._fail(link, error)
+        self._pump()
+
+    def _accept(self, listener: socket.socket) -> None:
+        try:
+            connection, _ = listener.accept()
+        except OSError:
+            return
+        connection.setblocking(False)
+        answer = self._loop.create_task(self._answer(connection))
+        self._answers.add(answer)
+        answer.add_done_callback(self._answers.discard)
+
+    async def _answer(self, connection: socket.socket) -> None:
+        with connection:
+            try:
+                if not self.in_service:
+                    return
+                async with asyncio.timeout(_ANSWER_TIMEOUT_S):
+                    link = self.by_neighbour[await self._handshake.answer(connection)]
+            except OSError as error:
+                _log.debug("refused a connection", reason=str(error))
+                return
+            if not self.in_service:
+                return
+            if link.neighbour < self._name:
+                self._begin(link, socket.socket(fileno=connection.detach()))
+            elif link.session:
+                self._probe(link, link.session)  # If the session is stale, a later knock finds it gone.
+            else:
+                self._dial(link)
+        self._pump()
+
+    def _begin(self, link: Link, session: socket.socket) -> None:
+        if link.session:
+            self._fail(link, "the neighbour opened another session")
+        self.hang_up(link.neighbour)
+        session.setblocking(False)
+        prepare(session)
+        link.begin(session)
+        self._poller.add(session.fileno(), functools.partial(self._serve, link, session))
