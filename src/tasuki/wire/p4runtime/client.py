@@ -43,11 +43,12 @@ class NodeClient:
     async def connected(self) -> AsyncIterator[None]:
         """Bids to be the primary. The outcome, and all that follows, comes from `receive`."""
         bid = p4r.MasterArbitrationUpdate(device_id=self._device_id, election_id=self._election_id.encode())
-        with self._translated(), contextlib.closing(self._channel):
-            async with self._stream:
+        with contextlib.closing(self._channel):
+            with self._translated():
+                # Never exited, which would wait for the node's last word: it ends with the connection.
+                await self._stream.__aenter__()
                 await self._stream.send_message(p4r.StreamMessageRequest(arbitration=bid))
-                yield
-                await self._stream.cancel()
+            yield
 
     async def receive(self) -> ElectionId | bytes | None:
         """The highest election id that the node has seen, an encoded `NodeReport`, or a probe's echo."""

@@ -1,0 +1,91 @@
+"""Answers to P4Runtime reads. None of them changes anything."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Iterator, Mapping
+from typing import TypeVar
+
+import msgspec
+from finsy.proto import p4r
+
+from tasuki.emulator.device.state import Device
+from tasuki.errors import InputError, NotFoundError
+from tasuki.wire.p4runtime import externs
+from tasuki.wire.p4runtime.externs import CapturedPacket, Extern, Query
+from tasuki.wire.p4runtime.schema import Schema
+
+View = TypeVar("View")
+
+_MOST_CAPTURED_PACKETS = 50_000
+
+
+def schema(device: Device) -> Schema:
+    """Made afresh for each reader, since readers are rare and a switch's memory is scarce."""
+    return Schema(device.name, {name: held.program for name, held in device.tables.segments.items()})
+
+
+def entities(device: Device, wanted: p4r.Entity) -> Iterator[p4r.Entity]:
+    match wanted.WhichOneof("entity"):
+        case "table_entry":
+            return (p4r.Entity(table_entry=entry) for entry in _table_entries(device, wanted.table_entry))
+        case "counter_entry":
+            return (p4r.Entity(counter_entry=cell) for cell in _counter_cells(device, wanted.counter_entry))
+        case "extern_entry" if wanted.extern_entry.extern_type_id == Extern.ROUTES:
+            return (Extern.ROUTES.entity(externs.pack(routes)) for routes in list(device.routes.values()))
+        case other:
+            raise InputError(f"Table entries, counters and routes can be read, and this {other} cannot.")
+
+
+async def answer(device: Device, query: Query) -> bytes:
+    match query:
+        case externs.InventoryQuery():
+            return msgspec.json.encode(await device.inventory())
+        case externs.CountersQuery(segment):
+            return msgspec.json.encode(device.tables.segment(segment).engine.counters())
+        case externs.RegisterQuery(register_id):
+            cells = device.node.cells(register_id)
+            if cells is None:
+                raise NotFoundError(f"{device.name} holds no register {register_id}.")
+            return msgspec.json.encode(cells.nonzero())
+        case externs.CaptureQuery():
+            return msgspec.json.encode(await _capture(device, query))
+
+
+async def _capture(device: Device, query: externs.CaptureQuery) -> list[CapturedPacket]:
+    packets: list[CapturedPacket] = []
+    full = asyncio.Event()
+
+    def keep(sent: bool, packet: bytes) -> None:
+        if not full.is_set():
+            packets.append(CapturedPacket(time.time(), sent, packet))
+        if len(packets) >= min(query.most_packets, _MOST_CAPTURED_PACKETS):
+            full.set()
+
+    with device.node.tap(query.neighbour, keep), contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(full.wait(), query.seconds)
+    return packets
+
+
+def _table_entries(device: Device, wanted: p4r.TableEntry) -> Iterator[p4r.TableEntry]:
+    entries = {segment: device.newest_entries(segment) for segment in device.tables.segments}
+    for view in _chosen(schema(device).tables, wanted.table_id):
+        held = entries[view.segment].of(view.table.name)
+        if wanted.is_default_action:
+            yield view.default_entry(held)
+        else:
+            yield from (each for each in view.entries(held) if not wanted.match or each.match == wanted.match)
+
+
+def _counter_cells(device: Device, wanted: p4r.CounterEntry) -> Iterator[p4r.CounterEntry]:
+    counters = {segment: held.engine.counters() for segment, held in device.tables.segments.items()}
+    only = wanted.index.index if wanted.HasField("index") else None
+    for view in _chosen(schema(device).counters, wanted.counter_id):
+        yield from view.entries(counters[view.segment].get(view.array.name, {}), only)
+
+
+def _chosen(views: Mapping[int, View], wanted_id: int) -> list[View]:
+    """Id 0 is P4Runtime's wildcard."""
+    if wanted_id and wanted_id not in views:
+        raise NotFoundError(f"The pipeline has nothing with id {wanted_id}.")
+    return [views[wanted_id]] if wanted_id else list(views.values())

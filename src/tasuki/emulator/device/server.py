@@ -1,0 +1,194 @@
+"""A node's P4Runtime server."""
+
+import asyncio
+import functools
+import hmac
+import itertools
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from finsy.proto import p4r
+from google.protobuf import any_pb2
+from grpclib.config import Configuration
+from grpclib.const import Handler
+from grpclib.encoding.proto import ProtoCodec
+from grpclib.exceptions import GRPCError
+from grpclib.server import Server, Stream
+
+from tasuki.emulator.device import reads
+from tasuki.emulator.device.arbitration import Arbiter, Client
+from tasuki.emulator.device.state import Device
+from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, TasukiError
+from tasuki.wire.directory import Directory
+from tasuki.wire.p4runtime import externs, service
+from tasuki.wire.p4runtime.externs import DeviceConfig, Extern, Query
+from tasuki.wire.p4runtime.service import ElectionId
+from tasuki.wire.security import server_context
+
+_ENTITIES_PER_RESPONSE = 500
+_ECHO = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.PROBE_URL))
+
+_Call = Stream[Any, Any]
+
+
+class P4RuntimeServer:
+    """Anyone who can connect may read tables and counters. All else takes the cluster's secret."""
+
+    def __init__(self, device: Device, directory: Directory) -> None:
+        self._device = device
+        self._directory = directory
+        self._addresses = directory.nodes[device.name]
+        self._credential = service.credential(directory.secret, device.name)
+        self._arbiter = Arbiter(self._addresses.device_id)
+        # Without an explicit codec grpclib loads a status.proto that clashes with finsy's.
+        self._server = Server([self], codec=ProtoCodec(), config=Configuration(_keepalive_time=None))
+        device.reporter.listener = self._owe_report
+
+    async def start(self) -> None:
+        address = self._addresses.p4runtime
+        context = server_context(self._directory.tls)
+        await self._server.start(address.host, address.port, ssl=context, reuse_address=True)
+
+    def close(self) -> None:
+        self._server.close()
+
+    def __mapping__(self) -> dict[str, Handler]:
+        handlers = {
+            service.STREAM: self._stream,
+            service.WRITE: self._write,
+            service.READ: self._read,
+            service.SET_PIPELINE: self._set_pipeline,
+            service.GET_PIPELINE: self._get_pipeline,
+            service.CAPABILITIES: self._capabilities,
+        }
+        return {
+            method.path: Handler(
+                functools.partial(_with_status, handler), method.cardinality, method.request, method.response
+            )
+            for method, handler in handlers.items()
+        }
+
+    async def _stream(self, call: _Call) -> None:
+        client = Client(call.peer.addr(), self._knows_secret(call))
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                speaking = tasks.create_task(self._speak(call, client))
+                async for request in call:
+                    self._hear(client, request)
+                speaking.cancel()
+        finally:
+            self._arbiter.leave(client)
+
+    def _hear(self, client: Client, request: p4r.StreamMessageRequest) -> None:
+        if request.HasField("arbitration"):
+            self._check_device(request.arbitration.device_id)
+            self._arbiter.bid(client, ElectionId.decode(request.arbitration.election_id))
+        elif request.other.type_url == externs.PROBE_URL:
+            client.owed_echo = True
+            client.wake.set()
+
+    async def _speak(self, call: _Call, client: Client) -> None:
+        """A report is made only when it can be sent, so a slow controller gets fewer, and never old ones."""
+        while True:
+            await client.wake.wait()
+            client.wake.clear()
+            if client.displaced:
+                raise ConflictError("A newer stream has the same election id.")
+            if client.owed_standing:
+                client.owed_standing = False
+                await call.send_message(p4r.StreamMessageResponse(arbitration=self._arbiter.standing(client)))
+            if client.owed_report:
+                client.owed_report = client.owed_echo = False
+                report = any_pb2.Any(type_url=externs.REPORT_URL, value=externs.pack(self._device.report()))
+                await call.send_message(p4r.StreamMessageResponse(other=report))
+            if client.owed_echo:
+                client.owed_echo = False
+                await call.send_message(_ECHO)
+
+    def _owe_report(self) -> None:
+        if primary := self._arbiter.primary:
+            primary.owed_report = True
+            primary.wake.set()
+
+    async def _write(self, call: _Call) -> None:
+        request: p4r.WriteRequest = await self._receive(call)
+        authorise = self._authoriser(call, request.election_id)
+        await self._device.apply(externs.decode_change(request.updates), authorise)
+        await call.send_message(p4r.WriteResponse())
+
+    async def _set_pipeline(self, call: _Call) -> None:
+        request: p4r.SetForwardingPipelineConfigRequest = await self._receive(call)
+        authorise = self._authoriser(call, request.election_id)
+        config: DeviceConfig = externs.unpack(request.config.p4_device_config, DeviceConfig)
+        if request.action != request.VERIFY_AND_COMMIT:
+            raise InputError("The only action on a pipeline is VERIFY_AND_COMMIT.")
+        if request.config.cookie.cookie != config.pipeline.number:
+            raise InputError("A pipeline's cookie must be its number.")
+        await self._device.reprogram(config, authorise)
+        await call.send_message(p4r.SetForwardingPipelineConfigResponse())
+
+    async def _get_pipeline(self, call: _Call) -> None:
+        request: p4r.GetForwardingPipelineConfigRequest = await self._receive(call)
+        config = p4r.ForwardingPipelineConfig()
+        config.cookie.cookie = self._device.tables.pipeline.number
+        if request.response_type in (request.ALL, request.P4INFO_AND_COOKIE):
+            config.p4info.CopyFrom(reads.schema(self._device).p4info)
+        if request.response_type in (request.ALL, request.DEVICE_CONFIG_AND_COOKIE):
+            config.p4_device_config = externs.pack(self._device.tables.pipeline)
+        await call.send_message(p4r.GetForwardingPipelineConfigResponse(config=config))
+
+    async def _read(self, call: _Call) -> None:
+        request: p4r.ReadRequest = await self._receive(call)
+        for wanted in request.entities:
+            if wanted.extern_entry.extern_type_id == Extern.QUERY:
+                self._require_secret(call)
+                query: Query = externs.unpack(wanted.extern_entry.entry.value, Query)
+                found = iter([Extern.QUERY.entity(await reads.answer(self._device, query))])
+            else:
+                found = reads.entities(self._device, wanted)
+            while batch := list(itertools.islice(found, _ENTITIES_PER_RESPONSE)):
+                await call.send_message(p4r.ReadResponse(entities=batch))
+                await asyncio.sleep(0)  # packets move between the batches of a long read
+
+    @staticmethod
+    async def _capabilities(call: _Call) -> None:
+        await call.recv_message()
+        await call.send_message(p4r.CapabilitiesResponse(p4runtime_api_version=service.API_VERSION))
+
+    async def _receive(self, call: _Call) -> Any:
+        request = await call.recv_message()
+        if request is None:
+            raise InputError("The call has no request.")
+        self._check_device(request.device_id)
+        return request
+
+    def _check_device(self, device_id: int) -> None:
+        if device_id != self._addresses.device_id:
+            raise NotFoundError(f"This is device {self._addresses.device_id}, not {device_id}.")
+
+    def _authoriser(self, call: _Call, election_id: p4r.Uint128) -> Callable[[], None]:
+        """Checks the caller now, and gives a way to check again: it may be deposed while its change loads."""
+        self._require_secret(call)
+        check = functools.partial(
+            self._arbiter.require_primary, call.peer.addr(), ElectionId.decode(election_id)
+        )
+        check()
+        return check
+
+    def _knows_secret(self, call: _Call) -> bool:
+        offered = call.metadata.get(service.AUTHORIZATION, "") if call.metadata else ""
+        return hmac.compare_digest(str(offered).encode(), self._credential.encode())
+
+    def _require_secret(self, call: _Call) -> None:
+        if not self._knows_secret(call):
+            raise ForbiddenError("This takes the cluster's secret.")
+
+
+async def _with_status(handler: Callable[[_Call], Awaitable[None]], call: _Call) -> None:
+    failure: BaseException | None = None
+    try:
+        await handler(call)
+    except* TasukiError as failures:
+        failure = failures.exceptions[0]
+    if isinstance(failure, TasukiError):
+        raise GRPCError(service.status_of(failure), str(failure)) from failure

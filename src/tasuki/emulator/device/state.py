@@ -1,0 +1,206 @@
+"""What a node holds, and the two ways to change it: a write, and reprogramming.
+
+A change is loaded and checked first, off the event loop and touching nothing. It is then applied in one
+turn of the loop, by steps that cannot fail. So it is all or nothing, and no packet sees half of it.
+"""
+
+import asyncio
+import contextlib
+import gc
+import itertools
+import secrets
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+import structlog
+
+from tasuki import p4
+from tasuki.emulator import engine
+from tasuki.emulator.device.reporter import Reporter
+from tasuki.emulator.device.routes import check_room, check_shape, new_routes
+from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
+from tasuki.emulator.node import Node
+from tasuki.errors import ConflictError, InputError
+from tasuki.fabric import Fabric
+from tasuki.forwarding import Binding, NodeReport, NodeRoutes
+from tasuki.wire.directory import Directory
+from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
+
+T = TypeVar("T")
+
+log = structlog.get_logger()
+
+
+class Device:
+    """A switch or an endpoint. An endpoint has no model: no tables, and no limit on routes."""
+
+    def __init__(self, name: str, fabric: Fabric, directory: Directory, *, fence_s: float) -> None:
+        self.name = name
+        self.reporter = Reporter()
+        self.tables = Tables()
+        self.routes: dict[int, NodeRoutes] = {}
+        self.node = Node(
+            name,
+            fabric,
+            directory,
+            segments=self._runner,
+            on_change=self.reporter.state_changed,
+            on_traffic=self.reporter.counts_changed,
+            fence_s=fence_s,
+        )
+        self._model = fabric.switches[name].model if name in fabric.switches else None
+        self._neighbours = fabric.neighbours[name]
+        self._boot = secrets.token_hex(8)
+        self._sequence = itertools.count(1)
+        self._revision = 0
+        self._rejected: str | None = None
+        self._changing = asyncio.Lock()
+        self._outage: asyncio.Task[None] | None = None
+        self._reprogram_count = 0
+        self._idle_counters: dict[str, Counters] = {}
+
+    async def inventory(self) -> Inventory:
+        async with self._changing:
+            await self._in_service()
+            number, banks = self.tables.pipeline.number, frozenset(self.tables.banks)
+            return Inventory(self._boot, self._revision, number, frozenset(self.routes), banks)
+
+    def report(self) -> NodeReport:
+        running = self.node.open_segments()
+        self._idle_counters = {
+            name: self._idle_counters[name] if name in self._idle_counters else held.engine.counters()
+            for name, held in self.tables.segments.items()
+            if name not in running
+        }
+        return NodeReport(
+            boot=self._boot,
+            sequence=next(self._sequence),
+            revision=self._revision,
+            pipeline=self.tables.pipeline.number,
+            reprogramming=self._outage is not None,
+            reprogram_count=self._reprogram_count,
+            stages=self.tables.stages,
+            route_entries=sum(len(routes.entries) for routes in self.routes.values()),
+            generations=self.node.progress(),
+            counts=self.node.counts(),
+            idle_counters={name: held for name, held in self._idle_counters.items() if any(held.values())},
+            rejected=self._rejected,
+        )
+
+    def newest_entries(self, segment: str) -> p4.Entries:
+        """The bank of the latest generation that runs the segment."""
+        for _, routes in sorted(self.routes.items(), reverse=True):
+            for binding in routes.bindings.values():
+                if binding.segment == segment:
+                    return self.tables.banks[BankKey(segment, binding.bank)].entries
+        return p4.Entries()
+
+    async def apply(self, change: Change, authorise: Callable[[], None]) -> None:
+        """`authorise` raises if the caller may no longer change this node."""
+        async with self._changing:
+            await self._in_service()
+            self._require_current(change.boot, change.revision)
+            with self._reporting_rejection(change.revision, authorise):
+                before = self.tables
+                tables = await _aside(before.after, change) if change.add_banks else before.after(change)
+                kept = {g: routes for g, routes in self.routes.items() if g not in change.remove_generations}
+                added = new_routes(change, kept)
+                self._check_routes(kept | added, tables)
+            authorise()
+            for generation in self.routes.keys() - kept.keys():
+                self.node.remove(generation)
+            self.tables, self.routes = tables, kept | added
+            for routes in added.values():
+                self.node.install(routes)
+            for deployment, generations in change.commits.items():
+                self.node.commit(deployment, generations)
+            self._revision, self._rejected = change.revision, None
+            self.reporter.state_changed()
+
+    async def reprogram(self, config: DeviceConfig, authorise: Callable[[], None]) -> None:
+        """Does nothing if the switch has this pipeline. Like hardware, it never asks if it was drained."""
+        async with self._changing:
+            await self._in_service()
+            self._require_current(config.boot, config.revision)
+            if config.pipeline.number == self.tables.pipeline.number:
+                return
+            with self._reporting_rejection(config.revision, authorise):
+                if self._model is None:
+                    raise InputError(f"{self.name} is an endpoint, and has no pipeline.")
+                fitting = await _aside(check_pipeline, config, self._model, self.tables)
+                authorise()
+                self._empty()
+                self._outage = asyncio.create_task(self._sit_out(fitting, self._model.reprogram_ms / 1000))
+                # A task of its own, since the outage goes on even if the controller dies.
+                await asyncio.shield(self._outage)
+
+    def close(self) -> None:
+        if self._outage is not None:
+            self._outage.cancel()
+        self.node.close()
+
+    def _empty(self) -> None:
+        self.node.take_down()
+        for generation in self.routes:
+            self.node.remove(generation)
+        self.tables, self.routes, self._idle_counters, self._rejected = Tables(), {}, {}, None
+        self.reporter.state_changed()
+
+    async def _sit_out(self, fitting: FittingPipeline, outage_s: float) -> None:
+        log.info("reprogramming", pipeline=fitting.pipeline.number, segments=list(fitting.programs))
+        compiling = asyncio.create_task(_aside(compile_pipeline, fitting))
+        await asyncio.sleep(outage_s)
+        try:
+            self.tables = await compiling
+        finally:
+            self._outage = None
+            self._reprogram_count += 1
+            self.node.bring_up()
+            self.reporter.state_changed()
+
+    async def _in_service(self) -> None:
+        if self._outage is not None:
+            await asyncio.wait([self._outage])
+
+    def _require_current(self, boot: str, revision: int) -> None:
+        if boot != self._boot:
+            raise ConflictError(f"The change is for another boot of {self.name}.")
+        if revision < self._revision:
+            raise ConflictError(f"{self.name} is at revision {self._revision}, which is past {revision}.")
+
+    @contextlib.contextmanager
+    def _reporting_rejection(self, revision: int, authorise: Callable[[], None]) -> Iterator[None]:
+        try:
+            yield
+        except InputError as error:
+            authorise()
+            self._rejected = f"Revision {revision}: {error}"
+            self.reporter.state_changed()
+            raise
+
+    def _check_routes(self, held: Mapping[int, NodeRoutes], tables: Tables) -> None:
+        for generation, routes in held.items():
+            if routes is not self.routes.get(generation):
+                check_shape(self.name, self._neighbours, routes)
+            for binding in routes.bindings.values():
+                tables.check_binding(binding)
+        check_room(self.name, self._model, held.values())
+
+    def _runner(self, binding: Binding, cells: Mapping[str, engine.Cells]) -> engine.Runner:
+        self._idle_counters.pop(binding.segment, None)
+        bank = self.tables.banks[BankKey(binding.segment, binding.bank)]
+        return self.tables.segments[binding.segment].engine.bind(bank.engine, cells)
+
+
+async def _aside(work: Callable[..., T], *arguments: object) -> T:
+    """Runs in a thread that ends with the work: packets move meanwhile, and an idle switch has no thread."""
+    pool = ThreadPoolExecutor(1)
+    result = pool.submit(work, *arguments)
+    pool.shutdown(wait=False)
+    # Loading makes many objects and no garbage, and a full collection of them stops every thread.
+    gc.disable()
+    try:
+        return await asyncio.wrap_future(result)
+    finally:
+        gc.enable()

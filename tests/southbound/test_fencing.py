@@ -1,0 +1,91 @@
+"""What a node refuses by itself, however a controller behaves."""
+
+import contextlib
+from dataclasses import replace
+
+import pytest
+
+from tasuki.emulator import serving
+from tasuki.errors import ConflictError, ForbiddenError, InputError
+from tasuki.forwarding import Pipeline
+from tasuki.wire.p4runtime.client import NodeClient
+from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, pack
+from tasuki.wire.p4runtime.service import ElectionId
+from tests.southbound.rig import BLOBS, FABRIC, NODES, bank, directory_of, line_routes, segment
+
+
+@pytest.fixture
+async def directory():
+    addresses = directory_of(NODES, ())
+    async with serving("s0", FABRIC, addresses):
+        yield addresses
+
+
+@contextlib.asynccontextmanager
+async def bidding(directory, epoch, assignment):
+    client = NodeClient("s0", directory, ElectionId(epoch, assignment))
+    async with client.connected():
+        await client.receive()
+        yield client
+
+
+def loading(boot, revision, number=1):
+    loaded = segment()
+    return DeviceConfig(boot, revision, Pipeline(number, (loaded,)), {loaded.program: BLOBS[loaded.program]})
+
+
+@pytest.mark.parametrize("successor", [(1, 6), (2, 1), (1, 5)], ids=["controller", "leader", "connection"])
+async def test_a_deposed_primary_can_change_nothing(directory, successor):
+    async with bidding(directory, 1, 5) as old:
+        before = await old.inventory()
+        async with bidding(directory, *successor):
+            with pytest.raises(ForbiddenError):
+                await old.write(Change(before.boot, 9))
+        with pytest.raises(ForbiddenError):
+            await old.reprogram(loading(before.boot, 9))
+        assert await old.inventory() == before
+
+
+async def test_a_node_remembers_the_highest_bid_after_its_bidder_has_gone(directory):
+    async with bidding(directory, 2, 1) as gone:
+        boot = (await gone.inventory()).boot
+    async with bidding(directory, 1, 9) as late:
+        with pytest.raises(ForbiddenError):
+            await late.write(Change(boot, 1))
+
+
+async def test_without_the_secret_no_bid_wins(directory):
+    async with (
+        bidding(directory, 1, 1) as primary,
+        bidding(replace(directory, secret=b"?"), 9, 9) as stranger,
+    ):
+        boot = (await primary.inventory()).boot
+        with pytest.raises(ForbiddenError):
+            await stranger.write(Change(boot, 1))
+        await primary.write(Change(boot, 1))
+
+
+async def test_a_change_for_another_boot_or_an_older_revision_is_void(directory):
+    async with bidding(directory, 1, 1) as client:
+        boot = (await client.inventory()).boot
+        await client.write(Change(boot, 5))
+        for stale_boot, revision in [("earlier", 6), (boot, 4)]:
+            with pytest.raises(ConflictError):
+                await client.write(Change(stale_boot, revision))
+            with pytest.raises(ConflictError):
+                await client.reprogram(loading(stale_boot, revision))
+        held = await client.inventory()
+        assert (held.revision, held.pipeline) == (5, 0)
+
+
+async def test_a_switch_checks_digests_and_skips_what_it_must_not_do_again(directory):
+    async with bidding(directory, 1, 1) as client:
+        boot, key = (await client.inventory()).boot, BankKey("marker", bank(1))
+        await client.reprogram(loading(boot, 1))
+        with pytest.raises(InputError, match="digest"):
+            await client.write(Change(boot, 1, add_banks={key: BLOBS[bank(2)]}))
+        routes = tuple(pack(line_routes(generation, key.digest)["s0"]) for generation in (1, 2))
+        banks = {key: BLOBS[key.digest]}
+        await client.write(Change(boot, 1, add_banks=banks, add_routes=routes, commits={"marker": (1,)}))
+        await client.reprogram(loading(boot, 1))
+        assert (await client.inventory()).generations == {2}

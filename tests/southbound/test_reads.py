@@ -1,0 +1,57 @@
+import asyncio
+
+import finsy
+import pytest
+
+from tasuki.errors import NotFoundError, UnavailableError
+from tests.southbound.rig import SEEN, bank, until
+
+
+async def test_stock_finsy_reads_a_switch_and_cannot_disturb_its_controller(rig, leader, hosts):
+    await leader.deploy(1, bank(11), hosts.address)
+    await hosts.pass_through(3)
+    heard = len(leader.history["s0"])
+    addresses = rig.directory.nodes["s0"]
+    options = finsy.SwitchOptions(device_id=addresses.device_id, initial_election_id=2**100)
+
+    async with finsy.Switch("s0", str(addresses.p4runtime), options) as switch:
+        assert not switch.is_primary
+        assert switch.p4info.tables["marker/marks"].size == 4
+        [entry] = [entry async for entry in switch.read(finsy.P4TableEntry())]
+        cells = [cell async for cell in switch.read(finsy.P4CounterEntry("marker/hits"))]
+        with pytest.raises(finsy.P4ClientError, match="PERMISSION_DENIED"):
+            await switch.delete([entry])
+
+    assert (entry.match, entry.action.args) == ({"kind": 0x800}, {"mark": 11})
+    assert [(cell.packet_count, cell.byte_count) for cell in cells] == [(0, 0), (3, 3 * 64)]
+    await leader.deploy(2, bank(22), hosts.address)
+    assert None not in leader.history["s0"][heard:]
+    assert leader.fleet.ahead is None
+
+
+async def test_the_leader_reads_counters_and_wide_registers(leader, hosts):
+    await leader.deploy(1, bank(11), hosts.address)
+    await hosts.pass_through(2)
+    assert await leader.fleet.read_counters("s0", "marker") == {"hits": {1: (2, 128)}}
+    assert await leader.fleet.read_register("s0", SEEN.id) == {3: 11 << 72}
+
+
+async def test_a_capture_has_each_packet_as_the_link_carried_it(leader, hosts):
+    await leader.deploy(1, bank(11), hosts.address)
+    capture = asyncio.create_task(leader.fleet.capture("s0", "s1", seconds=30, most_packets=2))
+    while not capture.done():
+        await hosts.pass_through()
+    assert [(packet.sent, packet.data[:2], len(packet.data)) for packet in capture.result()] == [
+        (True, b"\0\1", 2 + 64)
+    ] * 2
+
+
+async def test_a_read_says_what_is_missing(rig, leader):
+    with pytest.raises(NotFoundError, match="nothing"):
+        await leader.fleet.read_counters("s0", "nothing")
+    with pytest.raises(NotFoundError, match="s9"):
+        await leader.fleet.read_counters("s9", "marker")
+    rig.kill("s0")
+    await until(lambda: leader["s0"] is None)
+    with pytest.raises(UnavailableError):
+        await leader.fleet.read_counters("s0", "marker")
