@@ -2,9 +2,9 @@ PYTHON ?= python3
 BIN := .venv/bin
 NATIVE := $(shell find src -name '*.[ch]')
 
-.PHONY: install test lint demo lock
+.PHONY: install etcd test lint demo lock
 
-install: .venv/installed
+install: .venv/installed .venv/etcd-sought
 
 .venv/dependencies: requirements.lock
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
@@ -14,6 +14,21 @@ install: .venv/installed
 .venv/installed: .venv/dependencies pyproject.toml $(NATIVE)
 	$(BIN)/pip install --quiet --no-deps --no-build-isolation --editable .
 	touch $@
+
+# Only `--store etcd` needs it, so going without is no failure.
+.venv/etcd-sought: | .venv/dependencies
+	@command -v etcd >/dev/null || $(MAKE) --no-print-directory etcd || \
+		echo "Going on without etcd. For '--store etcd', run 'make etcd' or put it on PATH."
+	@touch $@
+
+# Unpacks Debian's package, which needs no root. Where apt's lists are missing or stale, it fetches its own.
+etcd: | .venv/dependencies
+	@set -e; work=$$(mktemp -d); trap 'rm -rf "$$work"' EXIT; mkdir -p "$$work/lists/partial" "$$work/cache"; \
+	apt="apt-get -qq -o APT::Sandbox::User=$$(id -un) -o Acquire::Retries=0 -o Acquire::http::Timeout=20"; \
+	own="$$apt -o Dir::State::Lists=$$work/lists -o Dir::Cache=$$work/cache"; \
+	(cd "$$work"; $$apt download etcd-server 2>/dev/null || { $$own update && $$own download etcd-server; }); \
+	dpkg-deb --extract "$$work"/etcd-server_*.deb "$$work/root"; \
+	install "$$work/root/usr/bin/etcd" $(BIN)/etcd
 
 lint: install
 	$(BIN)/ruff check .

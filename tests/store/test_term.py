@@ -127,7 +127,7 @@ async def test_nobody_waits_for_a_former_self_or_for_one_who_resigned(store):
         pass
 
 
-async def test_rivals_lose_no_acknowledged_commit(url):
+async def test_rivals_lose_no_acknowledged_commit(url, store):
     hasty, acknowledged = Timing(heartbeat_s=3600, poll_s=0.001, silence_s=0), {}
 
     async def rival(name):
@@ -142,8 +142,7 @@ async def test_rivals_lose_no_acknowledged_commit(url):
                     acknowledged[term.epoch] = f"{name}{n}"
 
     await asyncio.gather(*map(rival, "abc"))
-    async with open_store(url) as own:
-        assert set(acknowledged.values()) <= set(await ledger_of(own))
+    assert set(acknowledged.values()) <= set(await ledger_of(store))
 
 
 async def test_a_cancelled_commit_still_lands_in_order(store):

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import typer
 
+from tasuki.cli import cluster
 from tasuki.cli.exits import ExitCode
 from tasuki.errors import TasukiError
 
@@ -13,6 +14,10 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     context_settings={"help_option_names": ["-h", "--help"]},
 )
+app.add_typer(cluster.app)
+app.add_typer(cluster.node_app, name="node", rich_help_panel=cluster.PANEL)
+app.add_typer(cluster.cluster_app, name="cluster", rich_help_panel=cluster.PANEL)
+app.add_typer(cluster.store_app, name="store", rich_help_panel=cluster.PANEL)
 
 
 def _show_version(wanted: bool) -> None:

@@ -2,7 +2,9 @@
 
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import parse_qsl
 
 from tasuki.errors import InputError
 from tasuki.store.interface import Store, TlsFiles
@@ -11,7 +13,10 @@ from tasuki.store.sqlite import SqliteStore
 
 @asynccontextmanager
 async def open_store(url: str, *, tls: TlsFiles | None = None) -> AsyncIterator[Store]:
-    """Open `sqlite:PATH` or `etcd:HOST:PORT,HOST:PORT`. The store need not be reachable yet."""
+    """Open `sqlite:PATH` or `etcd:HOST:PORT,HOST:PORT`. The store need not be reachable yet.
+
+    In place of `tls`, an etcd URL may end in `?authority=FILE&certificate=FILE&key=FILE`.
+    """
     store = _store_at(url, tls)
     try:
         yield store
@@ -26,5 +31,20 @@ def _store_at(url: str, tls: TlsFiles | None) -> Store:
     if scheme == "etcd" and place:
         from tasuki.store.etcd import EtcdStore  # gRPC is slow to import, and SQLite needs none of it
 
-        return EtcdStore(place.split(","), tls)
+        members, _, query = place.partition("?")
+        return EtcdStore(members.split(","), _named_files(query) if query else tls)
     raise InputError(f"The store {url!r} is neither sqlite:PATH nor etcd:HOST:PORT,HOST:PORT.")
+
+
+@dataclass(frozen=True, slots=True)
+class _NamedFiles:
+    authority: Path
+    certificate: Path
+    key: Path
+
+
+def _named_files(query: str) -> TlsFiles:
+    files = {name: Path(path) for name, path in parse_qsl(query)}
+    if files.keys() != {"authority", "certificate", "key"}:
+        raise InputError(f"The store's URL must name an authority, a certificate and a key, not {query!r}.")
+    return _NamedFiles(**files)

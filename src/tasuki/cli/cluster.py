@@ -1,0 +1,211 @@
+"""Commands that run a cluster: `up`, `node`, `cluster` and `store`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+if TYPE_CHECKING:
+    from tasuki.cluster.blueprint import Blueprint
+
+PANEL = "Run a cluster"
+
+app = typer.Typer()
+node_app = typer.Typer(no_args_is_help=True, help="Start and stop single processes on this machine.")
+cluster_app = typer.Typer(no_args_is_help=True, help="Prepare a cluster of several machines.")
+store_app = typer.Typer(no_args_is_help=True, help="Back up and restore what was acknowledged.")
+
+State = Annotated[
+    Path, typer.Option("--state", envvar="TASUKI_STATE", metavar="DIR", help="The cluster's state folder.")
+]
+ProcessName = Annotated[str, typer.Argument(help="A name from cluster.json.")]
+STORE_HELP = "sqlite, etcd (three members are started), or etcd:HOST:PORT,... for one that runs already."
+
+
+@app.command(rich_help_panel=PANEL)
+def up(
+    state: State,
+    fabric: Annotated[
+        Path | None, typer.Argument(help="The fabric, as JSON or YAML.", dir_okay=False)
+    ] = None,
+    store: Annotated[str | None, typer.Option(help=STORE_HELP, show_default="sqlite")] = None,
+    orchestrators: Annotated[int | None, typer.Option(min=1, help="How many.", show_default="1")] = None,
+    no_restart: Annotated[bool, typer.Option("--no-restart", help="Leave dead processes dead.")] = False,
+    cluster: Annotated[Path | None, typer.Option(help="A file from `tasuki cluster init`.")] = None,
+    machine: Annotated[str | None, typer.Option(help="Which machine of that file this is.")] = None,
+    stop_with_stdin: Annotated[bool, typer.Option("--stop-with-stdin", hidden=True)] = False,
+) -> None:
+    """Run a cluster, or this machine's share of one, until interrupted. An old state folder is resumed.
+
+    Examples:
+      tasuki up fabric.json --state run
+      tasuki up --cluster kestrel.cluster --machine a --state /var/lib/tasuki
+    """
+    from tasuki.cluster import StateFolder
+    from tasuki.cluster.blueprint import Blueprint
+    from tasuki.cluster.up import Conduct, up_alone, up_as
+    from tasuki.fabric import load_fabric
+    from tasuki.logs import configure_logging
+
+    configure_logging("supervisor")
+    folder = StateFolder(state)
+    conduct = Conduct(
+        not no_restart, stop_with_stdin, lambda blueprint: _say_ready(blueprint, folder.info_file)
+    )
+    if fabric and not (cluster or machine):
+        up_alone(load_fabric(fabric.read_bytes()), folder, conduct, store=store, orchestrators=orchestrators)
+    elif cluster and machine and not (fabric or store or orchestrators):
+        up_as(machine, Blueprint.read(cluster), folder, conduct)
+    else:
+        raise typer.BadParameter("give FABRIC, or else --cluster and --machine, whose file settles the rest")
+
+
+@node_app.command()
+def start(
+    name: ProcessName,
+    state: State,
+    wipe: Annotated[bool, typer.Option("--wipe", help="Empty its disk first.")] = False,
+    trust_disk: Annotated[
+        bool,
+        typer.Option(
+            "--trust-disk",
+            help="Let a store member vote on its own word. If its disk is old, writes may be lost.",
+        ),
+    ] = False,
+) -> None:
+    """Start a dead process. Returns once cluster.json has its pid, which is before it is ready.
+
+    Example:
+      tasuki node start p00-tor00 --state run --wipe
+    """
+    from tasuki.cluster.requests import StartProcess, ask
+    from tasuki.cluster.state import StateFolder
+
+    ask(StateFolder(state), StartProcess(name, wipe, trust_disk))
+
+
+@node_app.command()
+def stop(name: ProcessName, state: State) -> None:
+    """Kill a process without draining it, and keep it down until `tasuki node start`.
+
+    Example:
+      tasuki node stop store-1 --state run
+    """
+    from tasuki.cluster.requests import StopProcess, ask
+    from tasuki.cluster.state import StateFolder
+
+    ask(StateFolder(state), StopProcess(name))
+
+
+@cluster_app.command()
+def init(
+    fabric: Annotated[Path, typer.Argument(help="The fabric, as JSON or YAML.", dir_okay=False)],
+    out: Annotated[Path, typer.Option(help="The cluster file to write. It holds every secret.")],
+    machine: Annotated[list[str], typer.Option(metavar="NAME=HOST", help="Runs switches. Repeat it.")],
+    control_machine: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME=HOST", help="Runs only the control plane, which otherwise is spread."),
+    ] = None,
+    store: Annotated[str, typer.Option(help=STORE_HELP)] = "etcd",
+    orchestrators: Annotated[int, typer.Option(min=1, help="How many.")] = 3,
+    first_port: Annotated[int, typer.Option(min=1, help="Each machine's ports count up from here.")] = 7400,
+    deliver_to: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NETWORK", help="Where tenants may have packets sent.", show_default="loopback"),
+    ] = None,
+) -> None:
+    """Share the roles among machines, and write the file from which each starts its share.
+
+    Example:
+      tasuki cluster init fabric.json --out kestrel.cluster --machine a=host-a --machine b=host-b
+    """
+    from tasuki.cluster.blueprint import LOOPBACK_ONLY
+    from tasuki.cluster.machines import draft_cluster
+    from tasuki.errors import ConflictError
+    from tasuki.fabric import load_fabric
+
+    if out.exists():
+        raise ConflictError(f"{out} exists, and a cluster may depend on its secrets. Remove it first.")
+    blueprint = draft_cluster(
+        load_fabric(fabric.read_bytes()),
+        _hosts(machine),
+        control_hosts=_hosts(control_machine or []),
+        first_port=first_port,
+        store=store,
+        orchestrators=orchestrators,
+        deliver_to_networks=deliver_to or LOOPBACK_ONLY,
+    )
+    blueprint.write(out)
+    typer.echo(f"Wrote {out}. Copy it to each machine, keep it secret, and run there:")
+    for name in blueprint.machines:
+        typer.echo(
+            f"  tasuki up --cluster {out.name} --machine {name} --state DIR  # {_census(blueprint, name)}"
+        )
+
+
+@store_app.command()
+def backup(file: Annotated[Path, typer.Argument(help="The backup to write.")], state: State) -> None:
+    """Copy the store as it is at one instant. The cluster carries on meanwhile.
+
+    Example:
+      tasuki store backup monday.backup --state run
+    """
+    _transfer(file, state, restoring=False)
+
+
+@store_app.command()
+def restore(
+    file: Annotated[Path, typer.Argument(help="A file from `tasuki store backup`.")],
+    state: State,
+    yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
+) -> None:
+    """Replace the store's content with a backup, from either kind of store.
+
+    Example:
+      tasuki store restore monday.backup --state fresh
+    """
+    if not yes:
+        typer.confirm("Whatever was acknowledged after this backup will be lost. Restore it?", abort=True)
+    _transfer(file, state, restoring=True)
+
+
+def _transfer(file: Path, state: Path, *, restoring: bool) -> None:
+    import asyncio
+
+    from tasuki import store
+    from tasuki.cluster import StateFolder
+    from tasuki.cluster.blueprint import Blueprint
+    from tasuki.errors import NotFoundError
+
+    folder = StateFolder(state)
+    if not folder.blueprint_file.exists():
+        raise NotFoundError(f"No cluster has run in {state}. Start one with `tasuki up`.")
+
+    async def transfer() -> None:
+        async with store.open_store(Blueprint.read(folder.blueprint_file).store_url(folder)) as opened:
+            copy = await (store.restore if restoring else store.back_up)(opened, file)
+        content = f"{len(copy.values)} records and {len(copy.blobs)} blobs of epoch {copy.epoch}"
+        typer.echo(f"Restored {content} from {file}." if restoring else f"Saved {content} to {file}.")
+
+    asyncio.run(transfer())
+
+
+def _hosts(options: list[str]) -> dict[str, str]:
+    """A bare HOST is its own name."""
+    hosts = {name: host or name for name, _, host in (option.partition("=") for option in options)}
+    if len(hosts) < len(options):
+        raise typer.BadParameter("two machines have the same name")
+    return hosts
+
+
+def _census(blueprint: "Blueprint", machine: str | None = None) -> str:
+    from collections import Counter
+
+    processes = blueprint.share(machine) if machine else blueprint.processes
+    return ", ".join(f"{role} x{n}" for role, n in Counter(p.role for p in processes.values()).items())
+
+
+def _say_ready(blueprint: "Blueprint", info_file: Path) -> None:
+    typer.echo(f"The cluster is up: {_census(blueprint)}.")
+    typer.echo(f"API: {' '.join(blueprint.api_urls())}")
+    typer.echo(f"The operator's token is in {info_file}. Ctrl-C stops everything on this machine.")

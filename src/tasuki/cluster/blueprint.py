@@ -1,0 +1,123 @@
+"""What runs where, on which ports, and with which secrets. Written out, it is the cluster file."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+from urllib.parse import urlencode
+
+import msgspec
+
+from tasuki.cluster.state import Role, StateFolder, replace_file
+from tasuki.errors import InputError
+from tasuki.wire.directory import Address, Directory, NodeAddresses, Tls
+
+LOCAL_MACHINE = "local"
+LOOPBACK_ONLY = ("127.0.0.0/8",)
+
+PORTS_OF = {
+    Role.STORE: ("client", "peer", "witness"),
+    Role.ORCHESTRATOR: ("api",),
+    Role.CONTROLLER: ("control",),
+    Role.SWITCH: ("p4runtime", "link"),
+    Role.ENDPOINT: ("p4runtime", "link", "vxlan"),
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Machine:
+    """`host` is an IP address. The certificate and key are PEM, and empty without TLS."""
+
+    host: str
+    certificate: str = ""
+    key: str = ""
+
+
+@dataclass(frozen=True, slots=True)
+class Process:
+    """`number` counts within the role's kind, and is a node's P4Runtime device id."""
+
+    role: Role
+    number: int
+    machine: str
+    ports: Mapping[str, int]
+
+
+@dataclass(frozen=True, slots=True)
+class Blueprint:
+    """`store` is `sqlite`, `etcd` for members of our own, or the URL of a store that someone else runs."""
+
+    machines: Mapping[str, Machine]
+    store: str
+    operator_token: str
+    secret: bytes
+    authority: str
+    deliver_to_networks: tuple[str, ...]
+    processes: Mapping[str, Process]
+    fabric: Mapping[str, Any]
+
+    @classmethod
+    def read(cls, path: Path) -> Self:
+        try:
+            return msgspec.json.decode(path.read_bytes(), type=cls)
+        except msgspec.DecodeError as error:
+            raise InputError(f"{path} is not a cluster file: {error}.") from error
+
+    def write(self, path: Path) -> None:
+        replace_file(path, msgspec.json.format(msgspec.json.encode(self), indent=1))
+
+    def names(self, role: Role) -> list[str]:
+        return [name for name, process in self.processes.items() if process.role is role]
+
+    def share(self, machine: str) -> dict[str, Process]:
+        return {name: process for name, process in self.processes.items() if process.machine == machine}
+
+    def address(self, name: str, port: str) -> Address:
+        process = self.processes[name]
+        return Address(self.machines[process.machine].host, process.ports[port])
+
+    def url(self, name: str, port: str) -> str:
+        return f"{'https' if self.authority else 'http'}://{self.address(name, port)}"
+
+    def api_urls(self) -> tuple[str, ...]:
+        return tuple(self.url(name, "api") for name in self.names(Role.ORCHESTRATOR))
+
+    def tls(self, state: StateFolder) -> Tls | None:
+        folder = state.tls_folder
+        files = Tls(folder / "authority.pem", folder / "certificate.pem", folder / "key.pem")
+        return files if self.authority else None
+
+    def install(self, state: StateFolder, machine: str) -> None:
+        """Put in the state folder what this machine's processes read when they start."""
+        if tls := self.tls(state):
+            state.tls_folder.mkdir(exist_ok=True)
+            replace_file(tls.authority, self.authority.encode())
+            replace_file(tls.certificate, self.machines[machine].certificate.encode())
+            replace_file(tls.key, self.machines[machine].key.encode())
+        self.write(state.blueprint_file)
+
+    def store_url(self, state: StateFolder) -> str:
+        if self.store == "sqlite":
+            return f"sqlite:{state.sqlite_file}"
+        if self.store != "etcd":
+            return self.store
+        url = "etcd:" + ",".join(str(self.address(name, "client")) for name in self.names(Role.STORE))
+        if tls := self.tls(state):
+            url += "?" + urlencode(
+                {"authority": tls.authority, "certificate": tls.certificate, "key": tls.key}
+            )
+        return url
+
+    def directory(self, state: StateFolder) -> Directory:
+        nodes = {
+            name: NodeAddresses(process.number, **{port: self.address(name, port) for port in process.ports})
+            for name, process in self.processes.items()
+            if process.role.is_node
+        }
+        return Directory(
+            nodes=nodes,
+            controllers={name: self.address(name, "control") for name in self.names(Role.CONTROLLER)},
+            orchestrators={name: self.address(name, "api") for name in self.names(Role.ORCHESTRATOR)},
+            secret=self.secret,
+            tls=self.tls(state),
+        )

@@ -1,0 +1,197 @@
+"""The supervisor's care of one etcd member: its settings, its admission, and its word to the others."""
+
+import asyncio
+import hashlib
+import shutil
+import sys
+from collections.abc import Callable
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import structlog
+
+from tasuki.cluster.blueprint import Blueprint
+from tasuki.cluster.etcd.admission import Standing, may_vote
+from tasuki.cluster.etcd.wal import log_files, log_position
+from tasuki.cluster.state import Role, StateFolder, replace_file
+from tasuki.errors import TasukiError, UnavailableError
+from tasuki.store.etcd_rpc import EtcdConnection, messages
+from tasuki.wire.security import client_context, server_context
+
+_CALL_TIMEOUT_S = 0.5
+_WITNESS_TIMEOUT_S = 5.0
+_RETRY_PAUSE_S = 0.1
+_COMPLAIN_EVERY_S = 10.0
+
+_TUNING = {
+    "heartbeat-interval": 50,
+    "election-timeout": 500,
+    "pre-vote": True,  # or a member that wakes from a pause deposes a healthy leader
+    "snapshot-count": 10_000,  # bounds the log that a restart replays, and the memory that holds it
+    "max-wals": 2,
+    "quota-backend-bytes": 8 << 30,
+    "enable-grpc-gateway": False,
+    "logger": "zap",
+    "log-level": "warn",
+}
+
+_Identity = list[tuple[int, int, int]]
+
+log = structlog.get_logger()
+
+
+def find_etcd() -> str | None:
+    """The one that `make install` put beside the interpreter, or else the one on PATH."""
+    return shutil.which("etcd", path=Path(sys.executable).parent) or shutil.which("etcd")
+
+
+class Member:
+    def __init__(self, name: str, blueprint: Blueprint, state: StateFolder) -> None:
+        if (etcd := find_etcd()) is None:
+            raise TasukiError("etcd is not installed: run `make etcd`, or put it on PATH.")
+        self._name = name
+        self._others = [other for other in blueprint.names(Role.STORE) if other != name]
+        self._blueprint = blueprint
+        self._tls = blueprint.tls(state)
+        self._disk = state.disk(name)
+        self._settings_file = state.path / f"{name}.json"
+        self._seal = self._disk / "member" / "seal"
+        self._seal_at_start: _Identity | None = None
+        self._trusted_disk: _Identity | None = None
+        self._running = False
+        self.command = (etcd, "--config-file", str(self._settings_file))
+
+    async def admit(self, release: Callable[[], None]) -> None:
+        """Call `release`, which lets `command` run, once that is safe (see `admission`)."""
+        founding = await self._wait_for_admission() if self._in_doubt() else False
+        settings = msgspec.json.encode(self.settings(founding=founding))
+        try:
+            replace_file(self._settings_file, settings, durable=False)
+            self._disk.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self._seal.parent.mkdir(mode=0o700, exist_ok=True)
+            self._seal.touch()
+        except OSError as error:
+            log.error("a store member's disk cannot be written", name=self._name, error=str(error))
+        self._seal_at_start = _identify([self._seal])
+        self._running = True
+        release()
+
+    def note_exit(self, *, crashed: bool) -> None:
+        """A disk is trusted if its etcd was killed, and it is still the disk that etcd was started on."""
+        if self._running:
+            self._running, self._trusted_disk = False, None
+            if not crashed and self._seal_at_start == _identify([self._seal]):
+                self.vouch_for_disk()
+
+    def vouch_for_disk(self) -> None:
+        """Trust the disk for as long as it stays as it is now. Trust is never saved to a disk."""
+        self._trusted_disk = _identify(log_files(self._disk))
+
+    async def bear_witness(self) -> asyncio.Server:
+        """Tell this member's standing to whichever supervisor asks."""
+
+        async def tell(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            with closing(writer), suppress(OSError):
+                writer.write(msgspec.json.encode(await self._standing()) + b"\n")
+
+        address = self._blueprint.address(self._name, "witness")
+        return await asyncio.start_server(tell, address.host, address.port, ssl=server_context(self._tls))
+
+    def settings(self, *, founding: bool) -> dict[str, Any]:
+        url, members = self._blueprint.url, self._blueprint.names(Role.STORE)
+        settings = _TUNING | {
+            "name": self._name,
+            "data-dir": str(self._disk),
+            "listen-client-urls": url(self._name, "client"),
+            "advertise-client-urls": url(self._name, "client"),
+            "listen-peer-urls": url(self._name, "peer"),
+            "initial-advertise-peer-urls": url(self._name, "peer"),
+            "initial-cluster": ",".join(f"{name}={url(name, 'peer')}" for name in members),
+            "initial-cluster-token": hashlib.sha256(self._blueprint.secret).hexdigest()[:16],
+            "initial-cluster-state": "new" if founding else "existing",
+        }
+        if self._tls:
+            settings["client-transport-security"] = settings["peer-transport-security"] = {
+                "trusted-ca-file": str(self._tls.authority),
+                "cert-file": str(self._tls.certificate),
+                "key-file": str(self._tls.key),
+                "client-cert-auth": True,
+            }
+        return settings
+
+    async def _wait_for_admission(self) -> bool:
+        """Returns whether the three are founding a new cluster."""
+        loop = asyncio.get_running_loop()
+        complain_at = loop.time() + _COMPLAIN_EVERY_S
+        while True:
+            with suppress(UnavailableError):
+                await self._see_others_catch_up()
+                return False
+            with suppress(OSError, msgspec.DecodeError):
+                standings = {name: await self._ask_witness(name) for name in [self._name, *self._others]}
+                if may_vote(self._name, standings):
+                    founding = not any(standing.has_had_a_leader for standing in standings.values())
+                    if founding or log_files(self._disk) or await self._can_fetch_membership():
+                        return founding
+            if loop.time() > complain_at:
+                complain_at += _COMPLAIN_EVERY_S
+                log.warning("a store member waits to hear from both others", name=self._name)
+            await asyncio.sleep(_RETRY_PAUSE_S)
+
+    async def _see_others_catch_up(self) -> None:
+        """Rule 1. The two then swap the lead, since a leader never resends what it was once told is saved."""
+        first, second = (
+            EtcdConnection(str(self._blueprint.address(name, "client")), self._tls) for name in self._others
+        )
+        with closing(first), closing(second):
+            for connection in (first, second):
+                await connection.call(
+                    "KV/Range", messages.RangeRequest(key=b"any"), timeout_s=_CALL_TIMEOUT_S
+                )
+            status = await first.call(
+                "Maintenance/Status", messages.StatusRequest(), timeout_s=_CALL_TIMEOUT_S
+            )
+            leader, follower = (
+                (first, second) if status.leader == status.header.member_id else (second, first)
+            )
+            status = await follower.call(
+                "Maintenance/Status", messages.StatusRequest(), timeout_s=_CALL_TIMEOUT_S
+            )
+            move = messages.MoveLeaderRequest(targetID=status.header.member_id)
+            await leader.call("Maintenance/MoveLeader", move, timeout_s=_WITNESS_TIMEOUT_S)
+
+    async def _ask_witness(self, name: str) -> Standing:
+        address = self._blueprint.address(name, "witness")
+        async with asyncio.timeout(_WITNESS_TIMEOUT_S):
+            context = client_context(self._tls)
+            reader, writer = await asyncio.open_connection(address.host, address.port, ssl=context)
+            with closing(writer):
+                return msgspec.json.decode(await reader.readline(), type=Standing)
+
+    async def _can_fetch_membership(self) -> bool:
+        """With an empty disk, etcd gives up unless a running member tells it who the members are."""
+        for name in self._others:
+            address = self._blueprint.address(name, "peer")
+            with suppress(OSError):
+                async with asyncio.timeout(_CALL_TIMEOUT_S):
+                    _, writer = await asyncio.open_connection(address.host, address.port)
+                writer.close()
+                return True
+        return False
+
+    async def _standing(self) -> Standing:
+        # In this order, a member that is still in doubt cannot have moved since its position was read.
+        position = await asyncio.to_thread(log_position, self._disk)
+        return Standing(position, self._in_doubt())
+
+    def _in_doubt(self) -> bool:
+        if self._running:
+            return False
+        return not self._trusted_disk or self._trusted_disk != _identify(log_files(self._disk))
+
+
+def _identify(files: list[Path]) -> _Identity:
+    """A copy or an earlier state of a file has another change time, and no program can set that."""
+    return [(s.st_ino, s.st_size, s.st_ctime_ns) for s in map(Path.stat, filter(Path.exists, files))]

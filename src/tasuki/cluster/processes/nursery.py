@@ -1,0 +1,154 @@
+"""The parent of every process of a cluster on this machine.
+
+It imports the emulator and reads the fabric once, so a node starts in milliseconds and shares those
+pages with all the others. It has one thread and no event loop, which makes it safe to fork.
+
+Each child leads a process group, which is killed when the child ends: no solver outlives its
+orchestrator. When standard input closes, because the supervisor stopped or was killed, all are ended.
+"""
+
+import ctypes
+import gc
+import os
+import select
+import signal
+import sys
+import time
+import traceback
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from tasuki.cluster.processes.messages import RELEASE_SIGNAL, Event, Exited, NotStarted, Spawn, Started
+from tasuki.cluster.processes.roles import NodeRunner
+from tasuki.cluster.state import StateFolder
+
+_GRACE_S = 2.0
+_LONGEST_LOG_BYTES = 32 << 20
+_PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
+_prctl = ctypes.CDLL(None).prctl
+
+
+class Nursery:
+    def __init__(self, state: StateFolder) -> None:
+        self._state = state
+        self._nodes = NodeRunner(state)
+        self._names: dict[int, str] = {}
+        self._pid = os.getpid()
+        self._signalled, self._wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+
+    def serve(self) -> None:
+        _prctl(_PR_SET_CHILD_SUBREAPER, 1)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [RELEASE_SIGNAL])
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.set_wakeup_fd(self._wake, warn_on_full_buffer=False)
+        try:
+            self._serve_until_closed()
+        finally:
+            self._end_all()
+
+    def _serve_until_closed(self) -> None:
+        unfinished = b""
+        while True:
+            if 0 in select.select([0, self._signalled], [], [])[0]:
+                if not (received := os.read(0, 4096)):
+                    return
+                *lines, unfinished = (unfinished + received).split(b"\n")
+                for line in lines:
+                    self._spawn(msgspec.json.decode(line, type=Spawn))
+            self._reap()
+
+    def _spawn(self, request: Spawn) -> None:
+        if not request.command:
+            self._nodes.prepare()
+        gc.freeze()  # or a child's first collection would copy every page that it shares
+        try:
+            pid = os.fork()
+        except OSError as error:
+            _tell(NotStarted(request.name, str(error)))
+            return
+        if pid == 0:
+            self._live_as(request)
+        with suppress(OSError):  # both set the group, as either may run first
+            os.setpgid(pid, pid)
+        self._names[pid] = request.name
+        _tell(Started(request.name, pid))
+
+    def _live_as(self, request: Spawn) -> NoReturn:
+        code = 1
+        try:
+            self._detach(request.name)
+            if request.held:
+                signal.sigwait([RELEASE_SIGNAL])
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, [RELEASE_SIGNAL])
+            if request.command:
+                os.execv(request.command[0], request.command)
+            gc.enable()
+            self._nodes.run(request.name)
+            code = 0
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(code)
+
+    def _detach(self, name: str) -> None:
+        os.setpgid(0, 0)
+        _prctl(_PR_SET_NAME, name.encode())
+        _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() != self._pid:
+            os._exit(1)
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        nothing, log = os.open(os.devnull, os.O_RDONLY), _open_log(self._state.log_file(name))
+        for source, target in ((nothing, 0), (log, 1), (log, 2)):
+            os.dup2(source, target)
+        for descriptor in (nothing, log, self._signalled, self._wake):
+            os.close(descriptor)
+
+    def _reap(self) -> None:
+        with suppress(BlockingIOError):
+            os.read(self._signalled, 1 << 16)
+        with suppress(ChildProcessError):
+            # The group is killed before its leader is reaped, while its number cannot be anyone else's.
+            while ended := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                if name := self._names.pop(ended.si_pid, None):
+                    _signal_group(ended.si_pid, signal.SIGKILL)
+                _, status = os.waitpid(ended.si_pid, 0)
+                if name:
+                    _tell(Exited(name, os.waitstatus_to_exitcode(status)))
+
+    def _end_all(self) -> None:
+        for numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
+            for pid in self._names:
+                for number in numbers:
+                    _signal_group(pid, number)
+            deadline = time.monotonic() + _GRACE_S
+            while self._names and time.monotonic() < deadline:
+                select.select([self._signalled], [], [], 0.1)
+                self._reap()
+
+
+def _tell(event: Event) -> None:
+    with suppress(BrokenPipeError):
+        os.write(1, msgspec.json.encode(event) + b"\n")
+
+
+def _signal_group(pid: int, number: int) -> None:
+    with suppress(ProcessLookupError):
+        os.killpg(pid, number)
+
+
+def _open_log(path: Path) -> int:
+    try:
+        if path.exists() and path.stat().st_size > _LONGEST_LOG_BYTES:
+            path.replace(path.with_suffix(".old"))
+        return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+    except OSError:
+        return os.open(os.devnull, os.O_WRONLY)  # a full disk must not keep a switch down
+
+
+if __name__ == "__main__":
+    gc.disable()  # a collection now would leave holes in the shared pages, which every child then fills
+    Nursery(StateFolder(Path(sys.argv[1]))).serve()

@@ -1,0 +1,74 @@
+"""What each kind of process runs.
+
+Nodes are forks of the nursery. Controllers and orchestrators run this module in a fresh interpreter, so
+that the nodes carry none of their imports.
+"""
+
+import sys
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from tasuki.cluster.blueprint import Blueprint
+from tasuki.cluster.state import Role, StateFolder
+from tasuki.fabric import load_fabric
+from tasuki.logs import configure_logging
+
+
+class NodeRunner:
+    """Does before the fork all that the nodes have in common."""
+
+    def __init__(self, state: StateFolder) -> None:
+        self._state = state
+        self._read_at_ns = 0
+        self._runs: dict[str, Callable[[], None]] = {}
+
+    def prepare(self) -> None:
+        written_at_ns = self._state.blueprint_file.stat().st_mtime_ns
+        if written_at_ns == self._read_at_ns:
+            return
+        from tasuki.emulator import run_endpoint, run_switch
+
+        blueprint = Blueprint.read(self._state.blueprint_file)
+        fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(self._state)
+        _ = fabric.neighbours, fabric.capacity_mbps  # cached once here, and not in every node
+        self._runs = {
+            name: partial(run_switch if name in fabric.switches else run_endpoint, name, fabric, directory)
+            for name in directory.nodes
+        }
+        self._read_at_ns = written_at_ns
+
+    def run(self, name: str) -> None:
+        configure_logging(name)
+        self._runs[name]()
+
+
+def control_command(state: StateFolder, name: str) -> tuple[str, ...]:
+    return sys.executable, "-P", "-m", __name__, str(state.path), name
+
+
+def _run_control(state: StateFolder, name: str) -> None:
+    configure_logging(name)
+    blueprint = Blueprint.read(state.blueprint_file)
+    fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(state)
+    if blueprint.processes[name].role is Role.CONTROLLER:
+        from tasuki.control.domain import run_controller
+
+        run_controller(name, fabric, directory)
+    else:
+        from tasuki.control.office import OrchestratorSettings
+        from tasuki.control.orchestrator import run_orchestrator
+
+        settings = OrchestratorSettings(
+            name=name,
+            fabric=fabric,
+            directory=directory,
+            store_url=blueprint.store_url(state),
+            operator_token=blueprint.operator_token,
+            deliver_to_networks=blueprint.deliver_to_networks,
+        )
+        run_orchestrator(settings)
+
+
+if __name__ == "__main__":
+    _run_control(StateFolder(Path(sys.argv[1])), sys.argv[2])

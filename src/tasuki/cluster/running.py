@@ -1,0 +1,127 @@
+"""A cluster for the length of a `with` block: for tests, the demo and benchmarks."""
+
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from tasuki.cluster.requests import StartProcess, StopProcess, ask
+from tasuki.cluster.state import ProcessInfo, Role, StateFolder
+from tasuki.errors import TasukiError, UnavailableError
+
+if TYPE_CHECKING:
+    from tasuki.fabric import Fabric
+    from tasuki.wire.directory import Directory
+
+_POLL_S = 0.02
+_START_TIMEOUT_S = 300.0
+
+
+class RunningCluster:
+    """The cluster that is up in a state folder, whoever started it."""
+
+    def __init__(self, state: Path) -> None:
+        self.state = StateFolder(state)
+        info = self.state.read_info()
+        self.api = info.api
+        self.token = info.token
+
+    def processes(self, *roles: Role) -> dict[str, ProcessInfo]:
+        """Those of these roles, or all."""
+        return {p.name: p for p in self.state.read_info().processes if not roles or p.role in roles}
+
+    def signal(self, number: int, *names: str) -> None:
+        processes = self.processes()
+        for name in names:
+            os.kill(processes[name].pid, number)
+
+    def start(self, name: str, *, wipe: bool = False, trust_disk: bool = False) -> None:
+        """Returns once it has a pid, which is before it is ready."""
+        ask(self.state, StartProcess(name, wipe, trust_disk))
+
+    def stop(self, name: str) -> None:
+        """Kill it, and keep it down."""
+        ask(self.state, StopProcess(name))
+
+    def directory(self) -> "Directory":
+        from tasuki.cluster.blueprint import Blueprint
+
+        return Blueprint.read(self.state.blueprint_file).directory(self.state)
+
+    def store_url(self) -> str:
+        from tasuki.cluster.blueprint import Blueprint
+
+        return Blueprint.read(self.state.blueprint_file).store_url(self.state)
+
+
+@contextmanager
+def running_cluster(
+    fabric: "Fabric | Path",
+    state: Path,
+    *,
+    store: str = "sqlite",
+    orchestrators: int = 1,
+    restart: bool = True,
+) -> Iterator[RunningCluster]:
+    """Run `tasuki up`, and enter once all is up. The cluster also stops if this process is killed."""
+    if not isinstance(fabric, Path):
+        from tasuki.fabric import dump_fabric
+
+        state.mkdir(parents=True, exist_ok=True)
+        (state / "fabric.json").write_bytes(dump_fabric(fabric))
+        fabric = state / "fabric.json"
+    arguments = [str(fabric), "--store", store, "--orchestrators", str(orchestrators)]
+    with _running(arguments, state, restart=restart) as cluster:
+        yield cluster
+
+
+@contextmanager
+def running_machine(
+    cluster_file: Path, machine: str, state: Path, *, restart: bool = True
+) -> Iterator[RunningCluster]:
+    """Run one machine's share, and enter once its processes have started."""
+    with _running(["--cluster", str(cluster_file), "--machine", machine], state, restart=restart) as cluster:
+        yield cluster
+
+
+@contextmanager
+def _running(arguments: Sequence[str], state: Path, *, restart: bool) -> Iterator[RunningCluster]:
+    folder = StateFolder(state)
+    stale = _written_at_ns(folder.info_file)
+    command = [
+        sys.executable,
+        "-P",
+        "-m",
+        "tasuki",
+        "up",
+        *arguments,
+        "--state",
+        str(state),
+        "--stop-with-stdin",
+    ]
+    command += [] if restart else ["--no-restart"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as supervisor:
+        deadline = time.monotonic() + _START_TIMEOUT_S
+        while _written_at_ns(folder.info_file) in (None, stale):
+            if supervisor.poll() is not None:
+                raise TasukiError(f"The cluster in {state} did not start: see standard error.")
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"The cluster is not up after {_START_TIMEOUT_S:.0f} s: see {state}/logs."
+                )
+            time.sleep(_POLL_S)
+        try:
+            yield RunningCluster(state)
+        finally:
+            supervisor.terminate()
+
+
+def _written_at_ns(path: Path) -> int | None:
+    try:
+        return path.stat().st_mtime_ns
+    except FileNotFoundError:
+        return None

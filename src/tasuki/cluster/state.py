@@ -1,0 +1,116 @@
+"""The state folder: what one machine keeps of a cluster, and the `cluster.json` that outsiders read."""
+
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from enum import StrEnum
+from pathlib import Path
+from urllib.parse import quote
+
+import msgspec
+
+from tasuki.errors import ConflictError, NotFoundError
+
+
+class Role(StrEnum):
+    """In the order in which they are started."""
+
+    STORE = "store"
+    ORCHESTRATOR = "orchestrator"
+    CONTROLLER = "controller"
+    SWITCH = "switch"
+    ENDPOINT = "endpoint"
+
+    @property
+    def is_node(self) -> bool:
+        return self in (Role.SWITCH, Role.ENDPOINT)
+
+
+@dataclass(frozen=True, slots=True)
+class ProcessInfo:
+    """A dead process keeps its last pid."""
+
+    role: Role
+    name: str
+    pid: int
+    running: bool
+
+
+@dataclass(frozen=True, slots=True)
+class ClusterInfo:
+    """`processes` are those of this machine. `authority` is the PEM file to trust, where there is TLS."""
+
+    api: tuple[str, ...]
+    token: str
+    processes: tuple[ProcessInfo, ...]
+    authority: str | None = None
+
+
+class StateFolder:
+    def __init__(self, path: Path) -> None:
+        self.path = path.absolute()
+        self.info_file = self.path / "cluster.json"
+        self.blueprint_file = self.path / "blueprint.json"
+        self.sqlite_file = self.path / "store.db"
+        self.tls_folder = self.path / "tls"
+
+    def log_file(self, name: str) -> Path:
+        return self.path / "logs" / f"{quote(name, safe='')}.log"
+
+    def disk(self, name: str) -> Path:
+        """Only store members keep anything."""
+        return self.path / "disks" / quote(name, safe="")
+
+    def read_info(self) -> ClusterInfo:
+        try:
+            return msgspec.json.decode(self.info_file.read_bytes(), type=ClusterInfo)
+        except FileNotFoundError:
+            raise NotFoundError(f"No cluster is up in {self.path}. Start one with `tasuki up`.") from None
+
+    def write_info(self, info: ClusterInfo) -> None:
+        replace_file(self.info_file, msgspec.json.encode(info), durable=False)
+
+    @contextmanager
+    def held(self) -> Iterator[None]:
+        """Create the folder, and keep every other supervisor out of it."""
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with (self.path / "lock").open("w") as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise ConflictError(f"A cluster is already running in {self.path}.") from None
+            (self.path / "logs").mkdir(exist_ok=True)
+            self.info_file.unlink(missing_ok=True)
+            try:
+                yield
+            finally:
+                self.info_file.unlink(missing_ok=True)
+
+    @contextmanager
+    def socket_path(self) -> Iterator[str]:
+        """Where the supervisor listens. A socket's path has 107 bytes at most, hence the detour."""
+        folder = os.open(self.path, os.O_PATH)
+        try:
+            yield f"/proc/self/fd/{folder}/supervisor.sock"
+        finally:
+            os.close(folder)
+
+
+def replace_file(path: Path, content: bytes, *, durable: bool = True) -> None:
+    """In one step, and readable only by its owner: most of these files hold secrets."""
+    draft = path.with_name(f".{path.name}.partial")
+    draft.touch(mode=0o600)
+    with draft.open("wb") as file:
+        file.write(content)
+        if durable:
+            file.flush()
+            os.fsync(file.fileno())
+    draft.replace(path)
+    if durable:
+        folder = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)

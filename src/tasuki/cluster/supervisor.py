@@ -1,0 +1,155 @@
+"""Keeps one machine's share of a cluster running, and `cluster.json` current."""
+
+import asyncio
+import difflib
+import shutil
+import signal
+import time
+from collections import defaultdict
+from collections.abc import Mapping
+from contextlib import suppress
+from typing import TYPE_CHECKING
+
+import structlog
+
+from tasuki.cluster.blueprint import Blueprint
+from tasuki.cluster.processes.children import Child, Children
+from tasuki.cluster.processes.messages import RELEASE_SIGNAL, Spawn
+from tasuki.cluster.processes.roles import control_command
+from tasuki.cluster.state import ClusterInfo, ProcessInfo, Role, StateFolder
+from tasuki.errors import ConflictError, NotFoundError, UnavailableError
+
+if TYPE_CHECKING:
+    from tasuki.cluster.etcd import Member
+
+_FIRST_RESTART_DELAY_S = 0.05
+_LONGEST_RESTART_DELAY_S = 5.0
+_STEADY_AFTER_S = 10.0
+_DYING_TAKES_S = 3.0
+
+log = structlog.get_logger()
+
+
+class Supervisor:
+    """Whoever starts or stops a process holds that name's turn."""
+
+    def __init__(
+        self,
+        blueprint: Blueprint,
+        machine: str,
+        state: StateFolder,
+        *,
+        children: Children,
+        members: Mapping[str, "Member"],
+        tasks: asyncio.TaskGroup,
+        restart: bool,
+    ) -> None:
+        self.first_death: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+        self._blueprint = blueprint
+        self._share = blueprint.share(machine)
+        self._state = state
+        self._children = children
+        self._members = members
+        self._tasks = tasks
+        self._restart = restart
+        self._latest: dict[str, Child] = {}
+        self._stopped: set[str] = set()
+        self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._announced = False
+
+    async def start_all(self) -> None:
+        order = sorted(self._share, key=lambda name: list(Role).index(self._share[name].role))
+        await asyncio.gather(*map(self.start, order))
+
+    async def start(self, name: str, *, wipe: bool = False, trust_disk: bool = False) -> None:
+        self._check_name(name)
+        async with self._turns[name]:
+            if child := self._latest.get(name):
+                try:  # it may have been killed a moment ago
+                    await asyncio.wait_for(child.wait(), _DYING_TAKES_S)
+                except TimeoutError:
+                    raise ConflictError(f"{name} is running as pid {child.pid}. Stop it first.") from None
+            if wipe:
+                with suppress(FileNotFoundError):
+                    shutil.rmtree(self._state.disk(name))
+            if trust_disk and name in self._members:
+                self._members[name].vouch_for_disk()
+            self._stopped.discard(name)
+            await self._launch(name, _FIRST_RESTART_DELAY_S)
+
+    async def stop(self, name: str) -> None:
+        """Like pulling its plug. It stays down until it is started."""
+        self._check_name(name)
+        async with self._turns[name]:
+            self._stopped.add(name)
+            if child := self._latest.get(name):
+                child.signal(signal.SIGKILL)
+                await child.wait()
+
+    def announce(self) -> None:
+        """Write `cluster.json`, now and after every change."""
+        self._announced = True
+        self._write_info()
+
+    async def _launch(self, name: str, restart_delay_s: float) -> None:
+        if member := self._members.get(name):
+            request = Spawn(name, member.command, held=True)
+        else:
+            request = Spawn(
+                name, () if self._share[name].role.is_node else control_command(self._state, name)
+            )
+        child = self._latest[name] = await self._children.spawn(request)
+        if member:
+            admission = self._tasks.create_task(member.admit(lambda: child.signal(RELEASE_SIGNAL)))
+            child.exit_code.add_done_callback(lambda _: admission.cancel())
+            child.exit_code.add_done_callback(lambda code: member.note_exit(crashed=code.result() > 0))
+        self._tasks.create_task(self._watch(name, child, restart_delay_s))
+        self._write_info()
+
+    async def _watch(self, name: str, child: Child, delay_s: float) -> None:
+        started_at = time.monotonic()
+        code = await child.wait()
+        self._write_info()
+        if name in self._stopped:
+            return
+        log.warning("a process ended", name=name, pid=child.pid, code=code, log=self._state.log_file(name))
+        if not self.first_death.done():
+            self.first_death.set_result(name)
+        if time.monotonic() - started_at > _STEADY_AFTER_S:
+            delay_s = _FIRST_RESTART_DELAY_S
+        while self._restart and self._latest[name] is child and name not in self._stopped:
+            await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, _LONGEST_RESTART_DELAY_S)
+            await self._relaunch(name, child, delay_s)
+
+    async def _relaunch(self, name: str, dead: Child, next_delay_s: float) -> None:
+        async with self._turns[name]:
+            if self._latest[name] is dead and name not in self._stopped:
+                try:
+                    await self._launch(name, next_delay_s)
+                except UnavailableError as error:
+                    log.error("a restart failed", name=name, error=str(error))
+
+    def _write_info(self) -> None:
+        if not self._announced:
+            return
+        processes = tuple(
+            ProcessInfo(self._share[name].role, name, child.pid, child.running)
+            for name, child in self._latest.items()
+        )
+        tls = self._blueprint.tls(self._state)
+        authority = str(tls.authority) if tls else None
+        try:
+            self._state.write_info(
+                ClusterInfo(self._blueprint.api_urls(), self._blueprint.operator_token, processes, authority)
+            )
+        except OSError as error:
+            log.error("cluster.json is out of date", error=str(error))
+
+    def _check_name(self, name: str) -> None:
+        if name in self._share:
+            return
+        if process := self._blueprint.processes.get(name):
+            raise NotFoundError(f"{name} runs on machine {process.machine}: ask there.")
+        nearest = difflib.get_close_matches(name, self._share, n=1)
+        raise NotFoundError(f"No process is named {name}." + "".join(f" Did you mean {n}?" for n in nearest))

@@ -1,0 +1,45 @@
+"""Three etcd members under a real supervisor, with TLS, and nothing else of a cluster."""
+
+import asyncio
+from contextlib import closing, contextmanager
+from dataclasses import replace
+
+import pytest
+
+from tasuki.cluster import Role, drafting, running_machine
+from tasuki.cluster.etcd import find_etcd
+from tasuki.cluster.machines import Authority
+from tasuki.cluster.ports import LOOPBACK, PortClaims
+from tasuki.errors import UnavailableError
+from tasuki.workload import clos
+
+MEMBERS = ("store-0", "store-1", "store-2")
+
+
+@contextmanager
+def members_file(folder):
+    """The rest of the cluster is given to a machine that never starts."""
+    if find_etcd() is None:
+        pytest.skip("etcd is not installed: run `make etcd`")
+    authority = Authority()
+    machines = {name: authority.certify(name, LOOPBACK) for name in ("here", "absent")}
+    with closing(PortClaims()) as ports:
+        blueprint = drafting.blank(machines, "etcd", authority=authority.pem)
+        blueprint = drafting.with_control(blueprint, clos(), ["absent"], ports.take, orchestrators=1)
+        members = {
+            name: replace(blueprint.processes[name], machine="here") for name in blueprint.names(Role.STORE)
+        }
+        replace(blueprint, processes={**blueprint.processes, **members}).write(folder / "members.cluster")
+        yield folder / "members.cluster"
+
+
+def running_members(file):
+    return running_machine(file, "here", file.parent / "state", restart=False)
+
+
+async def once_available(attempt):
+    while True:
+        try:
+            return await attempt()
+        except UnavailableError:
+            await asyncio.sleep(0.05)

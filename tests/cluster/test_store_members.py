@@ -1,0 +1,165 @@
+"""Acknowledged writes against members that are killed, paused, emptied and rolled back."""
+
+import itertools
+import shutil
+import signal
+import ssl
+from contextlib import closing
+
+import httpx
+import pytest
+
+from tasuki.cluster.blueprint import Blueprint
+from tasuki.cluster.etcd.admission import Standing, may_vote
+from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
+from tasuki.errors import UnavailableError
+from tasuki.store import Timing, campaign, open_store
+from tasuki.store.etcd_rpc import EtcdConnection, messages
+from tasuki.store.interface import KeyRange, Write
+from tests.cluster.store_members import MEMBERS, members_file, once_available, running_members
+
+A, B, C = MEMBERS
+
+pytestmark = pytest.mark.timeout(120)
+
+
+@pytest.fixture
+def file(tmp_path):
+    with members_file(tmp_path) as path:
+        yield path
+
+
+def connect(cluster, member):
+    blueprint = Blueprint.read(cluster.state.blueprint_file)
+    return closing(EtcdConnection(str(blueprint.address(member, "client")), blueprint.tls(cluster.state)))
+
+
+async def read_from(cluster, member, key):
+    with connect(cluster, member) as connection:
+        request = messages.RangeRequest(key=f"tasuki/{key}".encode())
+        reply = await once_available(lambda: connection.call("KV/Range", request, timeout_s=1))
+    return reply.kvs[0].value if reply.kvs else None
+
+
+async def acknowledge(cluster, key):
+    async with open_store(cluster.store_url()) as store:
+        assert await once_available(lambda: store.swap(key, None, b"saved", Write())) == b"saved"
+
+
+async def leave_a_write_on_one_good_disk(cluster, bad_disk):
+    """C misses a write that A and B acknowledge. Then all are down, and B's disk has lost it."""
+    await acknowledge(cluster, "early")
+    for member in MEMBERS:
+        await read_from(cluster, member, "early")
+    disk, old = cluster.state.disk(B), cluster.state.path / "old"
+    cluster.stop(C)
+    cluster.signal(signal.SIGSTOP, B)
+    shutil.copytree(disk, old)
+    cluster.signal(signal.SIGCONT, B)
+    await acknowledge(cluster, "late")
+    cluster.stop(A)
+    cluster.stop(B)
+    shutil.rmtree(disk)
+    if bad_disk == "old":
+        old.rename(disk)
+
+
+async def test_plain_etcd_loses_an_acknowledged_write_to_an_old_disk(file):
+    with running_members(file) as cluster:
+        await leave_a_write_on_one_good_disk(cluster, "old")
+        cluster.start(B, trust_disk=True)
+        cluster.start(C)
+        assert await read_from(cluster, C, "early") == b"saved"
+        assert await read_from(cluster, C, "late") is None
+
+
+@pytest.mark.parametrize("bad_disk", ["old", "empty"])
+async def test_a_member_with_a_bad_disk_forms_no_quorum_with_one_that_lags(file, bad_disk):
+    with running_members(file) as cluster:
+        await leave_a_write_on_one_good_disk(cluster, bad_disk)
+        cluster.start(B)
+        cluster.start(C)
+        async with open_store(cluster.store_url()) as store:
+            for _ in range(4):  # several elections' time
+                with pytest.raises(UnavailableError):
+                    await store.scan(KeyRange.under("late"))
+        cluster.start(A)
+        assert await read_from(cluster, B, "late") == b"saved"
+        cluster.stop(A)
+        assert await read_from(cluster, C, "late") == b"saved"
+
+
+@pytest.mark.parametrize("bad_disk", ["old", "empty"])
+async def test_after_a_power_loss_the_longest_log_wins(file, bad_disk):
+    with running_members(file) as cluster:
+        await leave_a_write_on_one_good_disk(cluster, bad_disk)
+    with running_members(file) as cluster:
+        for member in MEMBERS:
+            assert await read_from(cluster, member, "late") == b"saved"
+
+
+async def test_a_killed_member_returns_without_waiting_for_the_third(file):
+    with running_members(file) as cluster:
+        await acknowledge(cluster, "key")
+        for member in MEMBERS:
+            await read_from(cluster, member, "key")
+        cluster.signal(signal.SIGKILL, *MEMBERS)
+        cluster.start(A)
+        cluster.start(C)
+        assert await read_from(cluster, C, "key") == b"saved"
+
+
+async def test_a_term_rides_out_the_failure_of_each_member(file):
+    with running_members(file) as cluster:
+        async with open_store(cluster.store_url()) as store:
+            term = await campaign(store, "a", "", timing=Timing(give_up_s=60))
+            for member in MEMBERS:
+                await read_from(cluster, member, "head")
+            for member in MEMBERS:
+                cluster.signal(signal.SIGSTOP, member)
+                await term.commit({member: b""})
+                cluster.signal(signal.SIGKILL, member)
+                cluster.start(member, wipe=True)
+                await read_from(cluster, member, "head")
+            await term.resign()
+            term = await campaign(store, "b", "")
+            assert await term.load() == dict.fromkeys(MEMBERS, b"")
+            await term.resign()
+
+
+async def test_a_client_without_a_certificate_is_turned_away(file):
+    with running_members(file) as cluster:
+        await read_from(cluster, A, "key")
+        blueprint = Blueprint.read(file)
+        context = ssl.create_default_context(cafile=blueprint.tls(cluster.state).authority)
+        async with httpx.AsyncClient(verify=context, trust_env=False) as client:
+            with pytest.raises((httpx.TransportError, ssl.SSLError)):
+                await client.get(f"{blueprint.url(A, 'client')}/version")
+
+
+async def test_the_log_position_is_what_etcd_reports_and_stops_at_a_torn_entry(file):
+    with running_members(file) as cluster:
+        await acknowledge(cluster, "the last entry")
+        await read_from(cluster, A, "the last entry")
+        with connect(cluster, A) as connection:
+            status = await connection.call("Maintenance/Status", messages.StatusRequest(), timeout_s=30)
+        cluster.stop(A)
+    disk = cluster.state.disk(A)
+    assert log_position(disk) >= LogPosition(2, status.raftIndex)
+    whole, [log] = log_position(disk), log_files(disk)
+    with log.open("r+b") as content:
+        content.seek(content.read(1 << 20).rindex(b"the last entry"))
+        content.write(bytes(8))
+    assert LogPosition(2, 0) < log_position(disk) < whole
+
+
+def test_every_pair_that_may_run_includes_a_longest_log():
+    positions = [LogPosition(), LogPosition(2, 9), LogPosition(3, 7)]
+    choices = [Standing(position, in_doubt) for position in positions for in_doubt in (False, True)]
+    for chosen in itertools.product(choices, repeat=3):
+        standings = dict(zip(MEMBERS, chosen, strict=True))
+        running = [name for name in MEMBERS if not standings[name].in_doubt or may_vote(name, standings)]
+        assert len(running) >= 2
+        for pair in itertools.combinations(running, 2):
+            if any(standings[name].in_doubt for name in pair):
+                assert max(standings[name].position for name in pair) == max(s.position for s in chosen)
