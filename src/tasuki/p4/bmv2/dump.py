@@ -5,6 +5,7 @@ which a program's mappings were filled, on ids, or on the names of types and cal
 """
 
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 
 import msgspec
 
@@ -117,6 +118,8 @@ class _Writer:
         }
 
     def _table(self, table: Table) -> Json:
+        if table.const_entries:
+            table = replace(table, keys=tuple(map(self._const_key, table.keys)))
         ids = self._action_ids(table)
         kinds = {key.kind for key in table.keys}
         if isinstance(table.next, ByHit):
@@ -165,6 +168,12 @@ class _Writer:
                 msgspec.json.encode(written), (len(self._actions), written)
             )
         return ids
+
+    def _const_key(self, key: Key) -> Key:
+        """simple_switch misreads a prefix of a key that is not whole bytes. A mask costs the same."""
+        return (
+            replace(key, kind="ternary") if key.kind == "lpm" and self._program.bits(key.field) % 8 else key
+        )
 
     def _key(self, key: Key) -> Json:
         mask = None if key.mask is None else padded(key.mask, self._program.bits(key.field))
@@ -263,6 +272,6 @@ def _const_match(match: Match, key: Key, bits: int) -> Json:
     written: Json = {"key": padded(match.value, bits)}
     if key.kind == "ternary":
         written["mask"] = padded(match.mask, bits)
-    elif key.kind == "lpm":  # counted from the top of the first byte, as simple_switch reads it
-        written["prefix_length"] = -bits % 8 + match.mask.bit_count()
+    elif key.kind == "lpm":
+        written["prefix_length"] = match.mask.bit_count()
     return written
