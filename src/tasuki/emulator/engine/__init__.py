@@ -1,9 +1,28 @@
 """Runs segments fast: Python compiles them to bytecode, and a small native machine executes it.
 
-Its Python twin is `tasuki.p4.Interpreter`, against which the tests fuzz it.
+The tests fuzz the machine against its Python twin `tasuki.p4.Interpreter`, and the loop that feeds it
+against `tasuki.forwarding.packets.PacketLoop`.
 """
 
+from tasuki.emulator.engine.datagrams import (
+    connected_socket,
+    listening_socket,
+    receive_datagrams,
+    send_datagrams,
+)
+from tasuki.emulator.engine.loop import NativeLoop
 from tasuki.emulator.engine.memory import Cells
 from tasuki.emulator.engine.segment import Bank, Result, Runner, Segment
 
-__all__ = ["Bank", "Cells", "Result", "Runner", "Segment"]
+__all__ = [
+    "Bank",
+    "Cells",
+    "NativeLoop",
+    "Result",
+    "Runner",
+    "Segment",
+    "connected_socket",
+    "listening_socket",
+    "receive_datagrams",
+    "send_datagrams",
+]

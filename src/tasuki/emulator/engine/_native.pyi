@@ -17,3 +17,30 @@ class Machine:
     ) -> None: ...
     def process(self, port: int, frame: bytes, now_us: int, /) -> tuple[int, bytes, int]:
         """The port, the frame and its carried bytes."""
+
+class Loop:
+    """See `tasuki.forwarding.packets.Loop`. A rule's key is its tag, or its VNI with bit 24 set."""
+
+    def __init__(self, most_carried_bytes: int, /) -> None: ...
+    def add(
+        self,
+        key: int,
+        tag: int,
+        sources_or_bounds: bytes,
+        exits: bytes,
+        machine: Machine | None,
+        in_port: int,
+        too_big_outlet: int,
+        most_bytes: int,
+        /,
+    ) -> None: ...
+    def remove(self, key: int, /) -> list[tuple[int, int, int]]:
+        """Takes the counts first, and returns them."""
+
+    def process(self, link: int, records: bytes | bytearray | memoryview, /) -> None: ...
+    def enter(self, datagrams: bytes | bytearray | memoryview, /) -> None: ...
+    def take(self) -> list[tuple[int, bytes, bytes]]: ...
+    def take_counts(self) -> list[tuple[int, int, int]]: ...
+
+def receive_datagrams(socket: int, most: int, /) -> tuple[bytes, int]: ...
+def send_datagrams(socket: int, header: bytes, records: bytes, /) -> int: ...

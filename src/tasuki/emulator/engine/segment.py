@@ -1,6 +1,7 @@
 """A segment as a switch holds it: code, banks of entries, and counters."""
 
 import random
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 from mmap import mmap
@@ -32,7 +33,9 @@ class Runner:
 
     machine: Machine
 
-    def process(self, port: int, frame: bytes, now_us: int = 0) -> Result:
+    def process(self, port: int, frame: bytes, now_us: int | None = None) -> Result:
+        """Timestamps are those of the monotonic clock, unless `now_us` is given."""
+        now_us = time.monotonic_ns() // 1000 if now_us is None else now_us
         out_port, out, carried_bytes = self.machine.process(port, frame, now_us)
         return Result(None, b"", 0) if out_port == NO_PORT else Result(out_port, out, carried_bytes)
 

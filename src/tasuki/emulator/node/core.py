@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Callable, Iterator, Mapping
 from typing import cast
 
-from tasuki.emulator.engine import Cells
+from tasuki.emulator.engine import Cells, NativeLoop
 from tasuki.emulator.node.hosts import Hosts
 from tasuki.emulator.node.link import CATCH_UP_S, FENCE_S
 from tasuki.emulator.node.links import Links
@@ -43,7 +43,7 @@ class Node:
         self._fabric, self._directory = fabric, directory
         self._on_change, self._on_traffic = on_change, on_traffic
         self._fence_s, self._catch_up_s = fence_s, catch_up_s
-        self._machine = NodeMachine(name, fabric, segments=segments, new_cells=Cells)
+        self._machine = NodeMachine(name, fabric, segments=segments, new_cells=Cells, new_loop=NativeLoop)
         self._hosts: Hosts | None = None
         self._next_tick: asyncio.TimerHandle | None = None
 

@@ -8,7 +8,7 @@ from tasuki import p4
 from tasuki.emulator.engine.bytecode import CARRIED, LENGTH, NO_PORT, NOW, PORT, Escape, Label, Opcode
 from tasuki.emulator.engine.codegen.parser import ParserCode
 from tasuki.emulator.engine.codegen.statements import GREEN, Region, Statements
-from tasuki.emulator.engine.codegen.values import Number, Value, apply, as_signed, in_words
+from tasuki.emulator.engine.codegen.values import Number, Stored, Value, apply, as_signed, in_words
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
 from tasuki.emulator.engine.tables import TablePlan
 from tasuki.fabric import CARRIED_HEADER_PREFIX
@@ -141,14 +141,13 @@ class _ProgramCode:
         code = {outcome: sequels.setdefault(sequel, Label()) for outcome, sequel in _sequels(table)}
         dispatches = len(sequels) > 1
         call_words = dispatches + max(sum(map(words_for, sequel.widths)) for sequel in sequels)
-        plan = TablePlan(
-            table, tuple(self._storage.stored(key.field) for key in table.keys), code, call_words
-        )
+        plan = TablePlan(table, tuple(self._key(key.field) for key in table.keys), code, call_words)
         data = self._code.arguments(1 + max(plan.data_words, call_words))
         call = data[table.direct_counter is not None :]
         if plan.data_words:
             self._code.emit(Opcode.LOOKUP, data.start, 0, len(self._tables))
             self._tables.append(plan)
+        self._arithmetic.forget()
         if table.selector:
             self._select_member(table.selector, call, call_words)
         if dispatches:
@@ -161,6 +160,21 @@ class _ProgramCode:
             if any(isinstance(statement, p4.Exit) for statement in p4.flatten(sequel.body)):
                 self._arithmetic.jump_unless(apply("==", self._out.exited, 0), labels[None])
             self._code.jump(labels[sequel.next])
+
+    def _key(self, field: p4.Field) -> Stored:
+        """A field of an invalid header is matched as 0."""
+        stored = self._storage.stored(field)
+        if self._program.headers[field.header].metadata or field.name == p4.VALID:
+            return stored
+        valid, first = (
+            self._arithmetic.window(self._storage.is_valid(field.header)),
+            self._code.temporaries(len(stored.pieces)),
+        )
+        copies = (
+            piece._replace(slot=self._code.emit(Opcode.MULTIPLY, slot, piece.slot, valid))
+            for slot, piece in enumerate(stored.pieces, first)
+        )
+        return Stored(tuple(copies), stored.bits)
 
     def _select_member(self, selector: p4.Calculation, call: range, call_words: int) -> None:
         member = apply("%", self._out.hashes.calculate(selector), in_words(call[1]))

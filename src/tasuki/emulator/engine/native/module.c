@@ -1,5 +1,5 @@
-/* What Python sees of the machine. ../_native.pyi describes it. */
-#include "machine.h"
+/* What Python sees of the module. ../_native.pyi describes it. */
+#include "records.h"
 
 static bool hold_words(PyObject *source, Py_buffer *view, int flags) {
     if (PyObject_GetBuffer(source, view, flags) < 0)
@@ -90,11 +90,20 @@ PyTypeObject MachineType = {
     .tp_methods = (PyMethodDef[]){{"process", (PyCFunction)machine_process, METH_VARARGS, NULL}, {0}},
 };
 
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_native", .m_size = -1};
+static PyModuleDef definition = {
+    PyModuleDef_HEAD_INIT,
+    .m_name = "_native",
+    .m_size = -1,
+    .m_methods = (PyMethodDef[]){
+        {"receive_datagrams", receive_datagrams, METH_VARARGS, NULL},
+        {"send_datagrams", send_datagrams, METH_VARARGS, NULL},
+        {0},
+    },
+};
 
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
-    if (module && PyModule_AddType(module, &MachineType) < 0)
+    if (module && (PyModule_AddType(module, &MachineType) < 0 || PyModule_AddType(module, &LoopType) < 0))
         Py_CLEAR(module);
     return module;
 }

@@ -1,0 +1,44 @@
+"""Records to and from UDP sockets. Datagrams of one size cross the kernel as one *train*."""
+
+import contextlib
+import socket
+
+from tasuki.emulator.engine import _native
+
+BUFFER_BYTES = 64 << 20
+# Linux's, which the socket module lacks.
+_SO_RCVBUFFORCE, _UDP_GRO = 33, 104
+
+
+def listening_socket(host: str, port: int) -> socket.socket:
+    """With as large a buffer as this user may have. It takes trains, so read it with `receive_datagrams`."""
+    sock = socket.socket(
+        socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK
+    )
+    for option in (socket.SO_RCVBUF, _SO_RCVBUFFORCE):
+        with contextlib.suppress(PermissionError):
+            sock.setsockopt(socket.SOL_SOCKET, option, BUFFER_BYTES)
+    with contextlib.suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_UDP, _UDP_GRO, 1)
+    sock.bind((host, port))
+    return sock
+
+
+def connected_socket(address: str) -> socket.socket:
+    """To HOST:PORT. Connected, so that the kernel looks up the route once."""
+    host, _, port = address.rpartition(":")
+    family, _, _, _, peer = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_DGRAM)[0]
+    sock = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
+    sock.connect(peer)
+    return sock
+
+
+def receive_datagrams(sock: socket.socket, enough: int) -> tuple[bytes, int]:
+    """The datagrams that are waiting, as records, and how many they are. It stops soon after `enough`."""
+    return _native.receive_datagrams(sock.fileno(), enough)
+
+
+def send_datagrams(sock: socket.socket, header: bytes, records: bytes) -> int:
+    """Sends each packet behind `header` on a connected socket, and gives how many could not be sent."""
+    return _native.send_datagrams(sock.fileno(), header, records)

@@ -1,0 +1,58 @@
+"""The native twin of `tasuki.forwarding.packets.PacketLoop`."""
+
+from array import array
+from collections.abc import Iterable, Mapping
+
+from tasuki.emulator.engine import _native
+from tasuki.emulator.engine.segment import Runner
+from tasuki.fabric import TAG_BYTES
+from tasuki.forwarding.packets import Exit, IngressRule, Records, Rule
+
+_VNI_KEY = 1 << 24
+_NO_OUTLET = -1
+_DEAD_END = Exit(_NO_OUTLET, 0)
+
+
+class NativeLoop:
+    def __init__(self, budget_bytes: int) -> None:
+        self._loop = _native.Loop(budget_bytes - TAG_BYTES)
+        self._earlier_counts: list[tuple[int, int, int]] = []
+
+    def set_rule(self, tag: int, rule: Rule | None, /) -> None:
+        self._earlier_counts += self._loop.remove(tag)
+        if rule is None:
+            return
+        if not isinstance(rule.runner, Runner | None):
+            raise TypeError("The native loop runs only compiled segments.")
+        machine = rule.runner.machine if rule.runner else None
+        self._loop.add(
+            tag, tag, _words(rule.sources), _exits(rule.exits), machine, rule.in_port, _NO_OUTLET, 0
+        )
+
+    def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:
+        self._earlier_counts += self._loop.remove(_VNI_KEY | vni)
+        if rule is not None:
+            bounds, exits = _words(rule.bounds), _exits(rule.exits)
+            self._loop.add(_VNI_KEY | vni, rule.tag, bounds, exits, None, 0, rule.too_big, rule.most_bytes)
+
+    def process(self, link: int, records: Records, /) -> None:
+        self._loop.process(link, records)
+
+    def enter(self, datagrams: Records, /) -> None:
+        self._loop.enter(datagrams)
+
+    def take(self) -> list[tuple[int, bytes, bytes]]:
+        return self._loop.take()
+
+    def take_counts(self) -> list[tuple[int, int, int]]:
+        """A tag and event come more than once if a rule was replaced since the last call."""
+        counts, self._earlier_counts = self._earlier_counts + self._loop.take_counts(), []
+        return counts
+
+
+def _words(numbers: Iterable[int]) -> bytes:
+    return array("q", numbers).tobytes()
+
+
+def _exits(exits: Mapping[int, Exit | None]) -> bytes:
+    return _words(word for way, way_out in exits.items() for word in (way, *(way_out or _DEAD_END), 0))

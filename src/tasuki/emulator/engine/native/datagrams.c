@@ -1,0 +1,100 @@
+/* Records to and from a UDP socket, with few passes through the kernel's network stack.
+ *
+ * Datagrams of one size go down as one (UDP_SEGMENT), and come up as one where the receiver has set
+ * UDP_GRO. On a wire, and to any other receiver, they are ordinary datagrams.
+ */
+#include "records.h"
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+enum { MESSAGES_AT_ONCE = 16, MOST_SEGMENTS = 64, MOST_TRAIN_BYTES = 65000 };
+
+typedef union {
+    struct cmsghdr header;
+    char bytes[CMSG_SPACE(sizeof(int))];
+} Control;
+
+/* How many datagrams the message held, or -1. */
+static Py_ssize_t append_segments(Growing *records, struct mmsghdr *message) {
+    Frame rest = {message->msg_hdr.msg_iov->iov_base, message->msg_len};
+    int size = LARGEST_PACKET_BYTES;
+    struct cmsghdr *control = CMSG_FIRSTHDR(&message->msg_hdr);
+    if (control && control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO)
+        memcpy(&size, CMSG_DATA(control), sizeof size);
+    Py_ssize_t count = 0;
+    do {
+        if (!append_record(records, 0, slice(rest, 0, size)))
+            return -1;
+        count++;
+    } while ((rest = from(rest, size)).length);
+    return count;
+}
+
+PyObject *receive_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    static u8 buffers[MESSAGES_AT_ONCE][LARGEST_PACKET_BYTES]; /* The GIL guards it. */
+    int socket;
+    Py_ssize_t most, count = 0;
+    if (!PyArg_ParseTuple(arguments, "in", &socket, &most))
+        return NULL;
+    Growing records = {0};
+    for (int received = MESSAGES_AT_ONCE; received == MESSAGES_AT_ONCE && count < most;) {
+        struct mmsghdr messages[MESSAGES_AT_ONCE];
+        struct iovec parts[MESSAGES_AT_ONCE];
+        Control controls[MESSAGES_AT_ONCE];
+        for (int i = 0; i < MESSAGES_AT_ONCE; i++) {
+            parts[i] = (struct iovec){buffers[i], sizeof buffers[i]};
+            messages[i].msg_hdr = (struct msghdr){
+                .msg_iov = &parts[i], .msg_iovlen = 1, .msg_control = &controls[i], .msg_controllen = sizeof(Control)};
+        }
+        received = recvmmsg(socket, messages, MESSAGES_AT_ONCE, MSG_DONTWAIT, NULL);
+        for (int i = 0; i < received; i++) {
+            Py_ssize_t segments = append_segments(&records, &messages[i]);
+            if (segments < 0)
+                return NULL;
+            count += segments;
+        }
+    }
+    return Py_BuildValue("Nn", finish(&records), count);
+}
+
+/* Sends `count` datagrams of one size, each two parts. Returns how many of them could not be sent. */
+static size_t send_train(int socket, struct iovec *parts, size_t count) {
+    struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2 * count};
+    u16 size = parts[0].iov_len + parts[1].iov_len;
+    Control control = {.header = {.cmsg_len = CMSG_LEN(sizeof size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT}};
+    if (count > 1) {
+        memcpy(control.bytes + CMSG_LEN(0), &size, sizeof size);
+        message.msg_control = &control;
+        message.msg_controllen = CMSG_SPACE(sizeof size);
+    }
+    /* A refusal is news of an earlier datagram. */
+    if (sendmsg(socket, &message, 0) >= 0 || (errno == ECONNREFUSED && sendmsg(socket, &message, 0) >= 0))
+        return 0;
+    if (count == 1)
+        return 1;
+    /* The route may not take trains, or may need these fragmented. */
+    size_t failed = 0;
+    for (size_t i = 0; i < count; i++)
+        failed += send_train(socket, parts + 2 * i, 1);
+    return failed;
+}
+
+PyObject *send_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    int socket;
+    Frame header, rest, packet;
+    if (!PyArg_ParseTuple(arguments, "iy#y#", &socket, &header.bytes, &header.length, &rest.bytes, &rest.length))
+        return NULL;
+    struct iovec parts[2 * MOST_SEGMENTS];
+    size_t count = 0, failed = 0;
+    for (u16 tag; next_record(&rest, &tag, &packet); count++) {
+        size_t size = header.length + packet.length;
+        bool joins = count && size && packet.length == parts[1].iov_len;
+        if (count && (!joins || count == MOST_SEGMENTS || (count + 1) * size > MOST_TRAIN_BYTES)) {
+            failed += send_train(socket, parts, count);
+            count = 0;
+        }
+        parts[2 * count] = (struct iovec){(void *)header.bytes, header.length};
+        parts[2 * count + 1] = (struct iovec){(void *)packet.bytes, packet.length};
+    }
+    return PyLong_FromSize_t(failed + (count ? send_train(socket, parts, count) : 0));
+}

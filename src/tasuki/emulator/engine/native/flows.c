@@ -1,0 +1,46 @@
+/* The twin of tasuki.forwarding.flows. */
+#include "records.h"
+
+enum { IPV4 = 0x0800, IPV6 = 0x86DD, VLAN = 0x8100, OUTER_VLAN = 0x88A8, MOST_VLANS = 2 };
+enum { TCP = 6, UDP = 17, SCTP = 132 };
+
+static u32 crc_table[256];
+
+__attribute__((constructor)) static void fill_crc_table(void) {
+    for (u32 byte = 0; byte < 256; byte++) {
+        u32 remainder = byte;
+        for (int bit = 0; bit < 8; bit++)
+            remainder = remainder >> 1 ^ (remainder & 1 ? 0xEDB88320 : 0);
+        crc_table[byte] = remainder;
+    }
+}
+
+static u32 crc32(u32 crc, Frame input) {
+    crc = ~crc;
+    for (size_t i = 0; i < input.length; i++)
+        crc = crc_table[(u8)(crc ^ input.bytes[i])] ^ crc >> 8;
+    return ~crc;
+}
+
+static u16 ether_type(Frame frame, size_t at) {
+    return at + 2 <= frame.length ? frame.bytes[at] << 8 | frame.bytes[at + 1] : 0;
+}
+
+static u32 five_tuple(Frame addresses, u8 protocol, bool fragment, Frame ports) {
+    u32 crc = crc32(crc32(0, addresses), (Frame){&protocol, 1});
+    return !fragment && (protocol == TCP || protocol == UDP || protocol == SCTP) ? crc32(crc, ports) : crc;
+}
+
+u32 flow_hash(Frame frame) {
+    size_t at = 12;
+    for (int i = 0; i < MOST_VLANS; i++)
+        if (ether_type(frame, at) == VLAN || ether_type(frame, at) == OUTER_VLAN)
+            at += 4;
+    Frame ip = from(frame, at + 2);
+    if (ether_type(frame, at) == IPV4 && ip.length >= 20)
+        return five_tuple(slice(ip, 12, 8), ip.bytes[9], ip.bytes[6] & 0x3F || ip.bytes[7],
+                          slice(ip, 4 * (ip.bytes[0] & 0xF), 4));
+    if (ether_type(frame, at) == IPV6 && ip.length >= 40)
+        return five_tuple(slice(ip, 8, 32), ip.bytes[6], false, slice(ip, 40, 4));
+    return crc32(0, slice(frame, 0, 12));
+}

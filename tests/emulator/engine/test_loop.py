@@ -1,0 +1,137 @@
+"""The native loop and its datagram calls, against their Python twins."""
+
+import select
+import socket
+from collections import Counter
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from tasuki.emulator.engine import (
+    NativeLoop,
+    Segment,
+    connected_socket,
+    listening_socket,
+    receive_datagrams,
+    send_datagrams,
+)
+from tasuki.forwarding.packets import Exit, IngressRule, PacketLoop, Rule, record, split_records
+from tasuki.p4 import Entries
+from tests.support.strange_programs import strange_program
+
+TAGS = (0, 1, 2, 257, 513, 0xFFFF)
+VNIS = (1, 257, 0xFFFFFF)
+
+
+def draw_frame(random):
+    """Often IP, behind up to three VLAN tags, and often cut short."""
+    vlans = b"".join(random.choice([b"\x81\x00", b"\x88\xa8"]) + b"ab" for _ in range(random.randrange(4)))
+    ip = bytearray(random.randbytes(300))
+    protocol = random.choice([6, 17, 132, 1])
+    ip[6:10] = random.choice([bytes([0, 0, 9, protocol]), bytes([protocol, 0, 9, protocol]), ip[6:10]])
+    frame = random.randbytes(12) + vlans + random.choice([b"\x08\x00", b"\x86\xdd", b"\x08\x06"]) + ip
+    return frame[: random.choice([400, random.randrange(80)])]
+
+
+def draw_exits(random):
+    def draw_exit():
+        return Exit(random.choice([1, 2, 3, 1 << 17]), random.choice(TAGS), random.choice([60, 320, 0xFFFF]))
+
+    return {way: draw_exit() if random.random() < 0.8 else None for way in range(5) if random.random() < 0.8}
+
+
+def draw_datagram(random):
+    flags = random.choice([8, 8, 8, 0])
+    return (bytes([flags, 0, 0, 0]) + (random.choice(VNIS) << 8).to_bytes(4) + draw_frame(random))[
+        : random.choice([999, 999, 21, 5])
+    ]
+
+
+def drive(loop, seed):
+    """The same random calls for a given seed, and all that the loop gave back."""
+    random, seen, counts = Random(seed), [], Counter()
+    runners = [segment.bind(segment.load_bank(Entries())) for segment in (Segment(timeless(seed)),)]
+    for _ in range(150):
+        tag, vni, cut = random.choice(TAGS), random.choice(VNIS), random.choice([None, None, None, -3])
+        match random.randrange(6):
+            case 0:
+                rule = Rule(
+                    frozenset(random.sample(range(3), 2)),
+                    draw_exits(random),
+                    random.choice([None, *runners]),
+                    2,
+                )
+                loop.set_rule(tag, rule if random.random() < 0.9 else None)
+            case 1:
+                bounds = tuple(sorted(random.getrandbits(32) for _ in range(random.randrange(4))))
+                rule = IngressRule(tag, bounds, draw_exits(random), random.choice([70, 1500]), 99)
+                loop.set_ingress(vni, rule if random.random() < 0.9 else None)
+            case 2:
+                batch = b"".join(record(random.choice(TAGS), draw_frame(random)) for _ in range(20))
+                loop.process(random.randrange(3), memoryview(batch)[:cut])
+            case 3:
+                loop.enter(b"".join(record(0, draw_datagram(random)) for _ in range(20))[:cut])
+            case 4:
+                seen.append(loop.take())
+            case 5:
+                for counted_tag, event, count in loop.take_counts():
+                    counts[counted_tag, event] += count
+                seen.append(dict(counts))
+    return seen
+
+
+def timeless(seed):
+    program = strange_program(seed)
+    return replace(program, aliases={})
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_the_native_loop_does_what_the_python_one_does(seed):
+    budget_bytes = Random(seed).choice([4, 200])
+    assert drive(NativeLoop(budget_bytes), seed) == drive(PacketLoop(budget_bytes), seed)
+
+
+def plain_socket():
+    sock = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+    sock.bind(("127.0.0.1", 0))
+    sock.settimeout(30)
+    return sock
+
+
+def receive_natively(sock, count):
+    datagrams = []
+    while len(datagrams) < count and select.select([sock], [], [], 30)[0]:
+        records, received = receive_datagrams(sock, 10)
+        assert received == len(list(split_records(records)))
+        datagrams += [datagram for _, datagram in split_records(records)]
+    return datagrams
+
+
+def send_plainly(sock, header, records):
+    for _, packet in split_records(records):
+        sock.send(header + packet)
+    return 0
+
+
+@pytest.mark.parametrize("send", [send_datagrams, send_plainly])
+@pytest.mark.parametrize("native_receiver", [True, False])
+@pytest.mark.parametrize("sizes", [[50] * 70 + [51, 0, 0, 50, 50], [9000] * 9, [60_000, 1]])
+def test_trains_are_ordinary_datagrams_to_anyone(send, native_receiver, sizes):
+    packets = [Random(number).randbytes(size) for number, size in enumerate(sizes)]
+    receiver = listening_socket("127.0.0.1", 0) if native_receiver else plain_socket()
+    with receiver, connected_socket(f"127.0.0.1:{receiver.getsockname()[1]}") as sender:
+        assert send(sender, b"head", b"".join(record(7, packet) for packet in packets)) == 0
+        got = (
+            receive_natively(receiver, len(sizes))
+            if native_receiver
+            else [receiver.recv(1 << 16) for _ in sizes]
+        )
+    assert got == [b"head" + packet for packet in packets]
+
+
+def test_a_datagram_too_large_for_udp_is_counted_as_not_sent():
+    with plain_socket() as receiver, connected_socket(f"127.0.0.1:{receiver.getsockname()[1]}") as sender:
+        assert send_datagrams(sender, b"head", record(0, bytes(0xFFFF)) + record(0, b"fits")) == 1
+        assert receiver.recv(99) == b"headfits"
