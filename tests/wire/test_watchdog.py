@@ -15,13 +15,12 @@ async def watchdog():
 
 
 async def test_a_silent_peer_is_probed_and_then_given_up(watchdog):
-    probes = 0
+    probes = []
     with pytest.raises(TimeoutError):
         async with watchdog.watching() as watch:
             while True:
-                await watch.probe_due()
-                probes += 1
-    assert probes == 1
+                probes.append(await watch.probe_due())
+    assert probes == [False, True]
 
 
 async def test_the_watchers_own_pause_is_not_held_against_a_peer(watchdog):

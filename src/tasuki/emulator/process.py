@@ -39,9 +39,7 @@ async def serving(
     """One node, in the running event loop."""
     with contextlib.closing(Device(name, fabric, directory, fence_s=fence_s)) as device:
         await device.node.start()
-        server = P4RuntimeServer(device, directory)
-        await server.start()
-        with contextlib.closing(server):
+        async with P4RuntimeServer(device, directory).listening():
             yield
 
 

@@ -24,14 +24,15 @@ class Watch:
     def heard(self) -> None:
         self._quiet_ticks = 0
 
-    async def probe_due(self) -> None:
-        """Returns once in each silence, early enough for an answer to end it."""
+    async def probe_due(self) -> bool:
+        """Returns twice in each silence, early enough for an answer to end it: False, and then True."""
         await self._probe_due.wait()
         self._probe_due.clear()
+        return self._quiet_ticks > _TICKS_TO_PROBE
 
     def tick(self) -> None:
         self._quiet_ticks += 1
-        if self._quiet_ticks == _TICKS_TO_PROBE:
+        if self._quiet_ticks in (_TICKS_TO_PROBE, _TICKS_TO_PROBE + 1):
             self._probe_due.set()
         elif self._quiet_ticks == _TICKS_TO_GIVE_UP and not self._timeout.expired():
             self._timeout.reschedule(0)

@@ -1,6 +1,7 @@
 """Makes one node match its latest config, and passes its reports up."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
@@ -13,6 +14,7 @@ from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime.client import NodeClient
 from tasuki.wire.p4runtime.externs import Change, DeviceConfig, Inventory, Query
 from tasuki.wire.p4runtime.service import ElectionId
+from tasuki.wire.pulse import PulseSender
 from tasuki.wire.watchdog import Watch, Watchdog
 
 _FIRST_REDIAL_S = 0.02
@@ -64,7 +66,7 @@ class Driver:
             dialled_at = clock()
             try:
                 await self._session()
-            except* (TasukiError, TimeoutError) as failures:
+            except* (TasukiError, OSError) as failures:
                 if self._client is not None or not said_unreachable:
                     log.info("node unreachable", node=self._node, why=repr(failures.exceptions[0]))
                     self._report(None)
@@ -99,11 +101,16 @@ class Driver:
     def _report(self, encoded: bytes | None) -> None:
         self._around.tell_leader(Report(self._node, self._election_id.assignment, encoded))
 
-    @staticmethod
-    async def _probe(client: NodeClient, watch: Watch) -> None:
-        while True:
-            await watch.probe_due()
-            await client.probe()
+    async def _probe(self, client: NodeClient, watch: Watch) -> None:
+        directory = self._around.directory
+        pulse = PulseSender(directory.nodes[self._node].p4runtime, self._election_id, watch.heard)
+        with contextlib.closing(pulse):
+            while True:
+                unanswered = await watch.probe_due()
+                if unanswered or directory.tls:
+                    await client.probe()
+                else:
+                    pulse.send()
 
     async def _follow_configs(self, client: NodeClient) -> None:
         holdings = _Holdings(client, await client.inventory(), self._around.blobs)

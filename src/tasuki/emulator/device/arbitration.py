@@ -57,6 +57,9 @@ class Arbiter:
         if client is self.primary:
             self._vacate()
 
+    def primary_id(self) -> ElectionId | None:
+        return self._highest if self.primary else None
+
     def require_primary(self, connection: object, election_id: ElectionId) -> None:
         if self.primary is None or (self.primary.connection, self._highest) != (connection, election_id):
             raise ForbiddenError("Only the primary controller may change this node.")

@@ -1,10 +1,11 @@
 """A node's P4Runtime server."""
 
 import asyncio
+import contextlib
 import functools
 import hmac
 import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
 
 from finsy.proto import p4r
@@ -23,6 +24,7 @@ from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs, service
 from tasuki.wire.p4runtime.externs import DeviceConfig, Extern, Query
 from tasuki.wire.p4runtime.service import ElectionId
+from tasuki.wire.pulse import PulseEcho
 from tasuki.wire.security import server_context
 
 _ENTITIES_PER_RESPONSE = 500
@@ -44,13 +46,15 @@ class P4RuntimeServer:
         self._server = Server([self], codec=ProtoCodec(), config=Configuration(_keepalive_time=None))
         device.reporter.listener = self._owe_report
 
-    async def start(self) -> None:
-        address = self._addresses.p4runtime
-        context = server_context(self._directory.tls)
-        await self._server.start(address.host, address.port, ssl=context, reuse_address=True)
-
-    def close(self) -> None:
-        self._server.close()
+    @contextlib.asynccontextmanager
+    async def listening(self) -> AsyncIterator[None]:
+        address, tls = self._addresses.p4runtime, self._directory.tls
+        with contextlib.ExitStack() as sockets:
+            await self._server.start(address.host, address.port, ssl=server_context(tls), reuse_address=True)
+            sockets.callback(self._server.close)
+            if tls is None:
+                sockets.callback(PulseEcho(address, self._arbiter.primary_id).close)
+            yield
 
     def __mapping__(self) -> dict[str, Handler]:
         handlers = {
@@ -96,14 +100,14 @@ class P4RuntimeServer:
                 raise ConflictError("A newer stream has the same election id.")
             if client.owed_standing:
                 client.owed_standing = False
-                await call.send_message(p4r.StreamMessageResponse(arbitration=self._arbiter.standing(client)))
+                await _send(call, p4r.StreamMessageResponse(arbitration=self._arbiter.standing(client)))
             if client.owed_report:
                 client.owed_report = client.owed_echo = False
                 report = any_pb2.Any(type_url=externs.REPORT_URL, value=externs.pack(self._device.report()))
-                await call.send_message(p4r.StreamMessageResponse(other=report))
+                await _send(call, p4r.StreamMessageResponse(other=report))
             if client.owed_echo:
                 client.owed_echo = False
-                await call.send_message(_ECHO)
+                await _send(call, _ECHO)
 
     def _owe_report(self) -> None:
         if primary := self._arbiter.primary:
@@ -114,7 +118,7 @@ class P4RuntimeServer:
         request: p4r.WriteRequest = await self._receive(call)
         authorise = self._authoriser(call, request.election_id)
         await self._device.apply(externs.decode_change(request.updates), authorise)
-        await call.send_message(p4r.WriteResponse())
+        await _send(call, p4r.WriteResponse())
 
     async def _set_pipeline(self, call: _Call) -> None:
         request: p4r.SetForwardingPipelineConfigRequest = await self._receive(call)
@@ -125,7 +129,7 @@ class P4RuntimeServer:
         if request.config.cookie.cookie != config.pipeline.number:
             raise InputError("A pipeline's cookie must be its number.")
         await self._device.reprogram(config, authorise)
-        await call.send_message(p4r.SetForwardingPipelineConfigResponse())
+        await _send(call, p4r.SetForwardingPipelineConfigResponse())
 
     async def _get_pipeline(self, call: _Call) -> None:
         request: p4r.GetForwardingPipelineConfigRequest = await self._receive(call)
@@ -135,7 +139,7 @@ class P4RuntimeServer:
             config.p4info.CopyFrom(reads.schema(self._device).p4info)
         if request.response_type in (request.ALL, request.DEVICE_CONFIG_AND_COOKIE):
             config.p4_device_config = externs.pack(self._device.tables.pipeline)
-        await call.send_message(p4r.GetForwardingPipelineConfigResponse(config=config))
+        await _send(call, p4r.GetForwardingPipelineConfigResponse(config=config))
 
     async def _read(self, call: _Call) -> None:
         request: p4r.ReadRequest = await self._receive(call)
@@ -147,13 +151,13 @@ class P4RuntimeServer:
             else:
                 found = reads.entities(self._device, wanted)
             while batch := list(itertools.islice(found, _ENTITIES_PER_RESPONSE)):
-                await call.send_message(p4r.ReadResponse(entities=batch))
+                await _send(call, p4r.ReadResponse(entities=batch))
                 await asyncio.sleep(0)  # packets move between the batches of a long read
 
     @staticmethod
     async def _capabilities(call: _Call) -> None:
         await call.recv_message()
-        await call.send_message(p4r.CapabilitiesResponse(p4runtime_api_version=service.API_VERSION))
+        await _send(call, p4r.CapabilitiesResponse(p4runtime_api_version=service.API_VERSION))
 
     async def _receive(self, call: _Call) -> Any:
         request = await call.recv_message()
@@ -182,6 +186,12 @@ class P4RuntimeServer:
     def _require_secret(self, call: _Call) -> None:
         if not self._knows_secret(call):
             raise ForbiddenError("This takes the cluster's secret.")
+
+
+async def _send(call: _Call, message: object) -> None:
+    # uvloop's word for a connection that has just closed. grpclib is about to cancel the call.
+    with contextlib.suppress(RuntimeError):
+        await call.send_message(message)
 
 
 async def _with_status(handler: Callable[[_Call], Awaitable[None]], call: _Call) -> None:

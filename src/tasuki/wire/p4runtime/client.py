@@ -20,6 +20,8 @@ from tasuki.wire.p4runtime.service import ElectionId, Method
 from tasuki.wire.security import client_context
 
 _PROBE = p4r.StreamMessageRequest(other=any_pb2.Any(type_url=externs.PROBE_URL))
+# uvloop raises RuntimeError on a write to a connection that has just closed.
+_CONNECTION_FAILURES = (OSError, StreamTerminatedError, ProtocolError, H2Error, RuntimeError)
 
 
 class NodeClient:
@@ -118,5 +120,5 @@ class NodeClient:
             yield
         except GRPCError as error:
             raise service.error_of(error.status, error.message or error.status.name) from error
-        except (OSError, StreamTerminatedError, ProtocolError, H2Error) as error:
+        except _CONNECTION_FAILURES as error:
             raise UnavailableError(f"The connection to {self._node} failed: {error!r}.") from error

@@ -1,0 +1,60 @@
+"""The cheapest probe: a datagram to the port number of a node's P4Runtime server, sent back as it came.
+
+It holds the controller's election id, and only a node whose primary has that id echoes it. So an echo
+also says that the node has not rebooted, and still holds the controller's stream. A pulse that is lost
+costs only a dearer probe on that stream. Pulses cannot use TLS, so a cluster with TLS has none.
+"""
+
+import asyncio
+import contextlib
+import socket
+import struct
+from collections.abc import Callable
+
+from tasuki.wire.directory import Address
+from tasuki.wire.p4runtime.service import ElectionId
+
+_PULSE = struct.Struct("!QQ")
+
+
+class _PulseSocket:
+    def __init__(self, address: Address, on_readable: Callable[[], None]) -> None:
+        family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
+        self._socket = socket.socket(family, socket.SOCK_DGRAM)
+        self._socket.setblocking(False)
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(self._socket.fileno(), on_readable)
+
+    def close(self) -> None:
+        self._loop.remove_reader(self._socket.fileno())
+        self._socket.close()
+
+
+class PulseSender(_PulseSocket):
+    def __init__(self, address: Address, election_id: ElectionId, on_echo: Callable[[], None]) -> None:
+        super().__init__(address, self._receive)
+        self._address = (address.host, address.port)
+        self._pulse = _PULSE.pack(*election_id)
+        self._on_echo = on_echo
+
+    def send(self) -> None:
+        with contextlib.suppress(OSError):
+            self._socket.sendto(self._pulse, self._address)
+
+    def _receive(self) -> None:
+        with contextlib.suppress(OSError):
+            if self._socket.recv(_PULSE.size) == self._pulse:
+                self._on_echo()
+
+
+class PulseEcho(_PulseSocket):
+    def __init__(self, address: Address, primary: Callable[[], ElectionId | None]) -> None:
+        super().__init__(address, self._echo)
+        self._primary = primary
+        self._socket.bind((address.host, address.port))
+
+    def _echo(self) -> None:
+        with contextlib.suppress(OSError, struct.error):
+            pulse, sender = self._socket.recvfrom(_PULSE.size)
+            if _PULSE.unpack(pulse) == self._primary():
+                self._socket.sendto(pulse, sender)
