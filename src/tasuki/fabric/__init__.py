@@ -1,10 +1,10 @@
 """Topology, switch limits, and what a table costs."""
 
-from tasuki.fabric.audit import layout_faults, overuse, stage_use
+from tasuki.fabric.audit import layout_faults, overuse, stage_use, sum_stage_use
 from tasuki.fabric.cost import array_need, needs_of, table_blocks
 from tasuki.fabric.documents import dump_fabric, dump_service, load_fabric, load_service, parse_document
 from tasuki.fabric.needs import ArrayNeed, Layout, Needs, StageUse, TableNeed
-from tasuki.fabric.packing import pack
+from tasuki.fabric.packing import free_room, pack
 from tasuki.fabric.refusal import Reason, Refusal
 from tasuki.fabric.service import Demand, Port, Service
 from tasuki.fabric.topology import Endpoint, Fabric, Link, Switch, SwitchModel
@@ -34,6 +34,7 @@ __all__ = [
     "array_need",
     "dump_fabric",
     "dump_service",
+    "free_room",
     "layout_faults",
     "load_fabric",
     "load_service",
@@ -42,5 +43,6 @@ __all__ = [
     "pack",
     "parse_document",
     "stage_use",
+    "sum_stage_use",
     "table_blocks",
 ]

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from dataclasses import astuple
+from itertools import zip_longest
 
 from tasuki.fabric.needs import Layout, Needs, StageUse, TableNeed
 from tasuki.fabric.topology import SwitchModel
@@ -24,6 +25,18 @@ def stage_use(segments: Iterable[tuple[Layout, Needs]]) -> tuple[StageUse, ...]:
             row[1] += array.sram_blocks
             row[3] += 1
     return tuple(StageUse(*taken.get(stage, ())) for stage in range(max(taken, default=-1) + 1))
+
+
+def sum_stage_use(uses: Iterable[tuple[StageUse, ...]]) -> tuple[StageUse, ...]:
+    return tuple(
+        StageUse(
+            sum(use.tables for use in stage),
+            sum(use.sram_blocks for use in stage),
+            sum(use.tcam_blocks for use in stage),
+            sum(use.arrays for use in stage),
+        )
+        for stage in zip_longest(*uses, fillvalue=StageUse())
+    )
 
 
 def overuse(model: SwitchModel, use: tuple[StageUse, ...]) -> list[str]:

@@ -1,1 +1,37 @@
 """Hosts, routes and backups for segments, and the gate that rechecks any plan."""
+
+from tasuki.place.gate import gate
+from tasuki.place.limits import split_limits
+from tasuki.place.model import (
+    Chain,
+    ChainSegment,
+    Copy,
+    Load,
+    Occupancy,
+    Outage,
+    Placed,
+    Placement,
+    Route,
+    Routing,
+)
+from tasuki.place.network import Network
+from tasuki.place.placing import place
+from tasuki.place.routes import route
+
+__all__ = [
+    "Chain",
+    "ChainSegment",
+    "Copy",
+    "Load",
+    "Network",
+    "Occupancy",
+    "Outage",
+    "Placed",
+    "Placement",
+    "Route",
+    "Routing",
+    "gate",
+    "place",
+    "route",
+    "split_limits",
+]

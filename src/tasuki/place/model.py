@@ -9,6 +9,9 @@ from tasuki.forwarding import Entry, Register
 Load = Mapping[tuple[str, str], float]
 """Mbit/s on each direction of a link between switches."""
 
+TOLERANCE_MBPS = 1e-7
+"""What rounding may add to a link that is exactly full."""
+
 
 @dataclass(frozen=True, slots=True)
 class ChainSegment:
@@ -59,6 +62,8 @@ class Placement:
     """The steady state: each segment's copies, owner first, and the home routes between them.
 
     `load` and `route_entries` stay reserved during a detour, so that coming home always fits.
+    `route_entries` is room for two generations. The i-th routes with a share of all the pairs that
+    start at one port are the same as far as the last segment, since only it knows where a packet goes.
     """
 
     copies: tuple[tuple[Copy, ...], ...]
@@ -66,6 +71,10 @@ class Placement:
     load: Load
     route_entries: Mapping[str, int]
     warnings: tuple[Reason, ...] = ()
+    spare_load: Load = field(default_factory=dict)
+
+
+Placed = tuple[Chain, Placement]
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,7 +82,8 @@ class Occupancy:
     """What other deployments hold, which a new placement or detour must leave to them.
 
     `spare_load` is what their backups would add to a link in the worst single failure. `crossings`
-    counts the deployments that would have to leave a switch if it were reprogrammed.
+    counts the deployments that would have to leave a switch if it were reprogrammed. A `pinned`
+    switch cannot be reprogrammed now, so it keeps its copies and takes no new one.
     """
 
     stages: Mapping[str, tuple[StageUse, ...]] = field(default_factory=dict)
@@ -81,14 +91,19 @@ class Occupancy:
     spare_load: Load = field(default_factory=dict)
     route_entries: Mapping[str, int] = field(default_factory=dict)
     crossings: Mapping[str, int] = field(default_factory=dict)
+    pinned: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True, slots=True)
 class Outage:
-    """Nodes, and links by their two ends, that routes may not use."""
+    """Nodes, and links by their two ends, that routes may not use.
+
+    `nodes` are dead. Those in `draining` are alive, and may still take part in a hand-over.
+    """
 
     nodes: frozenset[str] = frozenset()
     links: frozenset[frozenset[str]] = frozenset()
+    draining: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,202 @@
+"""Why a chain cannot be placed, in terms that a tenant can act on."""
+
+from collections.abc import Iterator, Sequence
+from itertools import islice
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import maximum_flow
+
+from tasuki.fabric import TAG_BYTES, Reason
+from tasuki.place.gate import routing_faults
+from tasuki.place.hosts import Room, Shortage, Site, totals
+from tasuki.place.model import Chain, ChainSegment, Outage, Placed, Placement
+from tasuki.place.network import FAR
+
+_RESOURCES = (
+    ("table_slots", "table slots"),
+    ("sram", "SRAM blocks"),
+    ("tcam", "TCAM blocks"),
+    ("registers", "array slots"),
+)
+_FLOW_UNITS = 1_000_000
+
+
+def of_any_split(site: Site, chain: Chain) -> Iterator[Reason]:
+    """What the fabric rules out, however the program is split."""
+    service, view = chain.service, site.network.without(Outage())
+    endpoints = {port.port: port.endpoint for port in service.ports}
+    if (available := int(site.programmable.sum())) < service.copies:
+        message = (
+            f"{service.copies} copies need as many switches that hold tables, and the fabric has {available}."
+        )
+        remedy = f"Set copies to {available}." if available else "Add a switch that has stages."
+        yield Reason("copies", message, service.copies, available, proven=True, remedy=remedy)
+    first = service.ports[0].endpoint
+    for name in dict.fromkeys(endpoints.values()):
+        if view.hops(first, name) >= FAR:
+            message = (
+                f"No path leads from endpoint {first} to endpoint {name},"
+                " and every port must reach every port."
+            )
+            yield Reason(
+                "no_path", message, proven=True, subjects=(first, name), remedy="Move one of the ports."
+            )
+    visits = {
+        (d.from_port, d.to_port): view.hops(endpoints[d.from_port], endpoints[d.to_port]) - 1
+        for d in service.demand
+    }
+    too_far = {pair: count for pair, count in visits.items() if (service.max_hops or FAR) < count < FAR - 1}
+    if too_far:
+        flows, most = tuple(f"port {a} to port {b}" for a, b in too_far), max(too_far.values())
+        message = (
+            f"The shortest path of {', '.join(flows)} has up to {most} hops,"
+            f" and max_hops is {service.max_hops}."
+        )
+        remedy = f"Raise max_hops to {max(most, len(chain.segments))} or more."
+        yield Reason("max_hops", message, most, service.max_hops, proven=True, subjects=flows, remedy=remedy)
+    yield from _of_demand(site, chain)
+
+
+def _of_demand(site: Site, chain: Chain) -> Iterator[Reason]:
+    """A demand that exceeds the maximum flow between its endpoints, with no byte added but the tag."""
+    network = site.network
+    uplinks = {port.port: network.fabric.endpoints[port.endpoint].switches for port in chain.service.ports}
+    for demand in chain.service.demand:
+        mbps = demand.pps * (demand.packet_bytes + TAG_BYTES) * 8e-6
+        sources, sinks = uplinks[demand.from_port], uplinks[demand.to_port]
+        # A demand that a typical link could carry is left to the search, which is cheaper than this.
+        if mbps > network.typical_mbps and set(sources).isdisjoint(sinks):
+            available = _maximum_flow_mbps(site, sources, sinks, at_most_mbps=mbps)
+            if 0 < available < mbps:
+                flow = f"port {demand.from_port} to port {demand.to_port}"
+                message = (
+                    f"The demand from {flow} is {mbps:.1f} Mbit/s,"
+                    f" and all paths together have {available:.1f} free."
+                )
+                remedy = f"Lower it to at most {int(demand.pps * available / mbps)} packets a second."
+                yield Reason(
+                    "link_capacity", message, mbps, available, proven=True, subjects=(flow,), remedy=remedy
+                )
+
+
+def _maximum_flow_mbps(
+    site: Site, sources: Sequence[str], sinks: Sequence[str], *, at_most_mbps: float
+) -> float:
+    """Capacities are rounded up, so this is never too low."""
+    network = site.network
+    source, sink = len(network.switches), len(network.switches) + 1
+    number = network.index | dict.fromkeys(sinks, sink)
+    edges = [(source, number[switch], at_most_mbps) for switch in sources]
+    edges += [
+        (number[a], number[b], min(at_most_mbps, max(0.0, mbps - site.occupancy.load.get((a, b), 0.0))))
+        for (a, b), mbps in network.fabric.capacity_mbps.items()
+        if number[a] != sink
+    ]
+    starts, ends, free = np.array(edges).T
+    units = np.ceil(free / at_most_mbps * _FLOW_UNITS).astype(np.int32)
+    graph = csr_array((units, (starts.astype(np.int32), ends.astype(np.int32))), (sink + 1, sink + 1))
+    return float(maximum_flow(graph, source, sink).flow_value) / _FLOW_UNITS * at_most_mbps
+
+
+def of_segments(site: Site, chain: Chain) -> Iterator[Reason]:
+    """What rules out this split, even for each segment by itself."""
+    budget = site.network.fabric.metadata_budget_bytes
+    if chain.metadata_bytes > budget:
+        message = f"This split adds {chain.metadata_bytes} bytes to a packet, and the budget is {budget}."
+        yield Reason(
+            "metadata_budget",
+            message,
+            chain.metadata_bytes,
+            budget,
+            remedy="Carry fewer values between tables.",
+        )
+    room, copies = Room(site), chain.service.copies
+    for index, segment in enumerate(chain.segments if site.programmable.sum() >= copies else ()):
+        resident = site.serving_hosts.get(segment.id, frozenset()) - site.avoid
+        roomy = (room.fullness(segment, evicting=True) <= 1) | site.network.mask(resident)
+        if roomy.sum() < copies and not site.occupancy.pinned:
+            yield _of_room(site, chain, index, int(roomy.sum()))
+
+
+def of_shortage(site: Site, chain: Chain, shortage: Shortage) -> Reason:
+    """The search ran out of switches: names the resource if there is too little of one in all."""
+    needed = sum(totals(segment.needs) for segment in chain.segments) * chain.service.copies
+    free = np.maximum(0, site.free[site.open]).sum(axis=0)
+    for (code, unit), need, have in zip(_RESOURCES, np.asarray(needed), free, strict=True):
+        if need > have and not site.serving_hosts:
+            message = (
+                f"{chain.service.copies} copies of the program need {need:.0f} {unit},"
+                f" and {have:.0f} are free in all."
+            )
+            return Reason(
+                code, message, float(need), float(have), remedy=_fewer_copies(chain, shortage.found)
+            )
+    return _of_room(site, chain, shortage.segment, shortage.found)
+
+
+def _of_room(site: Site, chain: Chain, index: int, found: int) -> Reason:
+    segment, copies = chain.segments[index], chain.service.copies
+    tables, needed, free = _largest_tables(segment), totals(segment.needs), site.free[site.open]
+    for resource, (code, unit) in enumerate(_RESOURCES if len(free) >= copies else ()):
+        if needed[resource] > (available := max(0.0, float(np.sort(free[:, resource])[-copies]))):
+            message = (
+                f"Segment {index} needs {needed[resource]:.0f} {unit} on each of {copies} switch(es),"
+                f" and the roomiest have only {available:.0f} free."
+            )
+            return Reason(
+                code,
+                message,
+                float(needed[resource]),
+                available,
+                subjects=tables,
+                remedy=_fewer_copies(chain, found),
+            )
+    message = (
+        f"Segment {index} needs {copies} switch(es) with room in the right stages,"
+        f" and {found} could be found."
+    )
+    if site.serving_hosts:
+        message += " The version that is serving must keep a copy of each segment until the new one is ready."
+    return Reason(
+        "copies" if found else "stages",
+        message,
+        copies,
+        found,
+        subjects=tables,
+        remedy=_fewer_copies(chain, found),
+    )
+
+
+def _largest_tables(segment: ChainSegment) -> tuple[str, ...]:
+    ranked = sorted(segment.needs.tables, key=lambda table: (-table.tcam_blocks, -table.sram_blocks))
+    return tuple(table.name for table in islice(ranked, 5))
+
+
+def _fewer_copies(chain: Chain, found: int) -> str:
+    other = "shrink the largest tables, or free or add switches."
+    return f"Set copies to {found}, {other}" if 0 < found < chain.service.copies else other.capitalize()
+
+
+def of_hops(chain: Chain, hops: int) -> Reason:
+    limit = chain.service.max_hops
+    message = (
+        f"The best route found through {len(chain.segments)} segment(s) has {hops} hops,"
+        f" and max_hops is {limit}."
+    )
+    return Reason("max_hops", message, hops, limit, remedy=f"Raise max_hops to {hops}.")
+
+
+def of_routes(site: Site, chain: Chain, placement: Placement, serving: Placed | None) -> list[Reason]:
+    return list(routing_faults(site.network.fabric, chain, placement, site.occupancy, serving))
+
+
+def merged(attempts: Sequence[Sequence[Reason]]) -> tuple[Reason, ...]:
+    """For each kind of blocker, what the attempt that came nearest had to say."""
+
+    def excess(reasons: list[Reason]) -> float:
+        return sum((reason.needed or 0) - (reason.available or 0) for reason in reasons)
+
+    codes = dict.fromkeys(reason.code for attempt in attempts for reason in attempt)
+    said = ([[reason for reason in attempt if reason.code == code] for attempt in attempts] for code in codes)
+    return tuple(reason for options in said for reason in min(filter(None, options), key=excess))

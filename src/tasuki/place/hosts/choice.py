@@ -1,0 +1,201 @@
+"""Picks copies: first the chain that carries the traffic, then spares near it.
+
+The chain comes from a dynamic programme over all switches, which gives each the cost of finishing from
+there. That knows only each switch's totals, so the chain is then walked forwards, and at each step takes
+the best switch in which the segment really packs.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from tasuki.place.hosts.prices import Prices
+from tasuki.place.hosts.room import Room
+from tasuki.place.model import Chain, Copy
+from tasuki.place.network import FAR, Vector, View
+from tasuki.place.routes import Traffic
+
+_TIGHT_FIT = 1.0
+_EVICTION = 30.0
+_SECOND_WAVE = 1.5
+_SAME_DOMAIN = 1.5
+_SPARE_HOP = 0.25
+_SPARE_ON_HUB = 4.0
+_LOOK_AHEAD = 2
+_PRICE_WHEN_HOPS_BIND = 0.01
+
+
+@dataclass(frozen=True, slots=True)
+class Shortage:
+    """No further switch was found for this segment."""
+
+    segment: int
+    found: int
+
+
+def fewest_hops(view: View, chain: Chain, hosts: Sequence[Sequence[str]]) -> dict[int, int]:
+    """For each port with demand, the switch visits of its longest route on the copies that suit it best."""
+    traffic, visits = Traffic(chain), {}
+    for port, row in traffic.mbps.items():
+        reach = {traffic.endpoints[port]: 0}
+        for segment, copies in zip(chain.segments, hosts, strict=True):
+            active = copies[:1] if segment.registers else copies
+            reach = {host: min(hops + view.hops(at, host) for at, hops in reach.items()) for host in active}
+        if row:
+            goals = [traffic.endpoints[to_port] for to_port in row]
+            visits[port] = (
+                min(hops + max(view.hops(at, goal) for goal in goals) for at, hops in reach.items()) - 1
+            )
+    return visits
+
+
+class Chooser:
+    """One attempt. `kept` are the copies that must stay, owner first, and `bias` is added to the prices."""
+
+    def __init__(
+        self,
+        view: View,
+        room: Room,
+        chain: Chain,
+        prices: Prices,
+        kept: Sequence[Sequence[Copy]],
+        bias: Sequence[Vector],
+    ) -> None:
+        self._view = view
+        self._network = view.network
+        self._room = room
+        self._chain = chain
+        self._prices = prices
+        self._kept = kept
+        self._bias = bias
+        self._traffic = Traffic(chain)
+        self._copies: list[list[Copy]] = [[] for _ in chain.segments]
+        self._second_wave = np.zeros(len(self._network.switches))
+        self._reachable = self._reachable_switches()
+
+    def choose(self, *, hops_bind: bool) -> tuple[tuple[Copy, ...], ...] | Shortage:
+        """Where `hops_bind`, prices hardly count, and ports that are too far get copies of their own."""
+        scale = _PRICE_WHEN_HOPS_BIND if hops_bind else 1.0
+        if shortage := self._lay_chain(self._traffic.mbps, scale, by_worst=hops_bind):
+            return shortage
+        for port, row in self._traffic.mbps.items() if hops_bind else ():
+            hosts = [[copy.switch for copy in copies] for copies in self._copies]
+            if fewest_hops(self._view, self._chain, hosts).get(port, 0) > (
+                self._chain.service.max_hops or FAR
+            ):
+                self._lay_chain({port: row}, scale, by_worst=True)
+        for count in range(1, self._chain.service.copies):
+            for segment, copies in enumerate(self._copies):
+                if len(copies) <= count and not self._add_spare(segment):
+                    return Shortage(segment, len(copies))
+        return tuple(tuple(copies) for copies in self._copies)
+
+    def _reachable_switches(self) -> Vector:
+        """Zero for the switches that every port can reach, and infinity for the rest."""
+        hops = self._from_ports(dict.fromkeys(self._traffic.endpoints, 1.0), by_worst=False)
+        return np.where(np.isfinite(hops), 0.0, np.inf)
+
+    def _from_ports(self, weights: Mapping[int, float], *, by_worst: bool) -> Vector:
+        hops = np.array([self._view.hops_from_all(self._traffic.endpoints[port]) for port in weights])
+        mean: Vector = np.average(hops, axis=0, weights=[weight + 1e-9 for weight in weights.values()])
+        return 0.2 * mean + 0.8 * hops.max(axis=0) if by_worst else mean
+
+    def _ends(self, mbps: Mapping[int, Mapping[int, float]], *, by_worst: bool) -> tuple[Vector, Vector]:
+        """Hops from the ports to each switch, and from each switch to the ports."""
+        sent = {port: sum(row.values()) for port, row in mbps.items() if row}
+        received = {
+            port: sum(other.get(port, 0.0) for other in mbps.values())
+            for row in mbps.values()
+            for port in row
+        }
+        every = dict.fromkeys(self._traffic.endpoints, 1.0)
+        return self._from_ports(sent or every, by_worst=by_worst), self._from_ports(
+            received or every, by_worst=by_worst
+        )
+
+    def _lay_chain(
+        self, mbps: Mapping[int, Mapping[int, float]], scale: float, *, by_worst: bool
+    ) -> Shortage | None:
+        arrival, departure = self._ends(mbps, by_worst=by_worst)
+        count = len(self._copies)
+        onward = [departure] * count
+        for segment in range(count):
+            # The first pass works out every step. Later ones allow for the room that has just been taken.
+            horizon = min(count - 1, segment + _LOOK_AHEAD) if segment else count - 1
+            for later in range(horizon, segment, -1):
+                costs = self._chain_price(later, scale) + onward[later]
+                if not np.isfinite(costs).any():
+                    return Shortage(later, len(self._copies[later]))
+                onward[later - 1] = self._view.cheapest_onward(costs)
+            host = self._take_best(segment, arrival + self._chain_price(segment, scale) + onward[segment])
+            if host is None:
+                return Shortage(segment, len(self._copies[segment]))
+            arrival = self._view.hops_from_all(host)
+            arrival[self._network.index[host]] = 2 if self._view.beside(host) else np.inf
+        return None
+
+    def _chain_price(self, segment: int, scale: float) -> Vector:
+        """Copies that exist are free. An owner is not moved, and no copy is added beyond those needed."""
+        chosen, kept = self._copies[segment], [copy for copy in self._kept[segment] if not copy.late]
+        if self._chain.segments[segment].registers and (chosen or kept):
+            return self._only((chosen or kept)[:1])
+        if not chosen and kept and len(self._kept[segment]) >= self._chain.service.copies:
+            return self._only(kept)
+        return np.minimum(self._only([*chosen, *kept]), self._new_price(segment, scale))
+
+    def _only(self, copies: Sequence[Copy]) -> Vector:
+        return np.where(self._network.mask(copy.switch for copy in copies), 0.0, np.inf)
+
+    def _new_price(self, segment: int, scale: float) -> Vector:
+        needs = self._chain.segments[segment]
+        beside, instead = self._room.fullness(needs), self._room.fullness(needs, evicting=True)
+        price = (
+            self._prices.base
+            + self._second_wave
+            + _TIGHT_FIT * self._room.in_use() * np.minimum(beside, 1) ** 4
+        )
+        price = scale * (price + _EVICTION * (beside > 1)) + self._bias[segment] + self._reachable
+        return np.where(instead <= 1, price, np.inf)
+
+    def _add_spare(self, segment: int) -> bool:
+        """Near the hosts before and after, so that an escape is short, and in another domain."""
+        chosen = self._copies[segment]
+        for copy in self._kept[segment]:
+            if copy not in chosen:
+                self._take(segment, copy)
+                return True
+        arrival, departure = self._ends(self._traffic.mbps, by_worst=False)
+        if segment:
+            arrival = self._view.hops_from_all(self._copies[segment - 1][0].switch)
+        if segment + 1 < len(self._copies):
+            departure = self._view.hops_from_all(self._copies[segment + 1][0].switch)
+        domains = self._network.domain[[self._network.index[copy.switch] for copy in chosen]]
+        costs = self._new_price(segment, 1.0) + _SPARE_ON_HUB * self._prices.hub
+        costs += _SPARE_HOP * (arrival + departure) + _SAME_DOMAIN * np.isin(self._network.domain, domains)
+        costs[self._network.mask(copy.switch for copy in chosen)] = np.inf
+        return self._take_best(segment, costs) is not None
+
+    def _take_best(self, segment: int, costs: Vector) -> str | None:
+        needs, may_be_late = self._chain.segments[segment], bool(self._copies[segment])
+        ranked: list[str] = [
+            self._network.switches[i] for i in np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()]
+        ]
+        for may_evict in (False, True):
+            for switch in ranked:
+                copy = self._room.resident(needs, switch)
+                copy = copy or self._room.offer(needs, switch, may_be_late=may_be_late, may_evict=may_evict)
+                if copy and (may_be_late or not copy.late):
+                    self._take(segment, copy)
+                    return switch
+        return None
+
+    def _take(self, segment: int, copy: Copy) -> None:
+        if copy in self._copies[segment]:
+            return
+        self._copies[segment].append(copy)
+        self._room.take(self._chain.segments[segment], copy)
+        if copy not in self._kept[segment]:
+            for uplinks in self._prices.busy_uplinks:
+                if copy.switch in uplinks:
+                    self._second_wave += _SECOND_WAVE * self._network.mask(set(uplinks) - {copy.switch})

@@ -1,0 +1,139 @@
+"""The fabric as a graph: indexes that are built once, and distances that are found on demand."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from functools import cached_property, lru_cache
+from statistics import median
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
+
+from tasuki.fabric import Fabric
+from tasuki.place.model import Outage
+
+FAR = 1 << 20
+"""The distance to a node that cannot be reached."""
+
+_KEPT_VIEWS = 8
+_KEPT_DISTANCES = 1024
+
+Vector = NDArray[np.float64]
+"""One number for each switch, in the order of `Network.switches`."""
+
+
+class Network:
+    """Build one for a fabric and keep it. Switches are numbered first, and then endpoints."""
+
+    def __init__(self, fabric: Fabric) -> None:
+        self.fabric = fabric
+        self.switches = tuple(fabric.switches)
+        self.index = {name: i for i, name in enumerate((*fabric.switches, *fabric.endpoints))}
+        links = sorted((self.index[a], self.index[b], mbps) for (a, b), mbps in fabric.capacity_mbps.items())
+        table = np.array(links, dtype=np.float64).reshape(-1, 3)
+        self.link_starts, self.link_ends = table[:, 0].astype(np.intp), table[:, 1].astype(np.intp)
+        self.throughput_mbps = np.bincount(self.link_starts, table[:, 2], len(self.switches))
+        self.degree = np.bincount(self.link_starts, minlength=len(self.switches))
+        self.typical_mbps = median([link.mbps for link in fabric.links] or [np.inf])
+        self.domain = np.unique([switch.domain for switch in fabric.switches.values()], return_inverse=True)[
+            1
+        ]
+        self.models = tuple(dict.fromkeys(switch.model for switch in fabric.switches.values()))
+        numbers = {model: number for number, model in enumerate(self.models)}
+        self.model_of = np.array([numbers[switch.model] for switch in fabric.switches.values()])
+        self._views = lru_cache(_KEPT_VIEWS)(lambda nodes, links: View(self, nodes, links))
+
+    def vector(self, values: Mapping[str, float]) -> Vector:
+        """Zero for a switch that is not named. Endpoints are passed over."""
+        vector = np.zeros(len(self.index))
+        vector[[self.index[name] for name in values]] = list(values.values())
+        return vector[: len(self.switches)]
+
+    def mask(self, names: Iterable[str]) -> NDArray[np.bool_]:
+        return self.vector(dict.fromkeys(names, 1.0)) > 0
+
+    def without(self, outage: Outage) -> "View":
+        return self._views(outage.nodes | outage.draining, outage.links)
+
+
+class View:
+    """What is left of a network without some nodes and links. No path passes through an endpoint."""
+
+    def __init__(self, network: Network, nodes: frozenset[str], links: frozenset[frozenset[str]]) -> None:
+        self.network = network
+        self.absent = nodes
+        self._absent_links = links
+        self._beside: dict[str, frozenset[str]] = {}
+        self.distances = lru_cache(_KEPT_DISTANCES)(self._find_distances)
+
+        count, index = len(network.switches), network.index
+        self.present = ~network.mask(nodes)
+        kept = self.present[network.link_starts] & self.present[network.link_ends]
+        if links:
+            cut = [index[a] * len(index) + index[b] for link in links for a in link for b in link]
+            kept &= ~np.isin(network.link_starts * len(index) + network.link_ends, cut)
+        degree = np.bincount(network.link_starts[kept], minlength=count)
+        offsets = np.concatenate(([0], np.cumsum(degree)))
+        self._ends, self._linked = network.link_ends[kept], degree > 0
+        self._offsets = offsets[:-1][self._linked]
+        self._matrix = csr_array((np.ones(len(self._ends), np.float32), self._ends, offsets), (count, count))
+
+    def beside(self, node: str) -> frozenset[str]:
+        """The switches that a switch or an endpoint can still reach in one hop."""
+        if node not in self._beside:
+            fabric = self.network.fabric
+            others = () if node in self.absent else fabric.neighbours[node]
+            self._beside[node] = frozenset(
+                other
+                for other in others
+                if other in fabric.switches
+                and other not in self.absent
+                and not (self._absent_links and frozenset((node, other)) in self._absent_links)
+            )
+        return self._beside[node]
+
+    def hops(self, start: str, goal: str) -> int:
+        """Links on the shortest way that has at least one: from a switch to itself is out and back."""
+        if start == goal and start in self.network.fabric.switches:
+            return 2 if self.beside(start) else FAR
+        index, distances = self.network.index, self.distances(goal)
+        if start in self.network.fabric.switches:
+            return distances[index[start]]
+        return min([FAR, *(1 + distances[index[switch]] for switch in self.beside(start))])
+
+    def hops_from_all(self, goal: str) -> Vector:
+        """Each switch's distance from a node, and infinity where there is no way."""
+        distances = np.array(self.distances(goal), dtype=np.float64)
+        return np.where(distances < FAR, distances, np.inf)
+
+    def cheapest_onward(self, costs: Vector) -> Vector:
+        """For each switch, the least of hops to a switch plus that switch's cost, with a hop or more."""
+        while True:
+            onward = np.full(len(costs), np.inf)
+            if len(self._ends):
+                onward[self._linked] = 1 + np.minimum.reduceat(costs[self._ends], self._offsets)
+            if not (onward < costs).any():
+                return onward
+            costs = np.minimum(costs, onward)
+
+    def island(self, switch: str) -> int:
+        """Two switches have the same number if there is a way between them."""
+        return self._islands[self.network.index[switch]]
+
+    @cached_property
+    def _islands(self) -> list[int]:
+        return list(connected_components(self._matrix, connection="strong")[1].tolist())
+
+    def _find_distances(self, goal: str) -> Sequence[int]:
+        distances = np.full(len(self.present), FAR, dtype=np.int32)
+        is_switch = goal in self.network.fabric.switches
+        first = {goal} - self.absent if is_switch else self.beside(goal)
+        frontier = np.zeros(len(distances), dtype=np.bool_)
+        frontier[[self.network.index[name] for name in first]] = True
+        hops = 0 if is_switch else 1
+        while frontier.any():
+            distances[frontier] = hops
+            frontier = (self._matrix @ frontier.astype(np.float32) > 0) & (distances == FAR)
+            hops += 1
+        # Indexing a memoryview gives a plain int, and is several times faster than indexing an array.
+        return distances.data

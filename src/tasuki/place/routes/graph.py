@@ -1,0 +1,106 @@
+"""The entries of a generation, built from the egress backwards.
+
+An entry can name only entries that were added before it, so the graph is acyclic however it is used.
+Equal entries are stored once, which is how lanes and backups come to share the ends of their paths.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from tasuki.forwarding import Action, Entry, Forward, Hop, Ingress, Run
+from tasuki.place.routes.paths import Path
+
+Way = tuple[int, ...]
+"""A next vertex, and then its backups."""
+
+Ways = tuple[tuple[int, Way], ...]
+
+_FORWARD = Forward()
+
+
+class Vertex(NamedTuple):
+    node: str
+    action: Action
+    ways: Ways
+    watched: bool = False
+
+
+class Graph:
+    def __init__(self) -> None:
+        self.vertices: list[Vertex] = []
+        self._numbers: dict[Vertex, int] = {}
+
+    def add(self, node: str, action: Action, ways: Ways = ()) -> int:
+        vertex = Vertex(node, action, ways)
+        number = self._numbers.setdefault(vertex, len(self.vertices))
+        if number == len(self.vertices):
+            self.vertices.append(vertex)
+        return number
+
+    def forward(self, node: str, way: Way) -> int:
+        return self.add(node, _FORWARD, ((0, way),))
+
+    def follow(self, path: Path, end: int) -> int:
+        """The vertex on `path[1]` that leads along the path, with no backups, to `end` on its last node."""
+        for node in path[-2:0:-1]:
+            end = self.forward(node, (end,))
+        return end
+
+    def stream(self, path: Path, export: Action, into: Action) -> None:
+        """A route of register writes. It shares no entry, since each must close by itself."""
+        self.vertices.append(Vertex(path[-1], into, (), watched=True))
+        for node, action in [*((node, _FORWARD) for node in path[-2:0:-1]), (path[0], export)]:
+            self.vertices.append(Vertex(node, action, ((0, (len(self.vertices) - 1,)),), watched=True))
+
+    def nodes(self) -> set[str]:
+        return {vertex.node for vertex in self.vertices}
+
+    def carrying(self) -> set[str]:
+        """The nodes that packets reach while nothing fails."""
+        reached = {
+            number for number, vertex in enumerate(self.vertices) if isinstance(vertex.action, Ingress)
+        }
+        for number in reversed(range(len(self.vertices))):
+            if number in reached:
+                reached.update(way[0] for _, way in self.vertices[number].ways if way)
+        return {self.vertices[number].node for number in reached}
+
+    def runs(self, node: str, segment: int) -> bool:
+        return any(
+            v.node == node and isinstance(v.action, Run) and v.action.segment == segment
+            for v in self.vertices
+        )
+
+    def walk(self, way: Way, to_port: int, last_segment: int, dead: str) -> Iterator[Vertex]:
+        """Where a packet goes while one switch is dead. It ends at an endpoint unless it is dropped."""
+        while True:
+            for number in way:
+                if (vertex := self.vertices[number]).node != dead:
+                    break
+            else:
+                return
+            yield vertex
+            if isinstance(vertex.action, Run) and vertex.action.segment == last_segment:
+                way = dict(vertex.ways)[to_port]
+            else:
+                way = vertex.ways[0][1] if vertex.ways else ()
+
+    def entries(self) -> dict[str, tuple[Entry, ...]]:
+        hops: list[Hop] = []
+        counts: dict[str, int] = defaultdict(int)
+        sources: list[list[str]] = [[] for _ in self.vertices]
+        for vertex in self.vertices:
+            hops.append(Hop(vertex.node, counts[vertex.node]))
+            counts[vertex.node] += 1
+            for successor in _successors(vertex.ways):
+                sources[successor].append(vertex.node)
+        entries: dict[str, list[Entry]] = defaultdict(list)
+        for vertex, senders in zip(self.vertices, sources, strict=True):
+            ways = {port: tuple([hops[number] for number in way]) for port, way in vertex.ways}
+            entries[vertex.node].append(Entry(vertex.action, ways, tuple(senders), vertex.watched))
+        return {node: tuple(rows) for node, rows in entries.items()}
+
+
+def _successors(ways: Ways) -> Iterable[int]:
+    return {number for _, way in ways for number in way}

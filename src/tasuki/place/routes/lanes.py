@@ -1,0 +1,153 @@
+"""Lays each port's traffic over copies and links, in as many lanes as capacity calls for."""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
+from itertools import chain, pairwise
+
+from tasuki.place.model import Load
+from tasuki.place.network import FAR
+from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Path, Pathfinder, add_load
+from tasuki.place.routes.traffic import Lane, Traffic
+
+_LANE_FILL = 0.4
+"""A backup takes a lane whole, so lanes are kept well under a typical link's capacity."""
+
+_MOST_EVEN_LANES = 16
+_MOST_LANES = 64
+_NOTHING = 1e-12
+
+_ATTEMPTS = (
+    (Margin(fill=0.85, spares=True), 1.0),
+    (Margin(spares=True), 0.5),
+    (Margin(), 1.0),
+    (Margin(), 0.25),
+    (Margin(), 0.001),
+)
+"""From generous to desperate: how full links may get, and the least part of a share worth a lane."""
+
+
+class LaneLayer:
+    """`hosts` are the copies that may carry traffic while nothing fails."""
+
+    def __init__(
+        self,
+        finder: Pathfinder,
+        ledger: Ledger,
+        traffic: Traffic,
+        hosts: Sequence[Sequence[str]],
+        max_hops: int | None,
+    ) -> None:
+        self._finder = finder
+        self._ledger = ledger
+        self._traffic = traffic
+        self._hosts = hosts
+        self._max_hops = max_hops or FAR
+
+    def lay(self, kept: Iterable[Lane], before: Mapping[int, Load]) -> list[Lane]:
+        """Keeps those lanes that are still usable, and lays the rest. A port with no way gets no lane.
+
+        Ports flip in any order, so each is charged the larger of its new load and its load `before`.
+        """
+        lanes: dict[int, list[Lane]] = {port: [] for port in self._traffic.endpoints}
+        for lane in filter(self._is_usable, kept):
+            lanes[lane.port].append(lane)
+        held = {port: self._larger(lanes.get(port, []), before.get(port, {})) for port in (*lanes, *before)}
+        for load in held.values():
+            self._ledger.add(load)
+        for port in sorted(lanes, key=lambda port: -self._traffic.sent_mbps[port]):
+            if sum(lane.share for lane in lanes[port]) < 1 - _NOTHING:
+                self._ledger.add(held[port], -1)
+                lanes[port] = self._complete(port, lanes[port])
+                self._ledger.add(self._larger(lanes[port], before.get(port, {})))
+        return list(chain.from_iterable(lanes.values()))
+
+    def _is_usable(self, lane: Lane) -> bool:
+        on_hosts = all(leg[-1] in hosts for leg, hosts in zip(lane.legs, self._hosts, strict=True))
+        return on_hosts and all(map(self._finder.is_intact, lane.paths()))
+
+    def _larger(self, lanes: list[Lane], before: Load) -> Loads:
+        load: Loads = {}
+        for lane in lanes:
+            for link, mbps in lane.load(self._traffic).items():
+                load[link] = load.get(link, 0.0) + mbps
+        return load | {link: mbps for link, mbps in before.items() if mbps > load.get(link, 0.0)}
+
+    def _complete(self, port: int, lanes: list[Lane]) -> list[Lane]:
+        """Adds lanes until the shares sum to 1. What no link has room for overloads the lanes evenly."""
+        lane_mbps = _LANE_FILL * self._finder.view.network.typical_mbps
+        even_lanes = min(_MOST_EVEN_LANES, max(1, math.ceil(self._traffic.sent_mbps[port] / lane_mbps)))
+        while (left := 1 - sum(lane.share for lane in lanes)) > _NOTHING and len(lanes) < _MOST_LANES:
+            lane = self._lane_with_room(port, min(left, 1 / even_lanes), self._larger(lanes, {}))
+            if lane is None:
+                break
+            lanes = [*lanes, lane]
+        if not lanes and (forced := self._lane(port, 0.0, Margin(), {})):
+            return [replace(forced, share=1.0)]
+        total = sum(lane.share for lane in lanes)
+        return [replace(lane, share=lane.share / total) for lane in lanes]
+
+    def _lane_with_room(self, port: int, share: float, laid: Load) -> Lane | None:
+        for margin, part in _ATTEMPTS:
+            lane = self._lane(port, share * part, margin, laid)
+            if lane and all(len(route.path) <= self._max_hops for route in lane.routes()):
+                load = replace(lane, share=1.0).load(self._traffic)
+                fits = [(self._ledger.room_mbps(k, margin) - laid.get(k, 0.0)) / load[k] for k in load]
+                return replace(lane, share=max(lane.share, min([share, *fits])))
+        return None
+
+    def _lane(self, port: int, share: float, margin: Margin, laid: Load) -> Lane | None:
+        """Tries the nearest copies first, and others where there is no room on the way to those."""
+        blocked: set[Link] = set()
+        while stops := self._nearest_stops(port, blocked):
+            endpoints, view = self._traffic.endpoints, self._finder.view
+            sent = {
+                to: mbps
+                for to, mbps in self._traffic.mbps[port].items()
+                if view.hops(stops[-1], endpoints[to]) < FAR
+            }
+            wanted = [(ends, self._traffic.sent_mbps[port]) for ends in pairwise(stops)]
+            wanted += [((stops[-1], endpoints[to_port]), mbps) for to_port, mbps in sent.items()]
+            pending = dict(laid)
+            paths: list[Path] = []
+            for ends, mbps in wanted:
+                path = self._finder.find(*ends, admits=self._ledger.admits(share * mbps, margin, pending))
+                if path is None:
+                    blocked.add(ends)
+                    break
+                add_load(pending, path, share * mbps)
+                paths.append(path)
+            else:
+                count = len(self._hosts)
+                return Lane(port, share, tuple(paths[:count]), dict(zip(sent, paths[count:], strict=True)))
+        return None
+
+    def _nearest_stops(self, port: int, blocked: set[Link]) -> Path | None:
+        """The port's endpoint and one host for each segment, for the fewest hops by traffic."""
+        hops = self._finder.view.hops
+        ways: list[tuple[int, Path]] = [(0, (self._traffic.endpoints[port],))]
+        for hosts in self._hosts:
+            choices = (
+                [
+                    (cost + hops(way[-1], host), (*way, host))
+                    for cost, way in ways
+                    if (way[-1], host) not in blocked
+                ]
+                for host in hosts
+            )
+            ways = [min(options, key=lambda option: option[0]) for options in choices if options]
+        demanded = [self._traffic.endpoints[to_port] for to_port in self._traffic.mbps[port]]
+        finished = [
+            (self._finish(port, cost, way[-1]), way)
+            for cost, way in ways
+            if cost < FAR and all((way[-1], endpoint) not in blocked for endpoint in demanded)
+        ]
+        return min(finished, key=lambda option: option[0])[1] if finished else None
+
+    def _finish(self, port: int, hops_so_far: int, last_host: str) -> tuple[bool, float]:
+        """Whether the lane would pass `max_hops`, and its mean length. Idle pairs count for a little."""
+        row = self._traffic.mbps[port]
+        tails = {to: self._finder.view.hops(last_host, name) for to, name in self._traffic.endpoints.items()}
+        weights = {to: row.get(to, 0.0) + 1e-6 for to in tails}
+        too_long = any(hops_so_far + tails[to] - 1 > self._max_hops for to in row)
+        return too_long, hops_so_far + sum(tails[to] * weights[to] for to in tails) / sum(weights.values())

@@ -1,0 +1,190 @@
+"""Finds one path at a time, within capacity, over switches that the deployment already uses if it can."""
+
+import heapq
+import math
+import zlib
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from itertools import pairwise
+
+from tasuki.place.model import TOLERANCE_MBPS, Chain, Load, Occupancy
+from tasuki.place.network import FAR, View
+
+Path = tuple[str, ...]
+Link = tuple[str, str]
+Loads = dict[Link, float]
+
+# Tolls, in hops. The first three only choose among paths of one length.
+_NEW_SWITCH_TOLL = 0.2
+_IDLE_SWITCH_TOLL = 0.1
+_SCATTER_TOLL = 0.05
+_CROWDED_SWITCH_TOLL = 6.0
+_GREED = 1 + _NEW_SWITCH_TOLL + _IDLE_SWITCH_TOLL + _SCATTER_TOLL
+"""With distances weighted so, a search that meets no obstacle goes straight to its goal."""
+
+
+def add_load(load: Loads, path: Path, mbps: float) -> None:
+    if mbps:
+        for link in pairwise(path):
+            load[link] = load.get(link, 0.0) + mbps
+
+
+@dataclass(frozen=True, slots=True)
+class Margin:
+    """What may be used of a link: `fill` of its capacity, less the others' backups if it `spares` them."""
+
+    fill: float = 1.0
+    spares: bool = False
+
+
+class Ledger:
+    """The room on each link, as a deployment's own load is added."""
+
+    def __init__(self, capacity_mbps: Load, occupancy: Occupancy) -> None:
+        self._capacity_mbps = capacity_mbps
+        self._occupancy = occupancy
+        self._own: Loads = {}
+
+    def add(self, load: Load, times: float = 1.0) -> None:
+        for link, mbps in load.items():
+            self._own[link] = self._own.get(link, 0.0) + mbps * times
+
+    def room_mbps(self, link: Link, margin: Margin) -> float:
+        taken = self._occupancy.load.get(link, 0.0) + self._own.get(link, 0.0)
+        if margin.spares:
+            taken += self._occupancy.spare_load.get(link, 0.0)
+        return self._capacity_mbps.get(link, math.inf) * margin.fill - taken
+
+    def admits(self, mbps: float, margin: Margin, besides: Load) -> Callable[[Link], bool] | None:
+        """A test of whether a link has room for this much more. None where every link has."""
+        if not mbps:
+            return None
+        return lambda link: self.room_mbps(link, margin) - besides.get(link, 0.0) >= mbps - TOLERANCE_MBPS
+
+
+@dataclass(frozen=True, slots=True)
+class Obstacles:
+    """What a path must keep off. It may start at one of `nodes`. `links` has both directions."""
+
+    nodes: frozenset[str] = frozenset()
+    links: frozenset[Link] = frozenset()
+
+    @classmethod
+    def of_links(cls, path: Path, nodes: Iterable[str] = ()) -> "Obstacles":
+        return cls(frozenset(nodes), frozenset([*pairwise(path), *pairwise(reversed(path))]))
+
+    def allow(self, path: Path) -> bool:
+        return self.nodes.isdisjoint(path[1:]) and self.links.isdisjoint(pairwise(path))
+
+
+_NO_OBSTACLES = Obstacles()
+
+
+class Pathfinder:
+    """Reuses the paths it knows, then searches the `footprint`, and only then the whole network.
+
+    That order keeps a generation on few switches and few entries, and is also the order of cost.
+    """
+
+    def __init__(self, view: View, chain: Chain, occupancy: Occupancy) -> None:
+        self.view = view
+        self.footprint: set[str] = set()
+        self._occupancy = occupancy
+        self._entries_wanted = 2 * (len(chain.service.ports) + len(chain.segments))
+        self._salt = zlib.crc32(chain.name.encode())
+        self._known: dict[Link, list[Path]] = defaultdict(list)
+        self._tolls: dict[str, float] = {}
+
+    def remember(self, path: Path) -> None:
+        known = self._known[path[0], path[-1]]
+        if path not in known:
+            known.append(path)
+            known.sort(key=len)
+            self.footprint.update(path)
+
+    def is_intact(self, path: Path) -> bool:
+        beside = self.view.beside
+        return all(b in beside(a) or a in beside(b) for a, b in pairwise(path))
+
+    def find(
+        self,
+        start: str,
+        goal: str,
+        obstacles: Obstacles = _NO_OBSTACLES,
+        admits: Callable[[Link], bool] | None = None,
+        *,
+        slack_hops: int = 0,
+        patience: int = FAR,
+    ) -> Path | None:
+        """A path of one link or more. It may be `slack_hops` longer than need be, to stay in the footprint.
+
+        The search gives up after looking beyond `patience` switches.
+        """
+        fewest = self.view.hops(start, goal)
+        if fewest >= FAR or goal in obstacles.nodes:
+            return None
+        near = next(
+            (
+                path
+                for path in self._known[start, goal]
+                if obstacles.allow(path) and (admits is None or all(map(admits, pairwise(path))))
+            ),
+            None,
+        )
+        if near is None or len(near) - 1 > fewest + slack_hops:
+            query = _Query(start, goal, obstacles, admits)
+            near = near or self._search(query, self.footprint, FAR)
+            if near is None or len(near) - 1 > fewest + slack_hops:
+                far = self._search(query, None, patience)
+                near = min(filter(None, (near, far)), key=len, default=None)
+            if near:
+                self.remember(near)
+        return near
+
+    def _search(self, query: "_Query", within: set[str] | None, patience: int) -> Path | None:
+        view, goal, banned = self.view, query.goal, query.obstacles.nodes
+        last_steps = {node for node in view.beside(goal) if query.allows((node, goal))} - (
+            banned - {query.start}
+        )
+        if query.start in view.network.fabric.endpoints and goal in view.beside(query.start):
+            last_steps.add(query.start)
+        index, distances = view.network.index, view.distances(goal)
+        heap: list[tuple[float, float, Path]] = [(0.0, 0.0, (query.start,))]
+        closed = {goal, *banned} - {query.start}
+        while heap and last_steps and patience:
+            _, cost, path = heapq.heappop(heap)
+            node = path[-1]
+            if node in closed or (len(path) > 1 and not query.allows((path[-2], node))):
+                continue
+            if node in last_steps and query.allows((node, goal)):
+                return (*path, goal)
+            closed.add(node)
+            patience -= 1
+            steps = view.beside(node) if within is None else view.beside(node) & within
+            for step in steps - closed:
+                reached = cost + 1 + self._toll(step)
+                heapq.heappush(heap, (reached + _GREED * distances[index[step]], reached, (*path, step)))
+        return None
+
+    def _toll(self, switch: str) -> float:
+        if switch not in self._tolls:
+            # Idle switches are kept clear for edits. The scatter spreads deployments over equal paths.
+            toll = 0.0 if switch in self._occupancy.stages else _IDLE_SWITCH_TOLL
+            toll += _SCATTER_TOLL * (zlib.crc32(switch.encode()) * (self._salt | 1) % 1009) / 1009
+            limit = self.view.network.fabric.switches[switch].model.route_entries
+            if limit - self._occupancy.route_entries.get(switch, 0) < self._entries_wanted:
+                toll += _CROWDED_SWITCH_TOLL
+            self._tolls[switch] = toll
+        return self._tolls[switch] + (0.0 if switch in self.footprint else _NEW_SWITCH_TOLL)
+
+
+@dataclass(frozen=True, slots=True)
+class _Query:
+    start: str
+    goal: str
+    obstacles: Obstacles
+    admits: Callable[[Link], bool] | None
+
+    def allows(self, link: Link) -> bool:
+        return link not in self.obstacles.links and (self.admits is None or self.admits(link))

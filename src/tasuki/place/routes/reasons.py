@@ -1,0 +1,90 @@
+"""Says what is wrong with a routing: pairs with no way, and links with too much."""
+
+from collections.abc import Iterator, Mapping, Sequence
+
+from tasuki.fabric import Reason
+from tasuki.place.model import TOLERANCE_MBPS, Chain, Load, Occupancy
+from tasuki.place.network import FAR, View
+from tasuki.place.routes.failures import Failures
+from tasuki.place.routes.registers import Hosts
+from tasuki.place.routes.traffic import Lane
+
+
+def stranded_pairs(
+    view: View, chain: Chain, hosts: Sequence[Hosts], lanes: Mapping[int, Sequence[Lane]]
+) -> Iterator[Reason]:
+    for source in chain.service.ports:
+        last_hosts = {lane.legs[-1][-1] for lane in lanes[source.port]}
+        for target in chain.service.ports:
+            if not last_hosts or any(view.hops(host, target.endpoint) >= FAR for host in last_hosts):
+                why = _why_stranded(view, hosts, source.endpoint, target.endpoint)
+                flow = f"port {source.port} to port {target.port}"
+                yield Reason(
+                    "no_path",
+                    f"{chain.name} has no path from {flow}: {why}.",
+                    subjects=(f"{chain.name}: {flow}",),
+                )
+
+
+def _why_stranded(view: View, hosts: Sequence[Hosts], source: str, target: str) -> str:
+    for endpoint in (source, target):
+        if endpoint in view.absent:
+            return f"endpoint {endpoint} is down"
+        if not view.beside(endpoint):
+            return f"every switch of endpoint {endpoint} is out of service"
+    if view.hops(source, target) >= FAR:
+        return f"no switches in service join {source} to {target}"
+    for index, copies in enumerate(hosts):
+        if not copies.active:
+            return f"no copy of segment {index} is in service"
+        if all(view.hops(source, host) >= FAR for host in copies.active):
+            return f"no copy of segment {index} can be reached from {source}"
+    return f"no path from {source} to {target} meets every segment in order"
+
+
+def overloads(capacity_mbps: Load, occupancy: Occupancy, load: Load) -> Iterator[Reason]:
+    for link, mbps in load.items():
+        free = capacity_mbps[link] - occupancy.load.get(link, 0.0)
+        if mbps > free + TOLERANCE_MBPS:
+            yield Reason(
+                "link_capacity",
+                f"The link from {link[0]} to {link[1]} must take {mbps:.1f} Mbit/s,"
+                f" and has {max(0, free):.1f} free.",
+                needed=mbps,
+                available=max(0.0, free),
+                subjects=link,
+                remedy="Lower the demand, or add capacity beside this link.",
+            )
+
+
+def weak_backups(
+    capacity_mbps: Load, occupancy: Occupancy, load: Load, failures: Failures
+) -> Iterator[Reason]:
+    """One warning for the worst link, which counts the others' backups as if they all failed over at once."""
+    short = []
+    for link in dict.fromkeys([*failures.spare_load, *load]):
+        free = capacity_mbps[link] - occupancy.load.get(link, 0.0) - load.get(link, 0.0)
+        needed = failures.spare_load.get(link, 0.0) + occupancy.spare_load.get(link, 0.0)
+        if needed > free + TOLERANCE_MBPS and free > -TOLERANCE_MBPS:
+            short.append((needed - free, needed, free, link))
+    if short:
+        _, needed, free, link = max(short)
+        yield Reason(
+            "backup_capacity",
+            f"A switch failure could overload {len(short)} link(s). At worst,"
+            f" if {failures.causes.get(link, 'a switch')}"
+            f" fails, {needed:.1f} Mbit/s more go from {link[0]} to {link[1]}, where {free:.1f} are free.",
+            needed=needed,
+            available=free,
+            subjects=link,
+            remedy="Add capacity beside this link, or more copies.",
+        )
+
+
+def single_points(view: View, chain: Chain, failures: Failures) -> Iterator[Reason]:
+    """An endpoint's only switch is left out, since no placement could do without it."""
+    attached = (view.beside(port.endpoint) for port in chain.service.ports)
+    switches = sorted(failures.indispensable.difference(*(only for only in attached if len(only) == 1)))
+    if switches and chain.service.copies > 1:
+        message = f"Some of the traffic of {chain.name} has no backup that avoids {', '.join(switches)}."
+        yield Reason("no_backup", message, subjects=tuple(switches))

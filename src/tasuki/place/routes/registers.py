@@ -1,0 +1,137 @@
+"""Which copy owns each register, and the routes of its writes. See docs/forwarding.md."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+from tasuki.fabric import Reason
+from tasuki.forwarding import Export, Import, Register, Run
+from tasuki.place.model import Chain, ChainSegment
+from tasuki.place.network import View
+from tasuki.place.routes.graph import Graph
+from tasuki.place.routes.paths import Ledger, Loads, Margin, Obstacles, Path, Pathfinder, add_load
+from tasuki.place.routes.traffic import Traffic
+
+_INDEX_BYTES = 4
+_SLACK_HOPS = 2
+
+Holders = Mapping[str, tuple[str, ...]]
+
+
+@dataclass(frozen=True, slots=True)
+class Hosts:
+    """The copies of a segment that may run it. With registers, the owner is the only active one."""
+
+    active: tuple[str, ...]
+    standby: str | None = None
+
+    def holders(self) -> tuple[str, ...]:
+        return (*self.active, self.standby) if self.standby else self.active
+
+
+@dataclass(frozen=True, slots=True)
+class Stream:
+    path: Path
+    export: Export
+    registers: tuple[Register, ...]
+
+    def add_to(self, graph: Graph) -> None:
+        graph.stream(self.path, self.export, Import(self.registers))
+
+
+def assign_hosts(
+    view: View, chain: Chain, traffic: Traffic, hosts: Sequence[Sequence[str]], holders: Holders
+) -> list[Hosts]:
+    alive = [[host for host in copies if host not in view.absent] for copies in hosts]
+    island = _best_island(view, traffic, alive) if any(s.registers for s in chain.segments) else None
+    assigned = []
+    for segment, given, copies in zip(chain.segments, hosts, alive, strict=True):
+        if not segment.registers or not copies:
+            assigned.append(Hosts(tuple(copies)))
+            continue
+        usable = [host for host in copies if island in (None, view.island(host))]
+        present = [node for register in segment.registers for node in holders.get(register.id, ())[:1]]
+        owner = next(host for host in (given[0], *present, *usable) if host in usable)
+        standbys = (host for host in usable if host != owner and view.island(host) == view.island(owner))
+        assigned.append(Hosts((owner,), next(standbys, None)))
+    return assigned
+
+
+def _best_island(view: View, traffic: Traffic, hosts: Sequence[Sequence[str]]) -> int | None:
+    """In a fabric that has fallen apart, all owners must be in one part: that which serves the most."""
+
+    def served(island: int) -> tuple[float, int]:
+        ports = {p for p, name in traffic.endpoints.items() if island in map(view.island, view.beside(name))}
+        return sum(traffic.mbps[a][b] for a, b in traffic.pairs() if a in ports and b in ports), len(ports)
+
+    islands = [[view.island(host) for host in copies] for copies in hosts]
+    return max((i for i in islands[0] if all(i in row for row in islands)), key=served, default=None)
+
+
+def writes_mbps(segment: ChainSegment, traffic: Traffic) -> float:
+    """As if each packet changed one cell of each register."""
+    return traffic.pps * sum(_INDEX_BYTES + -(-r.width_bits // 8) for r in segment.registers) * 8e-6
+
+
+def replicate(
+    finder: Pathfinder, ledger: Ledger, segment: ChainSegment, hosts: Hosts, mbps: float
+) -> tuple[list[Stream], Loads]:
+    """The route of the owner's writes and the witness's route, as far apart as they can be."""
+    load: Loads = {}
+    if hosts.standby is None:
+        return [], load
+    ends = hosts.active[0], hosts.standby
+    tries = (finder.find(*ends, admits=ledger.admits(mbps, m, {})) for m in (Margin(spares=True), Margin()))
+    writes = next(filter(None, tries), None) or finder.find(*ends)
+    if writes is None:
+        return [], load
+    add_load(load, writes, mbps)
+    streams = [Stream(writes, Export(segment.registers), segment.registers)]
+    for obstacles in (Obstacles.of_links(writes, writes[1:-1]), Obstacles.of_links(writes)):
+        if witness := finder.find(*ends, obstacles, slack_hops=_SLACK_HOPS):
+            streams.append(Stream(witness, Export((), witness_of=segment.registers), segment.registers))
+            break
+    return streams, load
+
+
+def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
+    """A node keeps cells only while an entry names them, so each holder has a `Run`, reachable or not."""
+    for index, segment in enumerate(chain.segments):
+        for node in hosts[index].holders() if segment.registers else ():
+            if not graph.runs(node, index):
+                graph.add(node, Run(index, standby=node == hosts[index].standby))
+
+
+def hand_overs(
+    chain: Chain, hosts: Sequence[Hosts], holders: Holders
+) -> dict[tuple[str, str], list[Register]]:
+    """The registers that must go from an earlier holder to a new one.
+
+    A new standby gets them too, so that they survive if the new owner dies in the middle of the flip.
+    """
+    moves: dict[tuple[str, str], list[Register]] = defaultdict(list)
+    for segment, new in zip(chain.segments, hosts, strict=True):
+        for register in segment.registers:
+            earlier = holders.get(register.id, ())
+            if new.active and earlier and new.active[0] != earlier[0]:
+                receivers = [node for node in new.holders() if node != new.standby or node not in earlier]
+                for pair in ((a, b) for a in earlier for b in receivers if a != b):
+                    moves[pair].append(register)
+    return moves
+
+
+def route_hand_overs(
+    finder: Pathfinder, draining: frozenset[str], moves: Mapping[tuple[str, str], list[Register]]
+) -> Iterator[Stream | Reason]:
+    """`finder` sees the draining nodes, which are crossed only where there is no other way."""
+    for (holder, receiver), moved in moves.items():
+        registers = tuple(moved)
+        path = finder.find(holder, receiver, Obstacles(draining), slack_hops=_SLACK_HOPS)
+        if path := path or finder.find(holder, receiver):
+            yield Stream(path, Export(registers, hand_over=True), registers)
+        elif holder not in finder.view.absent:
+            names = tuple(register.name for register in registers)
+            message = (
+                f"{holder} cannot reach {receiver}, so its cells of {', '.join(names)} are not handed over."
+            )
+            yield Reason("no_path", message, subjects=names)

@@ -1,0 +1,194 @@
+"""Puts lanes, backups and register routes together into a generation."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain as concatenate
+
+from tasuki.fabric import Reason
+from tasuki.place.model import Chain, Load, Occupancy, Outage, Placed, Route, Routing
+from tasuki.place.network import Network, View
+from tasuki.place.routes import reasons, registers
+from tasuki.place.routes.backups import Protector
+from tasuki.place.routes.failures import Failures, try_failures
+from tasuki.place.routes.graph import Graph
+from tasuki.place.routes.lanes import LaneLayer
+from tasuki.place.routes.paths import Ledger, Loads, Pathfinder
+from tasuki.place.routes.registers import Holders, Stream
+from tasuki.place.routes.traffic import Lane, Traffic, lanes_of, loads_by_port
+
+
+def route(
+    network: Network,
+    chain: Chain,
+    hosts: tuple[tuple[str, ...], ...],
+    home: tuple[Route, ...],
+    occupancy: Occupancy,
+    *,
+    outage: Outage,
+    holders: Holders,
+) -> Routing:
+    """Keeps each home route that is usable, and detours the rest. Its flaws are listed, never raised.
+
+    `hosts` are each segment's usable copies, preferred first, and `holders` the live nodes that have
+    each register's cells, the present owner first.
+    """
+    traffic = Traffic(chain)
+    home_lanes = lanes_of(home, traffic)
+    view = network.without(outage)
+    # A detour that fits beside the home routes can be entered, and left, one port at a time.
+    draft = _Draft(view, chain, hosts, occupancy, holders)
+    draft.lay(home_lanes, known=home_lanes, before=loads_by_port(home_lanes, traffic))
+    if draft.is_overloaded and draft.lanes != home_lanes:
+        draft = _Draft(view, chain, hosts, occupancy, holders)
+        draft.lay(home_lanes, known=home_lanes, before={})
+    return draft.finish(outage)
+
+
+def lay_home(
+    view: View,
+    chain: Chain,
+    hosts: tuple[tuple[str, ...], ...],
+    occupancy: Occupancy,
+    *,
+    previous: Placed | None,
+    serving: Placed | None,
+) -> Routing:
+    """Routes for a new placement, within `max_hops`, that fit beside those of the `serving` version."""
+    known = [
+        lane for old, at in filter(None, (previous, serving)) for lane in lanes_of(at.routes, Traffic(old))
+    ]
+    draft = _Draft(view, chain, hosts, occupancy, {})
+    before: dict[int, Loads] = {}
+    if serving:
+        traffic = Traffic(serving[0])
+        before = loads_by_port(lanes_of(serving[1].routes, traffic), traffic)
+        before[_WRITES] = dict(serving[1].load)
+        for link, mbps in concatenate.from_iterable(
+            load.items() for p, load in before.items() if p != _WRITES
+        ):
+            if link in before[_WRITES]:
+                before[_WRITES][link] -= mbps
+    draft.lay((), known=known, before=before, max_hops=chain.service.max_hops)
+    return draft.finish(Outage())
+
+
+_WRITES = -1
+"""Stands in for a port where register writes are charged."""
+
+
+class _Draft:
+    def __init__(
+        self, view: View, chain: Chain, hosts: Sequence[Sequence[str]], occupancy: Occupancy, holders: Holders
+    ) -> None:
+        self._view = view
+        self._chain = chain
+        self._occupancy = occupancy
+        self._holders = holders
+        self._capacity_mbps = view.network.fabric.capacity_mbps
+        self._traffic = Traffic(chain)
+        self._hosts = registers.assign_hosts(view, chain, self._traffic, hosts, holders)
+        self._finder = Pathfinder(view, chain, occupancy)
+        self._streams: list[Stream] = []
+        self._load: Loads = {}
+        self.lanes: list[Lane] = []
+
+    @property
+    def is_overloaded(self) -> bool:
+        return any(reasons.overloads(self._capacity_mbps, self._occupancy, self._load))
+
+    def lay(
+        self,
+        kept: Iterable[Lane],
+        *,
+        known: Iterable[Lane],
+        before: Mapping[int, Load],
+        max_hops: int | None = None,
+    ) -> None:
+        """Lays all that carries load while nothing fails."""
+        for path in (path for lane in known for path in lane.paths()):
+            if self._finder.is_intact(path):
+                self._finder.remember(path)
+        for hosts in self._hosts:
+            self._finder.footprint.update(hosts.holders())
+        for endpoint in self._traffic.endpoints.values():
+            self._finder.footprint.update(self._view.beside(endpoint))
+        ledger = Ledger(self._capacity_mbps, self._occupancy)
+        ports_before = {port: load for port, load in before.items() if port != _WRITES}
+        self._replicate(ledger, ports_before, before.get(_WRITES, {}))
+        layer = LaneLayer(
+            self._finder, ledger, self._traffic, [hosts.active for hosts in self._hosts], max_hops
+        )
+        self.lanes = layer.lay(kept, ports_before)
+        for lane in self.lanes:
+            self._charge(lane.load(self._traffic))
+
+    def _replicate(self, ledger: Ledger, ports_before: Mapping[int, Load], writes_before: Load) -> None:
+        """Register writes are routed first, since they cannot be spread, but round the ports' old loads."""
+        for load in ports_before.values():
+            ledger.add(load)
+        for segment, hosts in zip(self._chain.segments, self._hosts, strict=True):
+            mbps = registers.writes_mbps(segment, self._traffic)
+            streams, load = registers.replicate(self._finder, ledger, segment, hosts, mbps)
+            self._streams += streams
+            self._charge(load)
+            ledger.add(load)
+        for load in ports_before.values():
+            ledger.add(load, -1)
+        ledger.add({link: max(0.0, mbps - self._load.get(link, 0.0)) for link, mbps in writes_before.items()})
+
+    def _charge(self, load: Load) -> None:
+        for link, mbps in load.items():
+            if link in self._capacity_mbps:
+                self._load[link] = self._load.get(link, 0.0) + mbps
+
+    def finish(self, outage: Outage) -> Routing:
+        graph = Graph()
+        lanes = {port: [lane for lane in self.lanes if lane.port == port] for port in self._traffic.endpoints}
+        failures = self._protect(graph, lanes)
+        for stream in self._streams:
+            stream.add_to(graph)
+        registers.keep_cells(graph, self._chain, self._hosts)
+        lasting = frozenset(graph.nodes())
+        warnings = [
+            *reasons.overloads(self._capacity_mbps, self._occupancy, self._load),
+            *reasons.weak_backups(self._capacity_mbps, self._occupancy, self._load, failures),
+            *reasons.single_points(self._view, self._chain, failures),
+            *self._hand_over(graph, outage),
+        ]
+        return Routing(
+            entries=graph.entries(),
+            lasting=lasting,
+            carrying=frozenset(graph.carrying()),
+            holders={
+                register.id: hosts.holders()
+                for segment, hosts in zip(self._chain.segments, self._hosts, strict=True)
+                for register in segment.registers
+                if hosts.active
+            },
+            routes=(*(route for lane in self.lanes for route in lane.routes()), *failures.backups),
+            load=self._load,
+            spare_load=failures.spare_load,
+            stranded=tuple(reasons.stranded_pairs(self._view, self._chain, self._hosts, lanes)),
+            warnings=tuple(warnings),
+        )
+
+    def _protect(self, graph: Graph, lanes: Mapping[int, Sequence[Lane]]) -> Failures:
+        ledger = Ledger(self._capacity_mbps, self._occupancy)
+        ledger.add(self._load)
+        protector = Protector(graph, self._finder, ledger, self._traffic, self._hosts)
+        ways = [zip(own, protector.add_port(port, own), strict=True) for port, own in lanes.items()]
+        return try_failures(graph, self._traffic, concatenate.from_iterable(ways))
+
+    def _hand_over(self, graph: Graph, outage: Outage) -> list[Reason]:
+        moves = registers.hand_overs(self._chain, self._hosts, self._holders)
+        if not moves:
+            return []
+        alive = self._view.network.without(Outage(outage.nodes, outage.links))
+        finder = Pathfinder(alive, self._chain, self._occupancy)
+        finder.footprint.update(graph.nodes())
+        unrouted = []
+        for found in registers.route_hand_overs(finder, outage.draining, moves):
+            if isinstance(found, Stream):
+                found.add_to(graph)
+            else:
+                unrouted.append(found)
+        return unrouted

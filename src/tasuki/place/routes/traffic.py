@@ -1,0 +1,84 @@
+"""A deployment's demand, and the lanes that carry it."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from itertools import accumulate, pairwise
+
+from tasuki.place.model import Chain, Route
+from tasuki.place.routes.paths import Loads, Path, add_load
+
+
+class Traffic:
+    """`mbps[from_port][to_port]` includes the added bytes, and has each pair that has a demand."""
+
+    def __init__(self, chain: Chain) -> None:
+        self.endpoints = {port.port: port.endpoint for port in chain.service.ports}
+        self.pps = sum(demand.pps for demand in chain.service.demand)
+        self.mbps: dict[int, dict[int, float]] = {port: {} for port in self.endpoints}
+        for demand in chain.service.demand:
+            row = self.mbps[demand.from_port]
+            mbps = demand.pps * (demand.packet_bytes + chain.metadata_bytes) * 8e-6
+            row[demand.to_port] = row.get(demand.to_port, 0.0) + mbps
+        self.sent_mbps = {port: sum(row.values()) for port, row in self.mbps.items()}
+
+    def pairs(self) -> list[tuple[int, int]]:
+        return [(from_port, to_port) for from_port, row in self.mbps.items() for to_port in row]
+
+
+@dataclass(frozen=True, slots=True)
+class Lane:
+    """The way of one share of a port's packets while nothing fails.
+
+    Leg i ends at the host of segment i, and leg 0 starts at the port's endpoint. A tail leads from
+    the last host to the endpoint of a port for which there is demand.
+    """
+
+    port: int
+    share: float
+    legs: tuple[Path, ...]
+    tails: Mapping[int, Path]
+
+    def paths(self) -> tuple[Path, ...]:
+        return (*self.legs, *self.tails.values())
+
+    def load(self, traffic: Traffic) -> Loads:
+        load: Loads = {}
+        for leg in self.legs:
+            add_load(load, leg, self.share * traffic.sent_mbps[self.port])
+        for to_port, tail in self.tails.items():
+            add_load(load, tail, self.share * traffic.mbps[self.port][to_port])
+        return load
+
+    def routes(self) -> Iterator[Route]:
+        visits = tuple(switch for leg in self.legs for switch in leg[1:])
+        runs = tuple(end - 1 for end in accumulate(len(leg) - 1 for leg in self.legs))
+        for to_port, tail in self.tails.items():
+            yield Route(self.port, to_port, self.share, visits + tail[1:-1], runs)
+
+
+def lanes_of(routes: Iterable[Route], traffic: Traffic) -> list[Lane]:
+    """The inverse of `Lane.routes`."""
+    seen: Counter[tuple[int, int]] = Counter()
+    groups: dict[tuple[int, int], list[Route]] = defaultdict(list)
+    for route in routes:
+        if route.share:
+            groups[route.from_port, seen[route.from_port, route.to_port]].append(route)
+            seen[route.from_port, route.to_port] += 1
+    lanes = []
+    for (port, _), group in groups.items():
+        first = group[0]
+        nodes = (traffic.endpoints[port], *first.path)
+        legs = tuple(nodes[a + 1 : b + 2] for a, b in pairwise((-1, *first.runs)))
+        tails = {r.to_port: (*r.path[r.runs[-1] :], traffic.endpoints[r.to_port]) for r in group}
+        lanes.append(Lane(port, first.share, legs, tails))
+    return lanes
+
+
+def loads_by_port(lanes: Iterable[Lane], traffic: Traffic) -> dict[int, Loads]:
+    loads: dict[int, Loads] = {}
+    for lane in lanes:
+        load = loads.setdefault(lane.port, {})
+        for link, mbps in lane.load(traffic).items():
+            load[link] = load.get(link, 0.0) + mbps
+    return loads
