@@ -1,0 +1,137 @@
+"""Strangers at a link's port, and fuzzed input from hosts and neighbours.
+
+TASUKI_FUZZ_INPUTS=100000 makes the longer run.
+"""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+import random
+
+import pytest
+
+from tasuki.emulator.engine import Cells
+from tasuki.emulator.node import frames
+from tasuki.emulator.node.handshake import Handshake
+from tasuki.emulator.node.icmp import answer_too_big
+from tasuki.errors import InputError
+from tasuki.forwarding import NO_DEPLOYMENT, Batch, NodeMachine, Phase
+from tasuki.forwarding.messages import Bind, Close, Commit, Confirm, Unbind, Writes
+from tasuki.forwarding.packets import record
+from tests.node.rig import Packet, counting_segment, until
+from tests.support.graphs import COUNT, VNI, square, stateful, stateless
+from tests.support.network import datagram
+
+INPUTS = int(os.environ.get("TASUKI_FUZZ_INPUTS", 3000))
+
+
+def mutated(data, rng):
+    data = bytearray(data)
+    for _ in range(rng.randrange(4)):
+        at = rng.randrange(len(data) + 1)
+        data[at : at + rng.choice([0, 1, 1, 1, 2, 1000])] = rng.randbytes(rng.choice([0, 1, 1, 1, 2, 40]))
+    return bytes(data)
+
+
+@pytest.mark.parametrize(("name", "secret"), [("a", b"a guess"), ("west", b"secret")])
+async def test_only_a_neighbour_with_the_secret_can_open_a_session(start_rig, name, secret):
+    rig = await start_rig()
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    with pytest.raises(OSError, match=r"secret|closed"):
+        await Handshake(name, "b", dataclasses.replace(rig.directory, secret=secret)).dial("b")
+    await rig.traffic(3)
+    await rig.all_delivered()
+
+
+async def test_noise_at_a_links_port_disturbs_nothing(start_rig):
+    rig, rng = await start_rig(), random.Random(1)
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    address, hello = rig.directory.nodes["b"].link, rig.directory.nodes["a"].device_id.to_bytes(8, "big")
+    for _ in range(INPUTS // 50):
+        reader, writer = await asyncio.open_connection(address.host, address.port)
+        writer.write(mutated(hello + rng.randbytes(48), rng))
+        writer.write_eof()
+        with contextlib.suppress(ConnectionResetError):
+            await reader.read()
+        writer.close()
+    await rig.traffic(3)
+    await rig.all_delivered()
+    assert not any(progress.cut for progress in rig.progress(1).values())
+
+
+async def test_every_fuzzed_datagram_is_accounted_for_and_changes_no_route(start_rig):
+    rig, rng = await start_rig(), random.Random(2)
+    await rig.flip(stateful(1, "b"))
+    headers = [bytes(12) + kind for kind in (b"\x08\x00\x45", b"\x86\xdd\x60", b"\x81\x00\0\0\x08\x00\x4f")]
+    for sent in range(1, INPUTS + 1):
+        data = mutated(rng.choice(headers) + rng.randbytes(rng.choice([0, 5, 19, 60, 1500])), rng)
+        answer_too_big(data, rng.randrange(1500))
+        rig.send_datagram(mutated(datagram(VNI, data), rng))
+        if sent % 50 == 0:
+            await until(
+                lambda n=sent: (
+                    (rig.counts() + rig.counts(NO_DEPLOYMENT)).total() - rig.counts()["entered"] == n
+                )
+            )
+    assert {(progress.phase, progress.cut) for progress in rig.progress(1).values()} == {
+        (Phase.AWAKE, frozenset())
+    }
+
+
+def random_item(rng):
+    generation, entry = rng.choice([1, 1, 1, 2]), rng.randrange(-1, 5)
+    cells = rng.randrange(70).to_bytes(4, "little") + rng.randbytes(4)
+    rare = [
+        Unbind(generation),
+        Commit("tenant", (1, generation)),
+        Close(generation, entry, rng.random() < 0.5),
+    ]
+    usual = [
+        Bind(generation),
+        Confirm(generation),
+        Writes(generation, entry, COUNT.id, (rng.randrange(9), rng.randrange(99)), cells, rng.random() < 0.5),
+        Batch(record(100 + entry, Packet(rng.randrange(70), 0).frame()), b""),
+    ]
+    return rng.choice(rare if rng.random() < 0.1 else usual)
+
+
+def awake_machine(name):
+    machine = NodeMachine(name, square(), segments=counting_segment, new_cells=Cells)
+    machine.install(stateful(1, "b")[name])
+    for neighbour in square().neighbours[name]:
+        machine.receive(neighbour, Bind(1))
+    machine.commit("tenant", (1,))
+    return machine
+
+
+def test_a_garbled_stream_at_worst_ends_its_session_and_never_keeps_a_generation_open():
+    rng = random.Random(3)
+    for _ in range(INPUTS // 20):
+        machine = awake_machine(name := rng.choice("abcd"))
+        neighbours = square().neighbours[name]
+        for _ in range(20):
+            neighbour, reader = rng.choice(neighbours), frames.FrameReader()
+            with contextlib.suppress(InputError):
+                for kind, body in reader.feed(memoryview(mutated(frames.encode([random_item(rng)]), rng))):
+                    if kind == frames.PACKETS:
+                        machine.receive_packets(neighbour, body)
+                    elif kind == frames.MESSAGE:
+                        machine.receive(neighbour, frames.decode_message(body))
+            machine.advance()
+        for neighbour in neighbours:
+            machine.end_session(neighbour)
+        machine.advance()
+        assert machine.progress()[1].phase == Phase.CLOSED
+
+
+def test_frames_survive_any_cutting_of_the_stream():
+    rng = random.Random(4)
+    items = [random_item(rng) for _ in range(300)]
+    stream, reader, found = memoryview(frames.encode(items)), frames.FrameReader(), []
+    while stream:
+        size = rng.choice([1, 3, 50, 400])
+        for kind, body in reader.feed(stream[:size]):
+            found.append(Batch(bytes(body), b"") if kind == frames.PACKETS else frames.decode_message(body))
+        stream = stream[size:]
+    assert found == items

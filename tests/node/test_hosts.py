@@ -1,0 +1,77 @@
+"""What an endpoint does with what hosts send."""
+
+import socket
+from collections import Counter
+
+import pytest
+from scapy.layers.inet import ICMP, IP, TCP, UDP, IPerror
+from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
+from scapy.layers.l2 import Dot1Q, Ether
+
+from tasuki.emulator.node.icmp import answer_too_big
+from tasuki.forwarding import NO_DEPLOYMENT
+from tests.node.rig import Packet, until
+from tests.support.graphs import TENANT_MTU_BYTES, VNI, stateless
+from tests.support.network import datagram
+
+ETHERNET = Ether(src="02:00:00:00:00:01", dst="02:00:00:00:00:02")
+
+
+async def test_a_packet_too_big_is_counted_and_answered_to_its_sender(start_rig):
+    rig = await start_rig()
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    rig.send(bytes(ETHERNET / IP(src="10.0.0.1", dst="10.0.0.2") / TCP(sport=5)).ljust(TENANT_MTU_BYTES + 1))
+    await until(lambda: rig.received)
+    answer = Ether(rig.received[0][8:])
+    assert rig.received[0][:8] == datagram(VNI, b"")
+    assert (answer.dst, answer[IP].dst, answer[IPerror].src) == (ETHERNET.src, "10.0.0.1", "10.0.0.1")
+    assert (answer[ICMP].type, answer[ICMP].code, answer[ICMP].nexthopmtu) == (3, 4, TENANT_MTU_BYTES - 14)
+    assert rig.counts() == {"entered": 1, "too_big": 1}
+
+
+@pytest.mark.parametrize("payload_bytes", [1, 2, 1500])
+def test_answers_have_the_checksums_that_scapy_computes(payload_bytes):
+    four = bytes(ETHERNET / Dot1Q(vlan=9) / IP(src="10.0.0.1", dst="10.9.8.7") / UDP() / bytes(payload_bytes))
+    answer = Ether(sent := answer_too_big(four, 1400))
+    del answer[IP].chksum, answer[ICMP].chksum
+    assert (bytes(answer), answer[Dot1Q].vlan, answer[ICMP].nexthopmtu) == (sent, 9, 1382)
+
+    six = bytes(ETHERNET / IPv6(src="fd00::1", dst="fd00::2") / UDP() / bytes(payload_bytes))
+    answer = Ether(sent := answer_too_big(six, 1400))
+    del answer[ICMPv6PacketTooBig].cksum
+    assert (bytes(answer), answer[IPv6].dst, answer[ICMPv6PacketTooBig].mtu) == (sent, "fd00::1", 1386)
+
+
+async def test_flows_are_shared_out_and_each_keeps_to_one_way(start_rig):
+    rig, flows = await start_rig(), {"a": Counter(), "c": Counter()}
+    await rig.flip(stateless(1, shares=(0.25, 0.75), deliver_to=rig.deliver_to))
+    with (
+        rig.nodes["west"].tap("a", lambda _, packet: flows["a"].update([Ether(packet[2:]).sport])),
+        rig.nodes["west"].tap("c", lambda _, packet: flows["c"].update([Ether(packet[2:]).sport])),
+    ):
+        for port in range(200):
+            for ttl in (1, 2):
+                rig.send(bytes(ETHERNET / IP(src="10.0.0.1", dst="10.0.0.2", ttl=ttl) / UDP(sport=port)))
+            await rig.all_delivered()
+    assert not flows["a"].keys() & flows["c"].keys()
+    assert 35 <= len(flows["a"]) <= 65
+
+
+async def test_hostile_datagrams_are_counted_and_go_nowhere(start_rig):
+    rig = await start_rig()
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    frame = Packet(0, 0).frame()
+    no_vni = b"\0" + datagram(VNI, frame)[1:]
+    for data in (b"", b"\x08", datagram(VNI, b"short"), no_vni, datagram(VNI + 1, frame)):
+        rig.send_datagram(data)
+    await until(lambda: rig.counts(NO_DEPLOYMENT) == {"malformed": 4, "unknown_vni": 1})
+    assert not rig.counts()
+
+
+async def test_what_the_kernel_drops_is_counted(start_rig):
+    rig, datagrams = await start_rig(), 2500
+    rig.host.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+    for _ in range(datagrams):
+        rig.send_datagram(bytes(60_000))
+    await until(lambda: rig.counts(NO_DEPLOYMENT).total() == datagrams)
+    assert rig.counts(NO_DEPLOYMENT)["endpoint_overload"]

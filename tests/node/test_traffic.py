@@ -1,0 +1,161 @@
+"""Packets through nodes on real sockets, while generations change and switches fail."""
+
+import asyncio
+import functools
+import multiprocessing
+import os
+import signal
+import time
+from collections import Counter
+
+import pytest
+
+from tasuki.forwarding import NO_DEPLOYMENT, Phase
+from tests.node.rig import Packet, counting_segment, serve_alone, until
+from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless
+
+
+def counts_are_exact(packets):
+    seen = Counter()
+    return all(seen.update([packet.flow]) or packet.count == seen[packet.flow] for packet in packets)
+
+
+@pytest.mark.parametrize("one_machine", [True, False])
+async def test_flips_and_hand_overs_lose_no_packet_and_no_write(start_rig, one_machine):
+    rig = await start_rig(one_machine=one_machine)
+    await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))
+    for generation, (owner, earlier) in enumerate([("d", "b"), ("d", ""), ("b", "d")], 2):
+        traffic = asyncio.create_task(rig.traffic(150))
+        await rig.flip(stateful(generation, owner, earlier=earlier, deliver_to=rig.deliver_to))
+        await rig.reach(generation - 1, Phase.CLOSED)
+        assert sum(progress.balance for progress in rig.progress(generation - 1).values()) == 0
+        for node in rig.nodes.values():
+            node.remove(generation - 1)
+        await traffic
+    assert counts_are_exact(sorted(await rig.all_delivered(), key=lambda packet: packet.number))
+    assert rig.counts() == {"entered": 450, "delivered": 450}
+    assert not any(progress.cut for progress in rig.progress(4).values())
+
+
+@pytest.mark.parametrize("one_machine", [True, False])
+async def test_the_standby_carries_on_the_count_of_a_killed_owner(start_rig, one_machine):
+    rig = await start_rig(one_machine=one_machine)
+    await rig.flip(stateful(1, "b", deliver_to=rig.deliver_to))
+    await rig.traffic(40)
+    await until(lambda: sum(rig.nodes["d"].cells(COUNT.id).nonzero().values()) == 40)
+    rig.kill("b")
+    await until(lambda: all(progress.cut for name, progress in rig.progress(1).items() if name != "west"))
+    await rig.traffic(40)
+    assert counts_are_exact(await rig.all_delivered())
+    assert rig.progress(1)["d"].took_over == {COUNT.id}
+
+
+@pytest.fixture
+async def frozen_owner(start_rig):
+    """Switch b owns the register, and is frozen for longer than its neighbours trust a quiet link."""
+    fence_s, spawn = 2, multiprocessing.get_context("spawn")
+    rig = await start_rig(elsewhere={"b"}, fence_s=fence_s)
+    routes, installed = stateful(1, "b", deliver_to=rig.deliver_to), spawn.Event()
+    arguments = ("b", rig.fabric, rig.directory, routes["b"], fence_s, installed)
+    (owner := spawn.Process(target=serve_alone, args=arguments)).start()
+    try:
+        await until(installed.is_set)
+        await rig.flip(routes)
+        await rig.traffic(8)
+        await until(lambda: len(rig.nodes["d"].cells(COUNT.id).nonzero()) == 8)
+        os.kill(owner.pid, signal.SIGSTOP)
+        await asyncio.sleep(0.6 * fence_s)
+        yield rig
+    finally:
+        owner.kill()
+        owner.join()
+
+
+async def test_packets_for_a_frozen_owner_are_held_and_then_go_to_the_standby(frozen_owner):
+    await frozen_owner.traffic(40)
+    assert counts_are_exact(await frozen_owner.all_delivered())
+    assert frozen_owner.progress(1)["d"].cut == {"b"}
+
+
+async def test_a_frozen_switch_does_not_keep_a_generation_from_closing(frozen_owner):
+    frozen_owner.nodes["west"].commit("tenant", (1, 2))
+    await frozen_owner.reach(1, Phase.CLOSED)
+
+
+async def test_time_during_which_a_node_was_not_running_is_not_held_against_its_neighbours(start_rig):
+    rig = await start_rig(fence_s=0.3)
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    await asyncio.sleep(0.3)
+    rig.send(Packet(0, 0).frame())
+    while not rig.received:
+        await asyncio.sleep(0)
+        time.sleep(0.4 * (len(rig.counts()) == 1))  # noqa: ASYNC251
+        if any(progress.cut for progress in rig.progress(1).values()):
+            pytest.fail("a neighbour that never had a turn was fenced")
+        await asyncio.sleep(0.002)
+
+
+async def test_a_node_that_finds_its_session_ended_discards_what_it_had_not_read(start_rig):
+    rig = await start_rig()
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    loop = asyncio.get_running_loop()
+    with rig.nodes["west"].tap("a", lambda *_: loop.call_soon(rig.nodes["west"].take_down)):
+        await rig.traffic(1)
+        await until(lambda: rig.progress(1)["a"].cut)
+    assert rig.counts() == {"entered": 1}
+
+
+@pytest.mark.parametrize("absent", "ad")
+async def test_a_neighbour_that_cannot_be_dialled_is_reported_cut(start_rig, absent):
+    rig = await start_rig()
+    rig.nodes[absent].take_down()
+    routes = stateful(1, "b")
+    del routes[absent]
+    rig.install(routes)
+    await until(lambda: rig.progress(1)["b"].cut == {absent})
+    assert rig.progress(1)["b"].phase == Phase.INSTALLED
+    rig.nodes[absent].bring_up()
+    await rig.flip(stateless(2, deliver_to=rig.deliver_to))
+    await rig.traffic(3)
+    await rig.all_delivered()
+
+
+async def test_a_link_carries_no_more_than_its_capacity_and_counts_the_rest(start_rig):
+    rig = await start_rig(square(mbps=0.8), catch_up_s=0.1)
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    started = time.monotonic()
+    for number in range(100):
+        rig.send(Packet(0, number).frame(998))
+    await until(lambda: len(rig.received) + rig.counts()["link_overload"] == 100)
+    queue_bytes, burst_bytes = 1 << 14, 10_000
+    assert 10 <= len(rig.received) <= (queue_bytes + burst_bytes) / 1000 + 100 * (time.monotonic() - started)
+
+
+async def test_a_burst_after_a_lull_is_not_dropped(start_rig):
+    rig = await start_rig(square(mbps=0.8))
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    for number in range(100):
+        rig.send(Packet(0, number).frame(998))
+    await rig.all_delivered()
+
+
+@pytest.mark.parametrize(("carried_bytes", "fate"), [(46, "delivered"), (47, "over_budget")])
+async def test_no_packet_leaves_with_more_than_the_budget(start_rig, carried_bytes, fate):
+    rig = await start_rig(segments=functools.partial(counting_segment, carried_bytes=carried_bytes))
+    await rig.flip(stateless(1))
+    rig.send(Packet(0, 0).frame(TENANT_MTU_BYTES))
+    await until(lambda: rig.counts() == {"entered": 1, fate: 1})
+
+
+async def test_a_tap_shows_the_tag_and_the_packet_both_ways(start_rig):
+    rig, seen = await start_rig(), []
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    with (
+        rig.nodes["west"].tap("a", lambda *p: seen.append(p)),
+        rig.nodes["a"].tap("west", lambda *p: seen.append(p)),
+    ):
+        await rig.traffic(1)
+        await rig.all_delivered()
+    packet = b"\x00\x64" + Packet(0, 0).frame()
+    assert seen == [(True, packet), (False, packet)]
+    assert not rig.counts(NO_DEPLOYMENT)
