@@ -113,7 +113,7 @@ def test_a_garbled_stream_at_worst_ends_its_session_and_never_keeps_a_generation
         for _ in range(20):
             neighbour, reader = rng.choice(neighbours), frames.FrameReader()
             with contextlib.suppress(InputError):
-                for kind, body in reader.feed(memoryview(mutated(frames.encode([random_item(rng)]), rng))):
+                for kind, body in reader.feed(memoryview(mutated(frames.encode([random_item(rng)])[0], rng))):
                     if kind == frames.PACKETS:
                         machine.receive_packets(neighbour, body)
                     elif kind == frames.MESSAGE:
@@ -128,7 +128,7 @@ def test_a_garbled_stream_at_worst_ends_its_session_and_never_keeps_a_generation
 def test_frames_survive_any_cutting_of_the_stream():
     rng = random.Random(4)
     items = [random_item(rng) for _ in range(300)]
-    stream, reader, found = memoryview(frames.encode(items)), frames.FrameReader(), []
+    stream, reader, found = memoryview(frames.encode(items)[0]), frames.FrameReader(), []
     while stream:
         size = rng.choice([1, 3, 50, 400])
         for kind, body in reader.feed(stream[:size]):

@@ -4,6 +4,8 @@ import mmap
 from array import array
 from collections.abc import Iterator
 
+from tasuki.errors import InputError
+
 WORD_BYTES = 8
 WORD_BITS = 64
 WORD_MASK = (1 << WORD_BITS) - 1
@@ -88,12 +90,15 @@ class Cells:
 
     def apply(self, records: bytes, *, replace: bool = False) -> None:
         """With `replace`, as for a snapshot, every other cell becomes 0."""
+        step = self.record_bytes
+        starts = range(0, len(records), step)
+        indexes = [int.from_bytes(records[at : at + _INDEX_BYTES], "little") for at in starts]
+        if len(records) % step or max(indexes, default=-1) >= self.size:
+            raise InputError(f"These are not records of {self.size} cells of {self.width_bits} bits.")
         if replace:
             for index in self._written():
                 self._store(index, bytes(self._value_bytes))
-        step = self.record_bytes
-        for at in range(0, len(records), step):
-            index = int.from_bytes(records[at : at + _INDEX_BYTES], "little")
+        for at, index in zip(starts, indexes, strict=True):
             self._store(index, records[at + _INDEX_BYTES : at + step])
 
     def _value(self, index: int) -> bytes:

@@ -6,8 +6,9 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import cast
 
 from tasuki.emulator.engine import Cells, NativeLoop
+from tasuki.emulator.node.capacity import CATCH_UP_S
 from tasuki.emulator.node.hosts import Hosts
-from tasuki.emulator.node.link import CATCH_UP_S, FENCE_S
+from tasuki.emulator.node.link import FENCE_S
 from tasuki.emulator.node.links import Links
 from tasuki.emulator.node.poller import Poller
 from tasuki.errors import NotFoundError

@@ -5,11 +5,13 @@ import struct
 import msgspec
 
 from tasuki.errors import InputError
+from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding import Batch, Message
+from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
 
 PACKETS, MESSAGE, PROBE, ALIVE = range(4)
 _HEADER = struct.Struct("<BI")
-HEADER_BYTES = _HEADER.size
+_LENGTH_BYTES = RECORD_HEADER.size - TAG_BYTES
 _LARGEST_FRAME_BYTES = 1 << 28
 
 PROBE_FRAME, ALIVE_FRAME = _HEADER.pack(PROBE, 0), _HEADER.pack(ALIVE, 0)
@@ -17,12 +19,19 @@ _encode = msgspec.msgpack.Encoder().encode
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
 
 
-def encode(items: list[Batch | Message]) -> bytes:
-    parts = []
+def encode(items: list[Batch | Message]) -> tuple[bytes, int]:
+    """The frames, and how many bytes a real link would carry for them: it needs no lengths."""
+    parts: list[bytes] = []
+    charged_bytes = 0
     for item in items:
-        kind, body = (PACKETS, item.records) if isinstance(item, Batch) else (MESSAGE, _encode(item))
-        parts += [_HEADER.pack(kind, len(body)), body]
-    return b"".join(parts)
+        if isinstance(item, Batch):
+            kind, body = PACKETS, item.records
+            charged_bytes -= len(item.origins) // ORIGIN_BYTES * _LENGTH_BYTES
+        else:
+            kind, body = MESSAGE, _encode(item)
+        parts += (_HEADER.pack(kind, len(body)), body)
+        charged_bytes += len(body)
+    return b"".join(parts), charged_bytes
 
 
 def decode_message(body: memoryview) -> Message:

@@ -13,54 +13,30 @@ import time
 from collections.abc import Callable
 
 from tasuki.emulator.node import frames
+from tasuki.emulator.node.capacity import Capacity
 from tasuki.emulator.node.poller import Poller
 from tasuki.errors import InputError
 from tasuki.forwarding import Batch, NodeMachine, Outbox
-from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER, Records
+from tasuki.forwarding.packets import Records
 
 FENCE_S = 0.9
-CATCH_UP_S = 1.0
-QUEUE_S = 0.05
 
 # As shares of the fence time: when a receiver speaks unasked, a sender probes, and a sender holds packets.
 _VOLUNTEER, _PROBE, _TRUST = 0.2, 0.3, 0.5
-_UPLINK_QUEUE_BYTES = 64 << 20
-_LENGTH_BYTES = RECORD_HEADER.size // 2
 _ENDED = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
 
 # Shared by all links of a process. Mapped, so that only the pages that traffic touches take memory.
 _BUFFER = memoryview(mmap.mmap(-1, 1 << 20, flags=mmap.MAP_PRIVATE))
 
+SESSION_ERRORS = (OSError, InputError)
 Tap = Callable[[bool, Records], None]
-
-
-class Capacity:
-    """A token bucket that keeps up to `catch_up_s` of unused capacity.
-
-    A process that is scheduled late sends a burst that real hardware would have spread out. The lull
-    before such a burst has earned the credit for it, so only a lasting overload queues, and then drops.
-    """
-
-    def __init__(self, mbps: float, catch_up_s: float, now: float) -> None:
-        self.bytes_per_s = mbps * 1e6 / 8
-        self.queue_bytes = max(self.bytes_per_s * QUEUE_S, 1 << 14)
-        self._most_bytes = self._credit_bytes = self.bytes_per_s * catch_up_s
-        self._at = now
-
-    def credit_bytes(self, now: float) -> float:
-        self._credit_bytes = min(self._credit_bytes + (now - self._at) * self.bytes_per_s, self._most_bytes)
-        self._at = now
-        return self._credit_bytes
-
-    def spend(self, size_bytes: int) -> None:
-        self._credit_bytes -= size_bytes
 
 
 class Link:
     """Methods that use the session raise OSError or InputError when it must end."""
 
     def __init__(
-        self, neighbour: str, machine: NodeMachine, poller: Poller, capacity: Capacity | None, fence_s: float
+        self, neighbour: str, machine: NodeMachine, poller: Poller, capacity: Capacity, fence_s: float
     ) -> None:
         self.neighbour = neighbour
         self.session: socket.socket | None = None
@@ -115,26 +91,20 @@ class Link:
     def flush(self, session: socket.socket, outbox: Outbox, now: float) -> float:
         """Sends what may be sent. Gives how long until capacity allows more, or 0 if it is no obstacle."""
         capacity, quiet = self._capacity, (now - self._heard_at) / self._fence_s
-        credit_bytes = capacity.credit_bytes(now) if capacity else _UPLINK_QUEUE_BYTES
-        keep_bytes = max(credit_bytes, 0) + capacity.queue_bytes if capacity else credit_bytes
-        if outbox.packet_bytes > keep_bytes:
+        credit_bytes = capacity.credit_bytes(now)
+        if outbox.packet_bytes > (keep_bytes := max(credit_bytes, 0) + capacity.queue_bytes):
             self._machine.shed(self.neighbour, keep_bytes)
         if quiet > _PROBE:
             self.probe(session, now)
-        if self._unsent or not (items := self._machine.take(self.neighbour, credit_bytes * (quiet < _TRUST))):
-            return -credit_bytes / capacity.bytes_per_s if capacity and credit_bytes < 0 else 0
-        data = frames.encode(items)
-        self._write(session, data, now)
-        framing_bytes = 0
-        for item in items:
-            if isinstance(item, Batch):
-                framing_bytes += frames.HEADER_BYTES + len(item.origins) // ORIGIN_BYTES * _LENGTH_BYTES
-                for tap in self.taps:
-                    tap(True, item.records)
-        if not capacity:
+        if self._unsent:
             return 0
-        capacity.spend(len(data) - framing_bytes)
-        return max(len(data) - credit_bytes, 0) / capacity.bytes_per_s if outbox.items else 0
+        if items := self._machine.take(self.neighbour, credit_bytes if quiet < _TRUST else 0):
+            data, charged_bytes = frames.encode(items)
+            self._write(session, data, now)
+            capacity.spend(charged_bytes)
+            for tap in self.taps:
+                tap(True, b"".join(item.records for item in items if isinstance(item, Batch)))
+        return capacity.wait_s() if outbox.items else 0
 
     def probe(self, session: socket.socket, now: float) -> None:
         if self.silent_s is None:
@@ -158,6 +128,3 @@ def _send(session: socket.socket, data: bytes | bytearray) -> int:
         return session.send(data)
     except BlockingIOError:
         return 0
-
-
-SESSION_ERRORS = (OSError, InputError)

@@ -12,8 +12,9 @@ from collections.abc import Callable
 
 import structlog
 
+from tasuki.emulator.node.capacity import Capacity, TokenBucket
 from tasuki.emulator.node.handshake import Handshake, listen, prepare
-from tasuki.emulator.node.link import SESSION_ERRORS, Capacity, Link
+from tasuki.emulator.node.link import SESSION_ERRORS, Link
 from tasuki.emulator.node.poller import Poller
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeMachine
@@ -46,7 +47,7 @@ class Links:
         self.by_neighbour: dict[str, Link] = {}
         for neighbour in fabric.neighbours[name]:
             mbps = fabric.capacity_mbps.get((name, neighbour))
-            capacity = None if mbps is None else Capacity(mbps, catch_up_s, time.monotonic())
+            capacity = Capacity() if mbps is None else TokenBucket(mbps, catch_up_s, time.monotonic())
             self.by_neighbour[neighbour] = Link(neighbour, machine, poller, capacity, fence_s)
         self._name, self._machine, self._poller, self._pump = name, machine, poller, pump
         self._fence_s = fence_s

@@ -1,4 +1,4 @@
-"""Binding, committing and closing generations. docs/forwarding.md gives the rules.
+"""Binding and committing generations. docs/forwarding.md gives the rules.
 
 Whoever drives a machine feeds it events, calls `advance`, and moves what is `waiting` to the neighbours
 with `take`, until it is `settled`. What waits for a neighbour with no session belongs to the next one:
@@ -6,23 +6,21 @@ dial it, and call `end_session` if that fails.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
 from tasuki.fabric import TAG_BYTES, Fabric
-from tasuki.forwarding.entries import Deliver, Export, Forward, Import, Run
+from tasuki.forwarding.entries import Run
 from tasuki.forwarding.machine.checks import check_routes
-from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.closing import Closing
+from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.outbox import Batch, Outbox
-from tasuki.forwarding.machine.registers import Cells, Registers, Update
+from tasuki.forwarding.machine.registers import Cells, Registers
 from tasuki.forwarding.machine.traffic import NO_DEPLOYMENT, Delivery, TooBig, Traffic
 from tasuki.forwarding.messages import Bind, Close, Commit, Confirm, Message, Unbind, Writes
 from tasuki.forwarding.node import Binding, NodeRoutes, Progress
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, PacketLoop, Records, Runner
-
-# How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
-ORDER_PATIENCE_TICKS = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,13 +61,9 @@ class NodeMachine:
         self._generations: dict[int, Generation] = {}
         self._committed: dict[str, int] = {}
         self._offered: defaultdict[str, set[int]] = defaultdict(set)
-        self._notices: list[Notice] = []
+        self._closing = Closing(self._traffic, self._registers)
+        self._hang_ups: list[HangUp] = []
         self._awaited: frozenset[str] | None = None
-        self._unstamped = False
-        # Dictionaries stand in for sets of entries, so that a simulation replays exactly.
-        self._to_examine: dict[Vertex, None] = {}
-        self._behind_packets: dict[Vertex, None] = {}
-        self._patience_ticks: dict[Vertex, int] = {}
 
     # From the controller
 
@@ -82,27 +76,25 @@ class NodeMachine:
         self._generations[generation.number] = generation
         self._traffic.vertices.update((vertex.tag, vertex) for vertex in generation.vertices)
         for neighbour in generation.neighbours:
-            self._send(neighbour, Bind(generation.number))
+            self._traffic.send(neighbour, Bind(generation.number))
             if generation.number in self._offered[neighbour]:
                 self._offered[neighbour].remove(generation.number)
                 generation.unbound.remove(neighbour)
         self._note_change()
 
     def remove(self, number: int) -> None:
-        self._account()
+        self._closing.account()
         if (generation := self._generations.pop(number, None)) is None:
             return
         if generation.awake and not generation.superseded:
             self._traffic.stop_entering(generation)
         for vertex in generation.vertices:
-            self._wake_waiters(vertex)
-            vertex.closed = True
-            self._patience_ticks.pop(vertex, None)
+            self._closing.retire(vertex)
             self._registers.detach(vertex)
             self._traffic.forget(vertex)
         for neighbour in generation.live_neighbours():
             if not generation.awake:
-                self._send(neighbour, Unbind(number))
+                self._traffic.send(neighbour, Unbind(number))
             elif generation.has_open_edge(neighbour):
                 self._hang_up(neighbour)
         self._note_change()
@@ -112,15 +104,15 @@ class NodeMachine:
         if newest <= self._committed.get(deployment, 0):
             return
         self._committed[deployment] = newest
-        self._account()
+        self._closing.account()
         held = sorted(self._generations_of(deployment), key=lambda generation: generation.number)
         for neighbour in sorted({n for generation in held for n in generation.live_neighbours()}):
-            self._send(neighbour, Commit(deployment, generations))
+            self._traffic.send(neighbour, Commit(deployment, generations))
         for generation in held:
             if generation.awake and not generation.superseded:
                 self._traffic.stop_entering(generation)
                 generation.superseded = True
-                self._examine(generation.vertices)
+                self._closing.examine(generation.vertices)
             elif not generation.awake and generation.number in generations:
                 generation.superseded = generation.number < newest
                 self._wake(generation)
@@ -138,11 +130,11 @@ class NodeMachine:
 
     def receive_packets(self, neighbour: str, records: Records) -> None:
         self._traffic.loop.process(self._traffic.links[neighbour], records)
-        self._unstamped = self._traffic.moved = True
+        self._traffic.unstamped = self._traffic.uncounted = True
 
     def enter(self, datagrams: Records) -> None:
         self._traffic.loop.enter(datagrams)
-        self._traffic.moved = True
+        self._traffic.uncounted = True
 
     def receive(self, neighbour: str, message: Message) -> None:
         """A message that fits no open edge is ignored: its generation may just have been removed."""
@@ -157,7 +149,7 @@ class NodeMachine:
                 self._offered[neighbour].discard(message.generation)
         elif neighbour in generation.dead:
             if isinstance(message, Bind):
-                self._send(neighbour, Unbind(generation.number))
+                self._traffic.send(neighbour, Unbind(generation.number))
         elif isinstance(message, Close | Writes):
             self._receive_on_edge(neighbour, generation, message)
         elif neighbour in generation.neighbours:
@@ -165,31 +157,32 @@ class NodeMachine:
 
     def end_session(self, neighbour: str) -> None:
         """The session has died, or could not be opened."""
-        self._sort_output()
+        self._traffic.sort_output()
         self._offered.pop(neighbour, None)
         for generation in self._generations.values():
             if neighbour in generation.live_neighbours():
                 self._lose(generation, neighbour)
         self._traffic.take_backups(neighbour)
-        self._examine(self._behind_packets)
+        self._closing.examine(self._closing.behind_packets)
 
     def tick(self) -> None:
         """To be called every few tens of milliseconds while `needs_tick`. Safety never depends on it."""
-        self._account()
-        self._unstamped = False
-        self._patience_ticks = {vertex: left - 1 for vertex, left in self._patience_ticks.items() if left}
-        self._examine(self._patience_ticks)
+        self._closing.account()
+        self._traffic.unstamped = False
+        self._closing.tick()
 
     # Outputs
 
     def advance(self) -> list[Notice]:
-        self._sort_output()
-        while self._to_examine:
-            vertices, self._to_examine = self._to_examine, {}
-            for vertex in vertices:
-                if vertex.is_open:
-                    self._move_on(vertex)
-        notices, self._notices = self._notices, []
+        traffic, closing = self._traffic, self._closing
+        traffic.sort_output()
+        if self.settled:
+            return []
+        if closing.to_examine:
+            closing.settle()
+            self._awaited = None
+        notices: list[Notice] = [*self._hang_ups, *traffic.for_hosts, *[Changed()] * closing.changed]
+        self._hang_ups, traffic.for_hosts, closing.changed = [], [], False
         return notices
 
     @property
@@ -203,27 +196,29 @@ class NodeMachine:
         items = outbox.take(credit_bytes)
         if not outbox.items:
             self._traffic.waiting.pop(neighbour, None)
-        if items and self._behind_packets:
-            self._examine(self._behind_packets)
+        if items and self._closing.behind_packets:
+            self._closing.examine(self._closing.behind_packets)
         return items
 
     def shed(self, neighbour: str, keep_bytes: float) -> None:
         """Drops the newest of the packets that wait for a link, as `link_overload`."""
         self._traffic.shed(neighbour, keep_bytes)
-        self._examine(self._behind_packets)
+        self._closing.examine(self._closing.behind_packets)
 
     @property
     def settled(self) -> bool:
-        return not self._to_examine and not self._notices
+        return not (
+            self._closing.to_examine or self._closing.changed or self._traffic.for_hosts or self._hang_ups
+        )
 
     @property
     def needs_tick(self) -> bool:
-        return bool(self._patience_ticks or (self._unstamped and self._registers))
+        return bool(self._closing.patience_ticks or (self._traffic.unstamped and self._registers))
 
     @property
     def counts_moved(self) -> bool:
         """Whether `counts` may have changed since it was last called."""
-        return self._traffic.moved
+        return self._traffic.uncounted
 
     @property
     def awaited(self) -> frozenset[str]:
@@ -233,12 +228,12 @@ class NodeMachine:
         return self._awaited
 
     def progress(self) -> dict[int, Progress]:
-        self._account()
+        self._closing.account()
         return {number: generation.progress() for number, generation in self._generations.items()}
 
     def counts(self) -> dict[str, dict[str, int]]:
-        self._account()
-        self._traffic.moved = False
+        self._closing.account()
+        self._traffic.uncounted = False
         return {deployment: dict(counts) for deployment, counts in self._traffic.counts.items()}
 
     def count_stray(self, reason: str, packets: int) -> None:
@@ -276,25 +271,16 @@ class NodeMachine:
 
     def _wake(self, generation: Generation) -> None:
         for neighbour in sorted(generation.unbound - generation.dead):
-            self._send(neighbour, Unbind(generation.number))
+            self._traffic.send(neighbour, Unbind(generation.number))
             generation.lose(neighbour)
-        generation.awake = True
-        for vertex in generation.vertices:
-            action = vertex.entry.action
-            if isinstance(action, Export):
-                self._export(self._registers.begin_export(vertex, action.registers))
-            elif isinstance(action, Deliver):
-                self._patience_ticks[vertex] = ORDER_PATIENCE_TICKS
-            vertex.holding = isinstance(action, Run | Deliver) and self._must_wait(vertex)
-            self._traffic.open(vertex)
-        self._examine(generation.vertices)
+        self._closing.wake(generation)
 
     def _lose(self, generation: Generation, neighbour: str) -> None:
         generation.lose(neighbour)
         for vertex in generation.vertices:
             if vertex.is_open:
                 self._traffic.open(vertex)
-        self._examine(generation.vertices)
+        self._closing.examine(generation.vertices)
         self._note_change()
 
     def _receive_about(
@@ -316,113 +302,14 @@ class NodeMachine:
         if vertex is None or not vertex.is_open or neighbour not in vertex.sources:
             return
         if isinstance(message, Close):
-            vertex.sources.remove(neighbour)
-            vertex.whole |= message.whole
-            generation.inbound[neighbour] -= 1
-            if not generation.inbound[neighbour]:
-                self._send(neighbour, Confirm(generation.number))
-                self._awaited = None
-            self._to_examine[vertex] = None
-        elif isinstance(vertex.entry.action, Forward):
-            self._export([Update(vertex, message.register, message.stamp, message.cells, message.replace)])
-        elif isinstance(vertex.entry.action, Import) and any(
-            r.id == message.register for r in vertex.registers
-        ):
-            self._account()
-            register, stamp, cells = message.register, message.stamp, message.cells
-            self._export(self._registers.apply(register, stamp, cells, replace=message.replace))
-
-    # Holding and closing
-
-    def _must_wait(self, vertex: Vertex) -> bool:
-        if not isinstance(vertex.entry.action, Deliver):
-            return self._registers.must_wait(vertex)
-        return self._patience_ticks.get(vertex, 0) > 0 and any(
-            other.is_open and other.generation.number < vertex.generation.number
-            for other in self._same_deliveries(vertex)
-        )
-
-    def _same_deliveries(self, vertex: Vertex) -> list[Vertex]:
-        generations = self._generations_of(vertex.generation.routes.deployment)
-        return [
-            other for g in generations for other in g.vertices if other.entry.action == vertex.entry.action
-        ]
-
-    def _move_on(self, vertex: Vertex) -> None:
-        if vertex.holding and not self._must_wait(vertex):
-            self._traffic.release(vertex)
-            self._sort_output()
-            self._unstamped = self._traffic.moved = True
-        if not vertex.holding:
-            self._patience_ticks.pop(vertex, None)
-        if vertex.has_input or vertex.held:
-            return
-        if isinstance(vertex.entry.action, Export) and self._must_wait(vertex):
-            return
-        if any(outbox.holds_packets_of(vertex.tag) for outbox in self._traffic.waiting.values()):
-            # They may yet need the backups.
-            self._behind_packets[vertex] = None
+            self._closing.receive_close(neighbour, vertex, message)
         else:
-            self._close(vertex)
-
-    def _close(self, vertex: Vertex) -> None:
-        generation, action = vertex.generation, vertex.entry.action
-        if vertex.registers:
-            self._account()
-        if isinstance(action, Export):
-            vertex.whole = self._registers.are_whole(action.registers)
-        elif isinstance(action, Import):
-            self._registers.end_import(vertex)
-        vertex.closed = True
-        self._traffic.loop.set_rule(vertex.tag, None)
-        self._patience_ticks.pop(vertex, None)
-        for hop in vertex.live_hops():
-            self._send(hop.node, Close(generation.number, hop.entry, vertex.whole))
-            generation.outbound[hop.node] -= 1
-        self._wake_waiters(vertex)
-        generation.open_vertices -= 1
-        self._awaited = None
-        if not generation.open_vertices:
-            self._note_change()
-
-    def _wake_waiters(self, vertex: Vertex) -> None:
-        self._behind_packets.pop(vertex, None)
-        is_delivery = isinstance(vertex.entry.action, Deliver)
-        self._examine(self._patience_ticks if is_delivery else self._registers.sharing(vertex))
-
-    def _examine(self, vertices: Iterable[Vertex]) -> None:
-        self._to_examine.update(dict.fromkeys(vertices))
-
-    # Sending
-
-    def _account(self) -> None:
-        """Takes in all that the loop has done: its output, its counts, and its writes to registers."""
-        self._sort_output()
-        for vertex in sorted(self._traffic.collect_counts(), key=lambda v: (v.generation.number, v.tag)):
-            generation, action = vertex.generation, vertex.entry.action
-            reported = len(generation.took_over) + len(generation.incomplete)
-            self._export(self._registers.note_use(vertex, standby=isinstance(action, Run) and action.standby))
-            if len(generation.took_over) + len(generation.incomplete) > reported:
-                self._note_change()
-
-    def _sort_output(self) -> None:
-        self._notices += self._traffic.sort_output()
-
-    def _export(self, updates: Iterable[Update]) -> None:
-        for vertex, register, stamp, cells, replace in updates:
-            if hop := vertex.next_hop(0):
-                self._send(
-                    hop.node, Writes(vertex.generation.number, hop.entry, register, stamp, cells, replace)
-                )
-
-    def _send(self, neighbour: str, message: Message) -> None:
-        self._traffic.outbox(neighbour).items.append(message)
+            self._closing.receive_writes(vertex, message)
 
     def _hang_up(self, neighbour: str) -> None:
         self.end_session(neighbour)
-        self._notices.append(HangUp(neighbour))
+        self._hang_ups.append(HangUp(neighbour))
 
     def _note_change(self) -> None:
         self._awaited = None
-        if Changed() not in self._notices:
-            self._notices.append(Changed())
+        self._closing.changed = True

@@ -42,9 +42,10 @@ class Outbox:
         self.items: deque[Batch | Message] = deque()
         self.packet_bytes = 0
 
-    def put_batch(self, batch: Batch) -> None:
-        self.items.append(batch)
-        self.packet_bytes += len(batch.records)
+    def put(self, item: Batch | Message) -> None:
+        self.items.append(item)
+        if isinstance(item, Batch):
+            self.packet_bytes += len(item.records)
 
     def take(self, credit_bytes: float) -> list[Batch | Message]:
         """From the front, up to the first batch that finds the credit spent."""

@@ -10,6 +10,7 @@ from tasuki.fabric import Port
 from tasuki.forwarding.entries import Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.messages import Message
 from tasuki.forwarding.packets import (
     ORIGIN_BYTES,
     ORIGIN_SHIFT,
@@ -58,15 +59,16 @@ class Traffic:
         self.waiting: dict[str, Outbox] = {}
         self.vertices: dict[int, Vertex] = {}
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        self.moved = False
+        self.for_hosts: list[Delivery | TooBig] = []
+        # Set whenever packets move. One is cleared when counts are read, and the other at each tick.
+        self.uncounted = self.unstamped = False
         self._most_bytes = most_bytes
         self._neighbours = {link: neighbour for neighbour, link in self.links.items()}
         self._held_bytes = 0
 
-    def outbox(self, neighbour: str) -> Outbox:
-        """For putting something in."""
+    def send(self, neighbour: str, item: Batch | Message) -> None:
         outbox = self.waiting[neighbour] = self.outboxes[neighbour]
-        return outbox
+        outbox.put(item)
 
     def open(self, vertex: Vertex) -> None:
         """Sets an entry's rule for its present sources, hops and hold."""
@@ -91,18 +93,19 @@ class Traffic:
         self.open(vertex)
         for batch in self._take_held(vertex):
             self.loop.process(_RELEASED, batch.records)
+            self.uncounted = self.unstamped = True
+        self.sort_output()
 
     def forget(self, vertex: Vertex) -> None:
         self.loop.set_rule(vertex.tag, None)
         self._take_held(vertex)
         del self.vertices[vertex.tag]
 
-    def sort_output(self) -> list[Delivery | TooBig]:
-        """Moves what the loop has put out to outboxes and holds, and gives what is for hosts."""
-        for_hosts: list[Delivery | TooBig] = []
+    def sort_output(self) -> None:
+        """Moves what the loop has put out to outboxes, holds and `for_hosts`."""
         for outlet, records, origins in self.loop.take():
             if outlet < _OWN:
-                self.outbox(self._neighbours[outlet]).put_batch(Batch(records, origins))
+                self.send(self._neighbours[outlet], Batch(records, origins))
                 continue
             vertex, packets = self.vertices[outlet - _OWN], len(origins) // ORIGIN_BYTES
             action = vertex.entry.action
@@ -110,12 +113,11 @@ class Traffic:
                 self._hold(vertex, Batch(records, origins))
             elif isinstance(action, Deliver):
                 self._count_out(vertex.tag, "delivered", packets)
-                for_hosts.append(Delivery(_port(vertex, action.port), records))
+                self.for_hosts.append(Delivery(_port(vertex, action.port), records))
             elif isinstance(action, Ingress):
                 self._count_out(vertex.tag, "too_big", packets)
                 mtu_bytes = vertex.generation.routes.tenant_mtu_bytes
-                for_hosts.append(TooBig(_port(vertex, action.port), records, mtu_bytes))
-        return for_hosts
+                self.for_hosts.append(TooBig(_port(vertex, action.port), records, mtu_bytes))
 
     def collect_counts(self) -> list[Vertex]:
         """Brings counts and balances up to date, and gives the `Run` entries that have run since last."""
@@ -155,9 +157,7 @@ class Traffic:
             self._count_out(vertex.tag, "too_big" if way_out else "no_path", len(packets) - len(fitting))
         if way_out and fitting:
             origins = array("I", [vertex.tag << ORIGIN_SHIFT | way]) * len(fitting)
-            self.outbox(self._neighbours[way_out.outlet]).put_batch(
-                Batch(b"".join(fitting), origins.tobytes())
-            )
+            self.send(self._neighbours[way_out.outlet], Batch(b"".join(fitting), origins.tobytes()))
 
     def _hold(self, vertex: Vertex, batch: Batch) -> None:
         if self._held_bytes + len(batch.records) > MOST_HELD_BYTES:
@@ -172,7 +172,7 @@ class Traffic:
         return held
 
     def _count_out(self, tag: int, reason: str, packets: int) -> None:
-        self.moved = True
+        self.uncounted = True
         if (vertex := self.vertices.get(tag)) is None:
             self.counts[NO_DEPLOYMENT][reason] += packets
         else:

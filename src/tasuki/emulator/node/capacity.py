@@ -1,0 +1,47 @@
+"""How much one direction of a link may carry."""
+
+CATCH_UP_S = 1.0
+QUEUE_S = 0.05
+_SMALLEST_QUEUE_BYTES = 1 << 14
+_UPLINK_QUEUE_BYTES = 64 << 20
+
+
+class Capacity:
+    """No limit, as on an uplink. Only what waits for a silent neighbour is bounded."""
+
+    queue_bytes: float = 0
+
+    def credit_bytes(self, now: float) -> float:
+        return _UPLINK_QUEUE_BYTES
+
+    def spend(self, size_bytes: int) -> None:
+        pass
+
+    def wait_s(self) -> float:
+        """How long until there is credit again."""
+        return 0
+
+
+class TokenBucket(Capacity):
+    """Keeps up to `catch_up_s` of unused capacity.
+
+    A process that is scheduled late sends a burst that real hardware would have spread out. The lull
+    before such a burst has earned the credit for it, so only a lasting overload queues, and then drops.
+    """
+
+    def __init__(self, mbps: float, catch_up_s: float, now: float) -> None:
+        self._bytes_per_s = mbps * 1e6 / 8
+        self._most_bytes = self._credit_bytes = self._bytes_per_s * catch_up_s
+        self._at = now
+        self.queue_bytes = max(self._bytes_per_s * QUEUE_S, _SMALLEST_QUEUE_BYTES)
+
+    def credit_bytes(self, now: float) -> float:
+        self._credit_bytes = min(self._credit_bytes + (now - self._at) * self._bytes_per_s, self._most_bytes)
+        self._at = now
+        return self._credit_bytes
+
+    def spend(self, size_bytes: int) -> None:
+        self._credit_bytes -= size_bytes
+
+    def wait_s(self) -> float:
+        return max(1 - self._credit_bytes, 0) / self._bytes_per_s

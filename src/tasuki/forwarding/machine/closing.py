@@ -1,0 +1,139 @@
+"""The life of an awake entry: holding its packets, passing register writes on, and closing."""
+
+from collections.abc import Iterable
+
+from tasuki.forwarding.entries import Deliver, Export, Forward, Import, Run
+from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.registers import Registers, Update
+from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.messages import Close, Confirm, Writes
+
+# How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
+ORDER_PATIENCE_TICKS = 3
+
+
+class Closing:
+    """Entries are examined only when something that they may wait for has happened.
+
+    `changed` is set whenever some generation's progress changes. Dictionaries stand in for sets of
+    entries, so that a simulation replays exactly.
+    """
+
+    def __init__(self, traffic: Traffic, registers: Registers) -> None:
+        self.changed = False
+        self.to_examine: dict[Vertex, None] = {}
+        self.behind_packets: dict[Vertex, None] = {}
+        self.patience_ticks: dict[Vertex, int] = {}
+        self._traffic = traffic
+        self._registers = registers
+        self._deliveries: dict[Vertex, None] = {}
+
+    def wake(self, generation: Generation) -> None:
+        generation.awake = True
+        for vertex in generation.vertices:
+            action = vertex.entry.action
+            if isinstance(action, Export):
+                self._export(self._registers.begin_export(vertex, action.registers))
+            elif isinstance(action, Deliver):
+                self._deliveries[vertex] = None
+                self.patience_ticks[vertex] = ORDER_PATIENCE_TICKS
+            vertex.holding = isinstance(action, Run | Deliver) and self._must_wait(vertex)
+            self._traffic.open(vertex)
+        self.examine(generation.vertices)
+
+    def examine(self, vertices: Iterable[Vertex]) -> None:
+        self.to_examine.update(dict.fromkeys(vertices))
+
+    def settle(self) -> None:
+        while self.to_examine:
+            vertices, self.to_examine = self.to_examine, {}
+            for vertex in vertices:
+                if vertex.is_open:
+                    self._move_on(vertex)
+
+    def tick(self) -> None:
+        self.patience_ticks = {vertex: left - 1 for vertex, left in self.patience_ticks.items() if left}
+        self.examine(self.patience_ticks)
+
+    def receive_close(self, neighbour: str, vertex: Vertex, close: Close) -> None:
+        generation = vertex.generation
+        vertex.sources.remove(neighbour)
+        vertex.whole |= close.whole
+        generation.inbound[neighbour] -= 1
+        if not generation.inbound[neighbour]:
+            self._traffic.send(neighbour, Confirm(generation.number))
+        self.to_examine[vertex] = None
+
+    def receive_writes(self, vertex: Vertex, writes: Writes) -> None:
+        register, stamp, cells = writes.register, writes.stamp, writes.cells
+        if isinstance(vertex.entry.action, Forward):
+            self._export([Update(vertex, register, stamp, cells, writes.replace)])
+        elif isinstance(vertex.entry.action, Import) and any(r.id == register for r in vertex.registers):
+            self.account()
+            self._export(self._registers.apply(register, stamp, cells, replace=writes.replace))
+
+    def account(self) -> None:
+        """Takes in all that the loop has done: its output, its counts, and its writes to registers."""
+        self._traffic.sort_output()
+        for vertex in sorted(self._traffic.collect_counts(), key=lambda v: (v.generation.number, v.tag)):
+            generation, action = vertex.generation, vertex.entry.action
+            reported = len(generation.took_over) + len(generation.incomplete)
+            self._export(self._registers.note_use(vertex, standby=isinstance(action, Run) and action.standby))
+            self.changed |= len(generation.took_over) + len(generation.incomplete) > reported
+
+    def retire(self, vertex: Vertex) -> None:
+        """Marks an entry closed, and wakes those that waited for it."""
+        vertex.closed = True
+        self.behind_packets.pop(vertex, None)
+        self.patience_ticks.pop(vertex, None)
+        self._deliveries.pop(vertex, None)
+        is_delivery = isinstance(vertex.entry.action, Deliver)
+        self.examine(self.patience_ticks if is_delivery else self._registers.sharing(vertex))
+
+    def _must_wait(self, vertex: Vertex) -> bool:
+        if not isinstance(vertex.entry.action, Deliver):
+            return self._registers.must_wait(vertex)
+        generation = vertex.generation
+        return self.patience_ticks.get(vertex, 0) > 0 and any(
+            other.entry.action == vertex.entry.action
+            and other.generation.routes.deployment == generation.routes.deployment
+            and other.generation.number < generation.number
+            for other in self._deliveries
+        )
+
+    def _move_on(self, vertex: Vertex) -> None:
+        if vertex.holding and not self._must_wait(vertex):
+            self._traffic.release(vertex)
+        if not vertex.holding:
+            self.patience_ticks.pop(vertex, None)
+        if vertex.has_input or vertex.held:
+            return
+        if isinstance(vertex.entry.action, Export) and self._must_wait(vertex):
+            return
+        if any(outbox.holds_packets_of(vertex.tag) for outbox in self._traffic.waiting.values()):
+            # They may yet need the backups, which must stay open for them.
+            self.behind_packets[vertex] = None
+        else:
+            self._close(vertex)
+
+    def _close(self, vertex: Vertex) -> None:
+        generation, action = vertex.generation, vertex.entry.action
+        if vertex.registers:
+            self.account()
+        if isinstance(action, Export):
+            vertex.whole = self._registers.are_whole(action.registers)
+        elif isinstance(action, Import):
+            self._registers.end_import(vertex)
+        self.retire(vertex)
+        self._traffic.loop.set_rule(vertex.tag, None)
+        for hop in vertex.live_hops():
+            self._traffic.send(hop.node, Close(generation.number, hop.entry, vertex.whole))
+            generation.outbound[hop.node] -= 1
+        generation.open_vertices -= 1
+        self.changed |= not generation.open_vertices
+
+    def _export(self, updates: Iterable[Update]) -> None:
+        for vertex, register, stamp, cells, replace in updates:
+            if hop := vertex.next_hop(0):
+                writes = Writes(vertex.generation.number, hop.entry, register, stamp, cells, replace)
+                self._traffic.send(hop.node, writes)
