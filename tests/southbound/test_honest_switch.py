@@ -24,7 +24,7 @@ async def test_reprogramming_an_undrained_switch_loses_packets_and_leaves_it_emp
     await hosts.pass_through(5)
 
     leader.send("s0", reprogram=Pipeline(2, (segment(),)))
-    await until(lambda: any(r and r.reprogramming and r.reprogram_count == 1 for r in leader.history["s0"]))
+    await until(lambda: "s0" in leader["left"].generations[1].cut)
     hosts.send(7)
     await leader.outcome("s0")
     await until(lambda: leader["left"].counts.get("marker", {}).get("no_path") == 7)

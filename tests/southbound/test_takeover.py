@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 
 import pytest
 
@@ -113,3 +114,21 @@ async def test_a_config_is_void_once_its_node_has_rebooted(rig, leader):
     await asyncio.sleep(0.2)
     await leader.configure("s0", boot=leader["s0"].boot, reprogram=None)
     assert (leader["s0"].pipeline, leader["s0"].reprogram_count) == (0, 0)
+
+
+async def test_nodes_end_at_their_latest_config_however_controllers_fail(rig, leader):
+    rng = random.Random(1)
+    await leader.configure("s0", reprogram=Pipeline(1, (segment(),)))
+    forget_history(leader)
+    for generation in range(1, 201):
+        for node, routes in line_routes(generation, bank(generation)).items():
+            leader.send(node, routes=(routes,))
+        await asyncio.sleep(rng.uniform(0, 0.02))
+        if generation % 20 == 0:
+            victim = rng.choice(CONTROLLERS)
+            rig.kill(victim)
+            rig.start(victim)
+    for node in NODES:
+        assert await leader.outcome(node) is None
+        assert set(leader[node].generations) == {200}
+        assert all(a.revision <= b.revision for a, b in itertools.pairwise(leader.history[node]))

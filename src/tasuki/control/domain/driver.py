@@ -45,6 +45,7 @@ class Driver:
         self._routes: dict[int, PackedRoutes] = {}
         self._config_changed = asyncio.Event()
         self._client: NodeClient | None = None
+        self._dialled = asyncio.Event()
         self._outranked = False
 
     def configure(self, config: Configure) -> None:
@@ -54,6 +55,7 @@ class Driver:
         self._config_changed.set()
 
     async def ask(self, query: Query) -> bytes:
+        await self._dialled.wait()
         if self._client is None:
             raise UnavailableError(f"{self._node} cannot be reached.")
         return await self._client.ask(query)
@@ -71,7 +73,9 @@ class Driver:
                     log.info("node unreachable", node=self._node, why=repr(failures.exceptions[0]))
                     self._report(None)
                     said_unreachable = True
-            self._client = None
+            finally:
+                self._client = None
+                self._dialled.set()
             if clock() - dialled_at > _LONGEST_REDIAL_S:
                 wait_s = _FIRST_REDIAL_S
             await asyncio.sleep(wait_s)
@@ -82,6 +86,7 @@ class Driver:
         async with self._around.watchdog.watching() as watch, client.connected():
             await self._hear(client, watch)
             self._client = client
+            self._dialled.set()
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._probe(client, watch))
                 tasks.create_task(self._follow_configs(client))
