@@ -3,7 +3,8 @@
     python -m benchmarks.p4_agreement PROGRAM.json... [--seeds N]
 
 Each program runs twice on simple_switch with drawn entries and packets: as it is, and as we write it.
-One that reads the clock, a queue or a random number has no single answer, and is only run.
+A difference is excused where the program has no single answer: it reads the clock, a queue or a random
+number, or has registers in egress, which simple_switch runs on other threads.
 """
 
 import argparse
@@ -51,7 +52,12 @@ def _has_one_answer(program: p4.Program) -> bool:
     read = {field for node in program.nodes() for field in p4.reads(node, program)}
     varying = {f for name, f in program.aliases.items() if "timestamp" in name or name.startswith("queueing")}
     draws = any(isinstance(s, p4.Random) for node in program.nodes() for s in p4.statements_in(node))
-    return not draws and not read & varying
+    races = any(
+        isinstance(s, p4.WriteRegister | p4.ReadRegister)
+        for n in program.egress.nodes.values()
+        for s in p4.statements_in(n)
+    )
+    return not (draws or races or read & varying)
 
 
 def compare(path: Path, seed: int) -> tuple[str, str, int]:

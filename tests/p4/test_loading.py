@@ -9,7 +9,7 @@ from tasuki.p4 import Assign, Const, Field, op, valid
 from tests.support import samples
 from tests.support.drawing import draw
 from tests.support.mutation import fuzz
-from tests.support.samples import OUT, A, B, frame, out_of, running
+from tests.support.samples import OUT, SCRATCH, A, B, frame, out_of, running
 
 
 def typed(kind, value):
@@ -88,6 +88,30 @@ def test_a_jump_out_of_two_levels_skips_the_rest_of_the_action():
     )
     run = p4.Interpreter(program).process
     assert [out_of(run(1, frame(a=a, b=b))) for a, b in ((0, 0), (1, 0), (1, 1))] == [100, 110, 1]
+
+
+def loop(limit, *inside):
+    """for (scratch = 0; scratch < limit; scratch += 1) { inside; out += scratch; }, from position 2."""
+    return document(
+        primitive("assign", SCRATCH, number(0)),
+        primitive("_jump_if_zero", operation("<", typed("field", SCRATCH), limit), number(5 + len(inside))),
+        *inside,
+        primitive("add_to_field", OUT, SCRATCH),
+        primitive("add_to_field", SCRATCH, number(1)),
+        primitive("_jump", number(1)),
+        add(1000),
+    )
+
+
+def test_a_loop_with_a_constant_bound_is_unrolled_and_may_break_early():
+    leave = primitive("_jump_if_zero", operation("!=", typed("field", SCRATCH), typed("field", A)), number(6))
+    run = p4.Interpreter(p4.load_program(loop(number(5), leave))).process
+    assert [out_of(run(1, frame(a=a))) for a in (0, 3, 9)] == [1000, 1003, 1010]
+
+
+def test_a_loop_that_the_packet_bounds_is_refused():
+    with pytest.raises(UnsupportedError, match="a loop"):
+        p4.load_program(loop(typed("field", A)))
 
 
 def test_a_stack_can_be_read_and_written_by_a_variable_index():

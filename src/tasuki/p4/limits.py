@@ -12,6 +12,15 @@ MAX_STACK_SIZE = 256
 MAX_SIZE = (1 << 31) - 1  # of a table or an array, and the highest priority
 MAX_EXPRESSION_DEPTH = 160
 MAX_IF_DEPTH = 48
+MAX_UNROLLED_STEPS = 1 << 13
+MAX_KEYS = 256  # of one table
+MAX_ACTIONS = 1024  # of one table
+MAX_MATCH_WORDS = 1 << 23  # of all entries together, counting the keys that they leave out
 MAX_PARTS = 2_000_000  # operands and statements, counting what is shared once for each use
 MAX_VALUE_BITS = 1 << 15  # a product or a left shift keeps this many low bits
 MAX_PARSER_STEPS = 1 << 14  # states and their steps for one packet, after which the error is ParserTimeout
+
+
+def words(bits: int) -> int:
+    """What a value of this width counts for against `MAX_PARTS` and `MAX_MATCH_WORDS`."""
+    return 1 + bits // 64

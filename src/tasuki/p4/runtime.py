@@ -11,7 +11,7 @@ import msgspec
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence
 from tasuki.p4.faults import Document, Place, by_name, decode, find, shown, unknown
-from tasuki.p4.limits import MAX_SIZE
+from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE, words
 from tasuki.p4.program import Key, Program, Table
 
 _Value = int | bool | str
@@ -56,6 +56,13 @@ def load_entries(document: Document | None, program: Program) -> Entries:
             if row.table not in tables:
                 raise InputError(f"entry {number}: {unknown('table', row.table, tables)}")
             grouped[row.table].append((number, row))
+        size = sum(
+            len(rows) * words(program.bits(key.field))
+            for name, rows in grouped.items()
+            for key in tables[name].keys
+        )
+        if size > MAX_MATCH_WORDS:
+            raise InputError(f"the entries have more than {MAX_MATCH_WORDS} words of keys")
         loaded = {}
         for name, rows in sorted(grouped.items()):
             with Place("table", name):

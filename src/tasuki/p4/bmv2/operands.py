@@ -26,7 +26,7 @@ from tasuki.p4.expressions import (
 )
 from tasuki.p4.faults import find, hexadecimal, shown, unknown
 from tasuki.p4.hashes import HASHES
-from tasuki.p4.limits import MAX_EXPRESSION_DEPTH, MAX_FIELD_BITS, MAX_HEADER_BITS, MAX_PARTS
+from tasuki.p4.limits import MAX_EXPRESSION_DEPTH, MAX_FIELD_BITS, MAX_HEADER_BITS, MAX_PARTS, words
 from tasuki.p4.program import Array, FieldType, Header
 from tasuki.p4.statements import Calculation, Literal
 
@@ -160,6 +160,7 @@ class Scope:
         inputs: list[Field | Literal] = []
         for part in raw.input:
             if part.type == "hexstr":
+                self.spend(words(part.bitwidth))
                 inputs.append(Literal(hexadecimal(part.value) % (1 << part.bitwidth), part.bitwidth))
             elif part.type == "header":
                 fields = find(self.headers, part.value, "header").all_fields()[:-1]

@@ -10,6 +10,7 @@ from tasuki.p4.bmv2.schema import Operand
 from tasuki.p4.entries import Masked
 from tasuki.p4.expressions import Const, Field, LastField, Lookahead
 from tasuki.p4.faults import Place, by_name, find, hexadecimal, shown
+from tasuki.p4.limits import words
 from tasuki.p4.program import (
     Advance,
     Case,
@@ -47,7 +48,7 @@ def _state(raw: schema.State, scope: Scope) -> ParserState:
         )
     keys = tuple(_key(key, scope) for key in raw.transition_key)
     widths = [_key_bits(key, scope) for key in keys]
-    scope.spend(len(keys) * len(raw.transitions))
+    scope.spend(sum(map(words, widths)) * len(raw.transitions))
     cases, default = [], None
     for transition in raw.transitions:
         if transition.type == "default" or transition.value == "default":

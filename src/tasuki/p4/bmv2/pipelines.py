@@ -5,11 +5,13 @@ from dataclasses import replace
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.bmv2 import schema
+from tasuki.p4.bmv2.jumps import read_body
 from tasuki.p4.bmv2.operands import Scope
-from tasuki.p4.bmv2.primitives import read_body, writable
+from tasuki.p4.bmv2.primitives import writable
 from tasuki.p4.entries import Call, Entry, Masked, Match, Range, by_precedence
 from tasuki.p4.expressions import VALID
 from tasuki.p4.faults import Place, by_name, find, hexadecimal, shown
+from tasuki.p4.limits import MAX_ACTIONS, words
 from tasuki.p4.program import (
     Action,
     ByAction,
@@ -86,6 +88,8 @@ class PipelineReader:
 
     def _table(self, raw: schema.Table, profiles: Mapping[str, schema.Profile]) -> Table:
         ids = raw.action_ids or [find(self._action_ids, name, "action") for name in raw.actions]
+        if len(ids) > MAX_ACTIONS:
+            raise InputError(f"it has more than {MAX_ACTIONS} actions")
         actions = {action_id: self._action(action_id) for action_id in ids}
         by_name(actions.values(), "action")
         keys = tuple(map(self._key, raw.key))
@@ -143,6 +147,7 @@ class PipelineReader:
         self, raw: Sequence[schema.Entry], table: Table, actions: Mapping[int, Action]
     ) -> tuple[Entry, ...]:
         """In the JSON the lower priority wins. In the model the higher does, as in P4Runtime."""
+        self._scope.spend(len(raw) * sum(words(self._scope.type_of(key.field).bits) for key in table.keys))
         rows: dict[tuple[Match, ...], Call] = {}
         for number, entry in sorted(enumerate(raw), key=lambda pair: pair[1].priority):
             with Place("const entry", number):

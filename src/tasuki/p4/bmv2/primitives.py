@@ -1,15 +1,13 @@
-"""Reads an action's primitives as statements, and its jumps as `If`."""
+"""Reads primitives as statements."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from typing import TypeVar
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.bmv2.operands import Indexed, Scope, unwrap
 from tasuki.p4.bmv2.schema import Operand
 from tasuki.p4.expressions import VALID, Const, Expression, Field, LastField, Op, Operator
-from tasuki.p4.faults import Place, find, shown
-from tasuki.p4.limits import MAX_IF_DEPTH
+from tasuki.p4.faults import find, shown
 from tasuki.p4.program import DROP_PORT, STANDARD_METADATA
 from tasuki.p4.statements import (
     Assign,
@@ -44,22 +42,6 @@ _ARITHMETIC: dict[str, Operator] = {
     "add": "+", "subtract": "-", "bit_and": "&", "bit_or": "|", "bit_xor": "^",
     "shift_left": "<<", "shift_right": ">>", "add_to_field": "+", "subtract_from_field": "-",
 }  # fmt: skip
-
-
-def read_body(primitives: Sequence[Operand], scope: Scope) -> Body:
-    steps: list[Body | _Jump] = []
-    sizes = []
-    for position, primitive in enumerate(primitives):
-        before = scope.parts
-        with Place("primitive", position):
-            is_jump = primitive.op in ("_jump", "_jump_if_zero")
-            steps.append(
-                _jump(primitive, position, len(primitives), scope)
-                if is_jump
-                else read_primitive(primitive, scope)
-            )
-        sizes.append(1 + scope.parts - before)
-    return _Structurer(steps, sizes, scope).between(0, len(steps), 0)
 
 
 def read_primitive(raw: Operand, scope: Scope) -> Body:
@@ -115,13 +97,18 @@ def _assign(name: str, given: Parameters, scope: Scope) -> Body:
 
 def _set_validity(name: str, given: Parameters, scope: Scope) -> Body:
     statement = SetValid if name == "add_header" else SetInvalid
-    return _each(scope.header(given[0]), lambda h: () if scope.headers[h].metadata else (statement(h),))
+    headers = scope.header(given[0])
+    scope.spend(len(scope.headers[headers.options[0]].fields))
+    return _each(headers, lambda h: () if scope.headers[h].metadata else (statement(h),))
 
 
 def _copy_header(_: str, given: Parameters, scope: Scope) -> Body:
     targets, sources = scope.header(given[0]), scope.header(given[1])
     _require_alike(targets.options[0], sources.options[0], scope)
     scope.spend(len(targets.options) * len(sources.options) * len(scope.headers[targets.options[0]].fields))
+    first, source = scope.headers[targets.options[0]], sources.options[0]
+    if first.metadata:
+        return tuple(Assign(writable(f, scope), Field(source, f.name)) for f in first.all_fields()[:-1])
     return _each(targets, lambda target: _each(sources, lambda source: (CopyHeader(target, source),)))
 
 
@@ -136,9 +123,7 @@ def _copy_stack(_: str, given: Parameters, scope: Scope) -> Body:
 
 def _require_alike(target: str, source: str, scope: Scope) -> None:
     a, b = scope.headers[target], scope.headers[source]
-    if a.metadata or b.metadata:
-        raise UnsupportedError(f"copying {source!r} to {target!r} whole is not supported for metadata")
-    if list(a.fields.items()) != list(b.fields.items()):
+    if a.metadata != b.metadata or list(a.fields.items()) != list(b.fields.items()):
         raise InputError(f"{target!r} and {source!r} are of different types")
 
 
@@ -214,60 +199,3 @@ _READERS: dict[str, tuple[int, Callable[[str, Parameters, Scope], Body]]] = {
     "drop": (0, lambda *_: (Drop(),)),
     "exit": (0, lambda *_: (Exit(),)),
 }
-
-
-@dataclass(frozen=True, slots=True)
-class _Jump:
-    target: int
-    unless: Expression | None
-
-
-def _jump(raw: Operand, position: int, end: int, scope: Scope) -> _Jump:
-    *condition, last = map(scope.expression, parameters_of(raw, 1 if raw.op == "_jump" else 2))
-    if not isinstance(last, Const):
-        raise InputError("a jump needs a constant target")
-    if last.value <= position:
-        raise UnsupportedError("a loop inside an action is not supported")
-    return _Jump(min(last.value, end), condition[0] if condition else None)
-
-
-class _Structurer:
-    """Turns forward jumps into `If`. Its arms run to the first step that both must reach.
-
-    A jump that leaves several levels at once, as `exit` and `return` do, puts that step late. What the
-    arms share before it is then repeated in both.
-    """
-
-    def __init__(self, steps: Sequence[Body | _Jump], sizes: Sequence[int], scope: Scope) -> None:
-        self._steps, self._sizes, self._scope = steps, sizes, scope
-        self._join = [len(steps)] * len(steps)
-        self._seen: set[int] = set()
-        for position, step in reversed(list(enumerate(steps))):
-            if not isinstance(step, _Jump):
-                self._join[position] = position + 1
-            else:
-                self._join[position] = self._meet(
-                    step.target if step.unless is None else position + 1, step.target
-                )
-
-    def _meet(self, a: int, b: int) -> int:
-        while a != b:
-            self._scope.spend(1)
-            a, b = self._join[min(a, b)], max(a, b)
-        return a
-
-    def between(self, position: int, end: int, depth: int) -> Body:
-        if depth > MAX_IF_DEPTH:
-            raise UnsupportedError(f"jumps nested more than {MAX_IF_DEPTH} deep are not supported")
-        body: list[Statement] = []
-        while position != end:
-            step, join = self._steps[position], self._join[position]
-            self._scope.spend(self._sizes[position] if position in self._seen else 0)
-            self._seen.add(position)
-            if not isinstance(step, _Jump):
-                body += step
-            elif step.unless is not None:
-                arms = [self.between(start, join, depth + 1) for start in (position + 1, step.target)]
-                body.append(If(step.unless, *arms))
-            position = join
-        return tuple(body)

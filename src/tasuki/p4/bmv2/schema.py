@@ -4,7 +4,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
-from tasuki.p4.limits import MAX_FIELD_BITS, MAX_NAME_LENGTH, MAX_SIZE, MAX_STACK_SIZE
+from tasuki.p4.limits import MAX_FIELD_BITS, MAX_KEYS, MAX_NAME_LENGTH, MAX_SIZE, MAX_STACK_SIZE
 
 Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
 Bits = Annotated[int, Meta(ge=0, le=MAX_FIELD_BITS)]
@@ -145,7 +145,7 @@ class Table(Struct):
     name: Name
     next_tables: dict[str, Name | None]
     type: Literal["simple", "indirect", "indirect_ws"] = "simple"
-    key: list[Key] = []
+    key: Annotated[list[Key], Meta(max_length=MAX_KEYS)] = []
     max_size: Size | None = None
     actions: list[Name] = []
     action_ids: list[int] | None = None
