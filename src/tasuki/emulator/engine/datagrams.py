@@ -2,12 +2,14 @@
 
 import contextlib
 import socket
+import struct
 
 from tasuki.emulator.engine import _native
 
 BUFFER_BYTES = 64 << 20
-# Linux's, which the socket module lacks.
-_SO_RCVBUFFORCE, _UDP_GRO = 33, 104
+# Linux's, which the socket module lacks. The ninth word of SO_MEMINFO counts drops.
+_SO_RCVBUFFORCE, _SO_MEMINFO, _UDP_GRO = 33, 55, 104
+_MEMINFO = struct.Struct("32xI")
 
 
 def listening_socket(host: str, port: int) -> socket.socket:
@@ -32,6 +34,16 @@ def connected_socket(address: str) -> socket.socket:
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
     sock.connect(peer)
     return sock
+
+
+def overflow_count(sock: socket.socket) -> int:
+    """How often the kernel had no room for what came, modulo 2**32. A whole train may count as one."""
+    return int(_MEMINFO.unpack(sock.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO.size))[0])
+
+
+def record_starts(records: bytes | bytearray) -> memoryview:
+    """Where each whole record starts, as 32-bit words."""
+    return memoryview(_native.record_starts(records)).cast("I")
 
 
 def receive_datagrams(sock: socket.socket, enough: int) -> tuple[bytes, int]:

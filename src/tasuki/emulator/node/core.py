@@ -14,7 +14,7 @@ from tasuki.emulator.node.poller import Poller
 from tasuki.errors import NotFoundError
 from tasuki.fabric import TAG_BYTES, Fabric
 from tasuki.forwarding import Binding, Changed, HangUp, NodeMachine, NodeRoutes, Progress
-from tasuki.forwarding.packets import Records, Runner, split_records
+from tasuki.forwarding.packets import Loop, Records, Runner, split_records
 from tasuki.wire.directory import Directory
 
 # How far a standby's registers may trail the owner's.
@@ -39,12 +39,13 @@ class Node:
         on_traffic: Callable[[], None] = lambda: None,
         fence_s: float = FENCE_S,
         catch_up_s: float = CATCH_UP_S,
+        new_loop: Callable[[int], Loop] = NativeLoop,
     ) -> None:
         self.name = name
         self._fabric, self._directory = fabric, directory
         self._on_change, self._on_traffic = on_change, on_traffic
         self._fence_s, self._catch_up_s = fence_s, catch_up_s
-        self._machine = NodeMachine(name, fabric, segments=segments, new_cells=Cells, new_loop=NativeLoop)
+        self._machine = NodeMachine(name, fabric, segments=segments, new_cells=Cells, new_loop=new_loop)
         self._hosts: Hosts | None = None
         self._next_tick: asyncio.TimerHandle | None = None
 

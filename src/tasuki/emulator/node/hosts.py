@@ -1,10 +1,15 @@
 """An endpoint's side towards its hosts: VXLAN (RFC 7348), one packet to a datagram."""
 
 import functools
-import socket
 import struct
 
-from tasuki.emulator.engine import connected_socket, listening_socket, receive_datagrams, send_datagrams
+from tasuki.emulator.engine import (
+    connected_socket,
+    listening_socket,
+    overflow_count,
+    receive_datagrams,
+    send_datagrams,
+)
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.fabric import Port
 from tasuki.forwarding import Delivery, NodeMachine, TooBig
@@ -12,9 +17,6 @@ from tasuki.forwarding.packets import VXLAN_HAS_VNI, record, split_records
 from tasuki.wire.directory import Address
 
 _MOST_DATAGRAMS = 2048
-# Linux's, which the socket module lacks. The ninth word of SO_MEMINFO counts drops.
-_SO_MEMINFO = 55
-_MEMINFO = struct.Struct("32xI")
 
 _socket_to = functools.lru_cache(maxsize=256)(connected_socket)
 
@@ -39,7 +41,7 @@ class Hosts:
 
     def count_overflow(self) -> None:
         """Counts the datagrams for which the kernel had no room. Nobody knows whose they were."""
-        (total,) = _MEMINFO.unpack(self.socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO.size))
+        total = overflow_count(self.socket)
         if total != self._overflowed:
             self._machine.count_stray("endpoint_overload", (total - self._overflowed) % (1 << 32))
             self._overflowed = total
