@@ -6,11 +6,14 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.cluster import Role, drafting, running_machine
+from tasuki.cluster import Role, running_machine
 from tasuki.cluster.etcd import find_etcd
-from tasuki.cluster.machines import Authority
-from tasuki.cluster.ports import LOOPBACK, PortClaims
+from tasuki.cluster.layout import drafting
+from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.cluster.layout.machines import Authority
+from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
 from tasuki.errors import UnavailableError
+from tasuki.store.etcd_rpc import EtcdConnection, messages
 from tasuki.workload import clos
 
 MEMBERS = ("store-0", "store-1", "store-2")
@@ -43,3 +46,15 @@ async def once_available(attempt):
             return await attempt()
         except UnavailableError:
             await asyncio.sleep(0.05)
+
+
+def connect(cluster, member):
+    blueprint = Blueprint.read(cluster.state.blueprint_file)
+    return closing(EtcdConnection(str(blueprint.address(member, "client")), blueprint.tls(cluster.state)))
+
+
+async def read_from(cluster, member, key):
+    with connect(cluster, member) as connection:
+        request = messages.RangeRequest(key=f"tasuki/{key}".encode())
+        reply = await once_available(lambda: connection.call("KV/Range", request, timeout_s=1))
+    return reply.kvs[0].value if reply.kvs else None

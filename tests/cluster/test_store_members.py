@@ -4,19 +4,25 @@ import itertools
 import shutil
 import signal
 import ssl
-from contextlib import closing
 
 import httpx
 import pytest
 
-from tasuki.cluster.blueprint import Blueprint
 from tasuki.cluster.etcd.admission import Standing, may_vote
 from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
+from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.errors import UnavailableError
 from tasuki.store import Timing, campaign, open_store
-from tasuki.store.etcd_rpc import EtcdConnection, messages
+from tasuki.store.etcd_rpc import messages
 from tasuki.store.interface import KeyRange, Write
-from tests.cluster.store_members import MEMBERS, members_file, once_available, running_members
+from tests.cluster.store_members import (
+    MEMBERS,
+    connect,
+    members_file,
+    once_available,
+    read_from,
+    running_members,
+)
 
 A, B, C = MEMBERS
 
@@ -27,18 +33,6 @@ pytestmark = pytest.mark.timeout(120)
 def file(tmp_path):
     with members_file(tmp_path) as path:
         yield path
-
-
-def connect(cluster, member):
-    blueprint = Blueprint.read(cluster.state.blueprint_file)
-    return closing(EtcdConnection(str(blueprint.address(member, "client")), blueprint.tls(cluster.state)))
-
-
-async def read_from(cluster, member, key):
-    with connect(cluster, member) as connection:
-        request = messages.RangeRequest(key=f"tasuki/{key}".encode())
-        reply = await once_available(lambda: connection.call("KV/Range", request, timeout_s=1))
-    return reply.kvs[0].value if reply.kvs else None
 
 
 async def acknowledge(cluster, key):

@@ -1,4 +1,4 @@
-"""Commands that run a cluster: `up`, `node`, `cluster` and `store`."""
+"""Commands that run a cluster: `up`, `node`, `fabric apply`, `cluster` and `store`."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -6,12 +6,13 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 if TYPE_CHECKING:
-    from tasuki.cluster.blueprint import Blueprint
+    from tasuki.cluster.layout.blueprint import Blueprint
 
 PANEL = "Run a cluster"
 
 app = typer.Typer()
 node_app = typer.Typer(no_args_is_help=True, help="Start and stop single processes on this machine.")
+fabric_app = typer.Typer(no_args_is_help=True, help="Make fabrics, and grow the running one.")
 cluster_app = typer.Typer(no_args_is_help=True, help="Prepare a cluster of several machines.")
 store_app = typer.Typer(no_args_is_help=True, help="Back up and restore what was acknowledged.")
 
@@ -42,8 +43,9 @@ def up(
       tasuki up --cluster kestrel.cluster --machine a --state /var/lib/tasuki
     """
     from tasuki.cluster import StateFolder
-    from tasuki.cluster.blueprint import Blueprint
-    from tasuki.cluster.up import Conduct, up_alone, up_as
+    from tasuki.cluster.layout.blueprint import Blueprint
+    from tasuki.cluster.service import Conduct
+    from tasuki.cluster.up import up_alone, up_as
     from tasuki.fabric import load_fabric
     from tasuki.logs import configure_logging
 
@@ -97,6 +99,26 @@ def stop(name: ProcessName, state: State) -> None:
     ask(StateFolder(state), StopProcess(name))
 
 
+@fabric_app.command()
+def apply(
+    fabric: Annotated[Path, typer.Argument(help="The whole new fabric, as JSON or YAML.", dir_okay=False)],
+    state: State,
+) -> None:
+    """Add switches, endpoints and links to the running cluster. Traffic flows on; the API pauses briefly.
+
+    Example:
+      tasuki fabric apply larger.json --state run
+    """
+    from tasuki.cluster import Role, RunningCluster
+    from tasuki.fabric import load_fabric
+
+    cluster = RunningCluster(state)
+    before = cluster.processes()
+    cluster.grow(load_fabric(fabric.read_bytes()))
+    added = cluster.processes(Role.SWITCH, Role.ENDPOINT).keys() - before.keys()
+    typer.echo(f"The cluster runs {fabric}, with {len(added)} new nodes.")
+
+
 @cluster_app.command()
 def init(
     fabric: Annotated[Path, typer.Argument(help="The fabric, as JSON or YAML.", dir_okay=False)],
@@ -119,8 +141,8 @@ def init(
     Example:
       tasuki cluster init fabric.json --out kestrel.cluster --machine a=host-a --machine b=host-b
     """
-    from tasuki.cluster.blueprint import LOOPBACK_ONLY
-    from tasuki.cluster.machines import draft_cluster
+    from tasuki.cluster.layout.blueprint import LOOPBACK_ONLY
+    from tasuki.cluster.layout.machines import draft_cluster
     from tasuki.errors import ConflictError
     from tasuki.fabric import load_fabric
 
@@ -174,7 +196,7 @@ def _transfer(file: Path, state: Path, *, restoring: bool) -> None:
 
     from tasuki import store
     from tasuki.cluster import StateFolder
-    from tasuki.cluster.blueprint import Blueprint
+    from tasuki.cluster.layout.blueprint import Blueprint
     from tasuki.errors import NotFoundError
 
     folder = StateFolder(state)

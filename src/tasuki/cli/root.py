@@ -16,6 +16,7 @@ app = typer.Typer(
 )
 app.add_typer(cluster.app)
 app.add_typer(cluster.node_app, name="node", rich_help_panel=cluster.PANEL)
+app.add_typer(cluster.fabric_app, name="fabric", rich_help_panel=cluster.PANEL)
 app.add_typer(cluster.cluster_app, name="cluster", rich_help_panel=cluster.PANEL)
 app.add_typer(cluster.store_app, name="store", rich_help_panel=cluster.PANEL)
 

@@ -1,7 +1,7 @@
 """Starts and supervises processes, on one machine or several.
 
-`blueprint` says what runs where, and `drafting` makes one. On each machine a `supervisor` runs that
-machine's share, through a `nursery` that forks them. `etcd` decides when a store member may vote.
+`layout` says what runs where. On each machine, `up` runs a `service` that keeps that machine's share of
+the `processes` alive, and answers `requests`. `etcd` decides when a store member may vote.
 
 Only the light parts are exported here, since `tasuki node start` imports this package.
 """

@@ -20,7 +20,11 @@ class StopProcess(msgspec.Struct, frozen=True, tag=True):
     name: str
 
 
-Request = StartProcess | StopProcess
+class GrowFabric(msgspec.Struct, frozen=True, tag=True):
+    document: bytes
+
+
+Request = StartProcess | StopProcess | GrowFabric
 
 
 class Reply(msgspec.Struct, frozen=True):

@@ -2,8 +2,9 @@
 
 import fcntl
 import os
+import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
@@ -12,6 +13,8 @@ from urllib.parse import quote
 import msgspec
 
 from tasuki.errors import ConflictError, NotFoundError
+
+_LONGEST_LOG_BYTES = 32 << 20
 
 
 class Role(StrEnum):
@@ -58,6 +61,16 @@ class StateFolder:
 
     def log_file(self, name: str) -> Path:
         return self.path / "logs" / f"{quote(name, safe='')}.log"
+
+    def trim_logs(self) -> None:
+        """Writers keep their logs open, so a long one is copied to NAME.old and emptied in place."""
+        for log in self.path.glob("logs/*.log"):
+            with suppress(OSError):
+                if log.stat().st_size > _LONGEST_LOG_BYTES:
+                    try:
+                        shutil.copyfile(log, log.with_suffix(".old"))
+                    finally:
+                        os.truncate(log, 0)
 
     def disk(self, name: str) -> Path:
         """Only store members keep anything."""

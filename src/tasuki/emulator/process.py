@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import signal
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 import uvloop
 
@@ -16,33 +17,48 @@ from tasuki.wire.directory import Directory
 # While a bank loads, the packet loop waits this long for the interpreter after each system call.
 _THREAD_SWITCH_INTERVAL_S = 0.0002
 
+Reread = Callable[[], tuple[Fabric, Directory]]
+"""Called on SIGHUP, which says that the fabric has grown and this node has gained links."""
 
-def run_switch(name: str, fabric: Fabric, directory: Directory, *, fence_s: float = FENCE_S) -> None:
+
+def run_switch(
+    name: str, fabric: Fabric, directory: Directory, *, fence_s: float = FENCE_S, reread: Reread | None = None
+) -> None:
     """Starts empty, and runs until it is killed. A neighbour silent for `fence_s` counts as dead."""
     if name not in fabric.switches:
         raise NotFoundError(f"The fabric has no switch named {name}.")
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, reread))
 
 
-def run_endpoint(name: str, fabric: Fabric, directory: Directory, *, fence_s: float = FENCE_S) -> None:
+def run_endpoint(
+    name: str, fabric: Fabric, directory: Directory, *, fence_s: float = FENCE_S, reread: Reread | None = None
+) -> None:
     """As `run_switch`."""
     if name not in fabric.endpoints:
         raise NotFoundError(f"The fabric has no endpoint named {name}.")
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, reread))
 
 
 @contextlib.asynccontextmanager
 async def serving(
     name: str, fabric: Fabric, directory: Directory, *, fence_s: float = FENCE_S
-) -> AsyncIterator[None]:
+) -> AsyncIterator[Device]:
     """One node, in the running event loop."""
     with contextlib.closing(Device(name, fabric, directory, fence_s=fence_s)) as device:
         await device.node.start()
         async with P4RuntimeServer(device, directory).listening():
-            yield
+            yield device
 
 
-async def _serve_for_ever(name: str, fabric: Fabric, directory: Directory, fence_s: float) -> None:
-    async with serving(name, fabric, directory, fence_s=fence_s):
-        await asyncio.Event().wait()
+async def _serve_for_ever(
+    name: str, fabric: Fabric, directory: Directory, fence_s: float, reread: Reread | None
+) -> None:
+    grown = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, grown.set)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # a parent may hold it back until now
+    async with serving(name, fabric, directory, fence_s=fence_s) as device:
+        while await grown.wait():
+            grown.clear()
+            if reread:
+                device.add_links(*await asyncio.to_thread(reread))

@@ -12,9 +12,9 @@ from typing import Any
 import msgspec
 import structlog
 
-from tasuki.cluster.blueprint import Blueprint
 from tasuki.cluster.etcd.admission import Standing, may_vote
 from tasuki.cluster.etcd.wal import log_files, log_position
+from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.state import Role, StateFolder, replace_file
 from tasuki.errors import TasukiError, UnavailableError
 from tasuki.store.etcd_rpc import EtcdConnection, messages

@@ -1,1 +1,1 @@
-"""The `nursery` forks every process, `children` drives it, and `roles` is what each one runs."""
+"""The `supervisor` decides what to start, and the `nursery` forks it. `roles` is what each one runs."""

@@ -5,6 +5,7 @@ import signal
 import msgspec
 
 RELEASE_SIGNAL = signal.SIGUSR1
+GROWN_SIGNAL = signal.SIGHUP
 
 
 class Spawn(msgspec.Struct, frozen=True):

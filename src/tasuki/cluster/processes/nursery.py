@@ -21,12 +21,19 @@ from typing import NoReturn
 
 import msgspec
 
-from tasuki.cluster.processes.messages import RELEASE_SIGNAL, Event, Exited, NotStarted, Spawn, Started
+from tasuki.cluster.processes.messages import (
+    GROWN_SIGNAL,
+    RELEASE_SIGNAL,
+    Event,
+    Exited,
+    NotStarted,
+    Spawn,
+    Started,
+)
 from tasuki.cluster.processes.roles import NodeRunner
 from tasuki.cluster.state import StateFolder
 
 _GRACE_S = 2.0
-_LONGEST_LOG_BYTES = 32 << 20
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
 _prctl = ctypes.CDLL(None).prctl
 
@@ -41,7 +48,8 @@ class Nursery:
 
     def serve(self) -> None:
         _prctl(_PR_SET_CHILD_SUBREAPER, 1)
-        signal.pthread_sigmask(signal.SIG_BLOCK, [RELEASE_SIGNAL])
+        # Children inherit the mask, so these two wait until the child is ready for them.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [RELEASE_SIGNAL, GROWN_SIGNAL])
         signal.signal(signal.SIGCHLD, lambda *_: None)
         signal.set_wakeup_fd(self._wake, warn_on_full_buffer=False)
         try:
@@ -82,8 +90,8 @@ class Nursery:
             self._detach(request.name)
             if request.held:
                 signal.sigwait([RELEASE_SIGNAL])
-            signal.pthread_sigmask(signal.SIG_UNBLOCK, [RELEASE_SIGNAL])
             if request.command:
+                signal.pthread_sigmask(signal.SIG_SETMASK, [])
                 os.execv(request.command[0], request.command)
             gc.enable()
             self._nodes.run(request.name)
@@ -142,8 +150,6 @@ def _signal_group(pid: int, number: int) -> None:
 
 def _open_log(path: Path) -> int:
     try:
-        if path.exists() and path.stat().st_size > _LONGEST_LOG_BYTES:
-            path.replace(path.with_suffix(".old"))
         return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
     except OSError:
         return os.open(os.devnull, os.O_WRONLY)  # a full disk must not keep a switch down

@@ -9,10 +9,11 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from tasuki.cluster.blueprint import Blueprint
+from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.state import Role, StateFolder
-from tasuki.fabric import load_fabric
+from tasuki.fabric import Fabric, load_fabric
 from tasuki.logs import configure_logging
+from tasuki.wire.directory import Directory
 
 
 class NodeRunner:
@@ -29,18 +30,21 @@ class NodeRunner:
             return
         from tasuki.emulator import run_endpoint, run_switch
 
-        blueprint = Blueprint.read(self._state.blueprint_file)
-        fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(self._state)
-        _ = fabric.neighbours, fabric.capacity_mbps  # cached once here, and not in every node
-        self._runs = {
-            name: partial(run_switch if name in fabric.switches else run_endpoint, name, fabric, directory)
-            for name in directory.nodes
-        }
+        fabric, directory = self._read()
+        for name in directory.nodes:
+            run = run_switch if name in fabric.switches else run_endpoint
+            self._runs[name] = partial(run, name, fabric, directory, reread=self._read)
         self._read_at_ns = written_at_ns
 
     def run(self, name: str) -> None:
         configure_logging(name)
         self._runs[name]()
+
+    def _read(self) -> tuple[Fabric, Directory]:
+        blueprint = Blueprint.read(self._state.blueprint_file)
+        fabric = load_fabric(blueprint.fabric)
+        _ = fabric.neighbours, fabric.capacity_mbps  # cached once here, and not in every node
+        return fabric, blueprint.directory(self._state)
 
 
 def control_command(state: StateFolder, name: str) -> tuple[str, ...]:

@@ -60,6 +60,10 @@ class Device:
         self._reprogram_count = 0
         self._idle_counters: dict[str, Counters] = {}
 
+    def add_links(self, fabric: Fabric, directory: Directory) -> None:
+        self._neighbours = fabric.neighbours[self.name]
+        self.node.add_links(fabric, directory)
+
     async def inventory(self) -> Inventory:
         async with self._changing:
             await self._in_service()

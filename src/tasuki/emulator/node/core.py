@@ -75,6 +75,11 @@ class Node:
         if self._hosts:
             self._hosts.socket.close()
 
+    def add_links(self, fabric: Fabric, directory: Directory) -> None:
+        """Takes on the links that it has gained in a larger fabric, while traffic flows."""
+        self._machine.add_links(fabric)
+        self._links.add_links(fabric, directory)
+
     def install(self, routes: NodeRoutes) -> None:
         """Raises InputError, and changes nothing, if the routes cannot be followed here."""
         self._machine.install(routes)

@@ -45,14 +45,10 @@ class Links:
         """`pump` is called after events that did not come through the poller."""
         self.in_service = True
         self.by_neighbour: dict[str, Link] = {}
-        for neighbour in fabric.neighbours[name]:
-            mbps = fabric.capacity_mbps.get((name, neighbour))
-            capacity = Capacity() if mbps is None else TokenBucket(mbps, catch_up_s, time.monotonic())
-            self.by_neighbour[neighbour] = Link(neighbour, machine, poller, capacity, fence_s)
         self._name, self._machine, self._poller, self._pump = name, machine, poller, pump
-        self._fence_s = fence_s
+        self._fence_s, self._catch_up_s = fence_s, catch_up_s
         self._loop = asyncio.get_running_loop()
-        self._handshake = Handshake(name, fabric.neighbours[name], directory)
+        self.add_links(fabric, directory)
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._answers: set[asyncio.Task[None]] = set()
         self._next_check: asyncio.TimerHandle | None = None
@@ -60,6 +56,17 @@ class Links:
         self._listeners = listen(directory.nodes[name].link)
         for listener in self._listeners:
             self._loop.add_reader(listener, self._accept, listener)
+
+    def add_links(self, fabric: Fabric, directory: Directory) -> None:
+        self._handshake = Handshake(self._name, fabric.neighbours[self._name], directory)
+        for neighbour in fabric.neighbours[self._name]:
+            if neighbour not in self.by_neighbour:
+                mbps = fabric.capacity_mbps.get((self._name, neighbour))
+                capacity = (
+                    Capacity() if mbps is None else TokenBucket(mbps, self._catch_up_s, time.monotonic())
+                )
+                link = Link(neighbour, self._machine, self._poller, capacity, self._fence_s)
+                self.by_neighbour[neighbour] = link
 
     def close(self) -> None:
         for listener in self._listeners:

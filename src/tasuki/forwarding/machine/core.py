@@ -52,18 +52,22 @@ class NodeMachine:
         self._name = name
         self._segments = segments
         self._registers = Registers(new_cells)
-        limited = fabric.capacity_mbps
-        most_bytes = {
-            neighbour: fabric.mtu_bytes - TAG_BYTES if (name, neighbour) in limited else LARGEST_PACKET_BYTES
-            for neighbour in fabric.neighbours[name]
-        }
-        self._traffic = Traffic(new_loop(fabric.metadata_budget_bytes), most_bytes)
+        self._traffic = Traffic(new_loop(fabric.metadata_budget_bytes))
+        self.add_links(fabric)
         self._generations: dict[int, Generation] = {}
         self._committed: dict[str, int] = {}
         self._offered: defaultdict[str, set[int]] = defaultdict(set)
         self._closing = Closing(self._traffic, self._registers)
         self._hang_ups: list[HangUp] = []
         self._awaited: frozenset[str] | None = None
+
+    def add_links(self, fabric: Fabric) -> None:
+        """Takes on the links that this node has gained. Those that it had are not disturbed."""
+        for neighbour in fabric.neighbours[self._name]:
+            limited = (self._name, neighbour) in fabric.capacity_mbps
+            self._traffic.add_link(
+                neighbour, fabric.mtu_bytes - TAG_BYTES if limited else LARGEST_PACKET_BYTES
+            )
 
     # From the controller
 

@@ -2,7 +2,6 @@
 
 from array import array
 from collections import Counter, defaultdict
-from collections.abc import Mapping
 from dataclasses import dataclass
 from itertools import accumulate
 
@@ -51,10 +50,9 @@ class TooBig:
 
 
 class Traffic:
-    def __init__(self, loop: Loop, most_bytes: Mapping[str, int]) -> None:
-        """`most_bytes` gives the largest packet that each neighbour's link takes, less the tag."""
+    def __init__(self, loop: Loop) -> None:
         self.loop = loop
-        self.links = {neighbour: _RELEASED + 1 + i for i, neighbour in enumerate(most_bytes)}
+        self.links: dict[str, int] = {}
         self.outboxes: defaultdict[str, Outbox] = defaultdict(Outbox)
         self.waiting: dict[str, Outbox] = {}
         self.vertices: dict[int, Vertex] = {}
@@ -62,9 +60,14 @@ class Traffic:
         self.for_hosts: list[Delivery | TooBig] = []
         # Set whenever packets move. One is cleared when counts are read, and the other at each tick.
         self.uncounted = self.unstamped = False
-        self._most_bytes = most_bytes
-        self._neighbours = {link: neighbour for neighbour, link in self.links.items()}
+        self._most_bytes: dict[str, int] = {}
+        self._neighbours: dict[int, str] = {}
         self._held_bytes = 0
+
+    def add_link(self, neighbour: str, most_bytes: int) -> None:
+        """`most_bytes` is the largest packet that the link takes, less the tag."""
+        link = self.links.setdefault(neighbour, _RELEASED + 1 + len(self.links))
+        self._neighbours[link], self._most_bytes[neighbour] = neighbour, most_bytes
 
     def send(self, neighbour: str, item: Batch | Message) -> None:
         outbox = self.waiting[neighbour] = self.outboxes[neighbour]

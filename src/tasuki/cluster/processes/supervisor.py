@@ -6,15 +6,15 @@ import shutil
 import signal
 import time
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
 import structlog
 
-from tasuki.cluster.blueprint import Blueprint
+from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.processes.children import Child, Children
-from tasuki.cluster.processes.messages import RELEASE_SIGNAL, Spawn
+from tasuki.cluster.processes.messages import GROWN_SIGNAL, RELEASE_SIGNAL, Spawn
 from tasuki.cluster.processes.roles import control_command
 from tasuki.cluster.state import ClusterInfo, ProcessInfo, Role, StateFolder
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
@@ -45,7 +45,8 @@ class Supervisor:
         restart: bool,
     ) -> None:
         self.first_death: asyncio.Future[str] = asyncio.get_running_loop().create_future()
-        self._blueprint = blueprint
+        self.blueprint = blueprint
+        self._machine = machine
         self._share = blueprint.share(machine)
         self._state = state
         self._children = children
@@ -58,7 +59,9 @@ class Supervisor:
         self._announced = False
 
     async def start_all(self) -> None:
-        order = sorted(self._share, key=lambda name: list(Role).index(self._share[name].role))
+        """Those that have never run."""
+        missing = [name for name in self._share if name not in self._latest]
+        order = sorted(missing, key=lambda name: list(Role).index(self._share[name].role))
         await asyncio.gather(*map(self.start, order))
 
     async def start(self, name: str, *, wipe: bool = False, trust_disk: bool = False) -> None:
@@ -85,6 +88,21 @@ class Supervisor:
             if child := self._latest.get(name):
                 child.signal(signal.SIGKILL)
                 await child.wait()
+
+    async def adopt(self, blueprint: Blueprint, rewired: Iterable[str]) -> None:
+        """Take on a larger blueprint, in which the `rewired` nodes have gained links.
+
+        The control plane learns of it by a restart, which it must survive at any moment anyway.
+        """
+        blueprint.install(self._state, self._machine)
+        self.blueprint, self._share = blueprint, blueprint.share(self._machine)
+        control = [*blueprint.names(Role.ORCHESTRATOR), *blueprint.names(Role.CONTROLLER)]
+        control = [name for name in control if name in self._latest and self._latest[name].running]
+        for name in rewired:
+            async with self._turns[name]:
+                self._latest[name].signal(GROWN_SIGNAL)
+        await asyncio.gather(*map(self.stop, control))
+        await asyncio.gather(self.start_all(), *map(self.start, control))
 
     def announce(self) -> None:
         """Write `cluster.json`, now and after every change."""
@@ -137,11 +155,11 @@ class Supervisor:
             ProcessInfo(self._share[name].role, name, child.pid, child.running)
             for name, child in self._latest.items()
         )
-        tls = self._blueprint.tls(self._state)
+        tls = self.blueprint.tls(self._state)
         authority = str(tls.authority) if tls else None
         try:
             self._state.write_info(
-                ClusterInfo(self._blueprint.api_urls(), self._blueprint.operator_token, processes, authority)
+                ClusterInfo(self.blueprint.api_urls(), self.blueprint.operator_token, processes, authority)
             )
         except OSError as error:
             log.error("cluster.json is out of date", error=str(error))
@@ -149,7 +167,7 @@ class Supervisor:
     def _check_name(self, name: str) -> None:
         if name in self._share:
             return
-        if process := self._blueprint.processes.get(name):
+        if process := self.blueprint.processes.get(name):
             raise NotFoundError(f"{name} runs on machine {process.machine}: ask there.")
         nearest = difflib.get_close_matches(name, self._share, n=1)
         raise NotFoundError(f"No process is named {name}." + "".join(f" Did you mean {n}?" for n in nearest))

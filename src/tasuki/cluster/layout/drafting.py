@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import msgspec
 
-from tasuki.cluster.blueprint import LOOPBACK_ONLY, PORTS_OF, Blueprint, Machine, Process
+from tasuki.cluster.layout.blueprint import LOOPBACK_ONLY, PORTS_OF, Blueprint, Machine, Process
 from tasuki.cluster.state import Role
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric, dump_fabric
@@ -71,6 +71,22 @@ def with_nodes(
                 load[machine] += 1
                 _add(processes, name, role, load.total(), machine, take_port)
     return replace(blueprint, processes=processes, fabric=msgspec.json.decode(dump_fabric(fabric)))
+
+
+def first_loss(old: Fabric, new: Fabric) -> str | None:
+    """Something of `old` that `new` lacks or has changed. None if `new` only adds to it."""
+    if (old.metadata_budget_bytes, old.mtu_bytes) != (new.metadata_budget_bytes, new.mtu_bytes):
+        return "the metadata budget or the MTU"
+    for name, switch in old.switches.items():
+        if new.switches.get(name) != switch:
+            return f"switch {name}"
+    for (a, b), mbps in old.capacity_mbps.items():
+        if new.capacity_mbps.get((a, b)) != mbps:
+            return f"the link between {a} and {b}"
+    for name, endpoint in old.endpoints.items():
+        if name not in new.endpoints or not set(endpoint.switches) <= set(new.endpoints[name].switches):
+            return f"endpoint {name}"
+    return None
 
 
 def _domains(fabric: Fabric) -> list[list[str]]:

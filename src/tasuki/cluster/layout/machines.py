@@ -11,8 +11,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from tasuki.cluster import drafting
-from tasuki.cluster.blueprint import LOOPBACK_ONLY, Blueprint, Machine
+from tasuki.cluster.layout import drafting
+from tasuki.cluster.layout.blueprint import LOOPBACK_ONLY, Blueprint, Machine
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric
 

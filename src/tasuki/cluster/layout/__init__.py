@@ -1,0 +1,1 @@
+"""What runs where: the `blueprint`, how one is drafted, and its ports and certificates."""

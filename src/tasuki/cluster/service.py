@@ -1,0 +1,186 @@
+"""The supervisor's process: it starts a machine's share, answers the operator, and stops when told."""
+
+import asyncio
+import signal
+import ssl
+import sys
+from collections.abc import Callable
+from contextlib import AsyncExitStack, closing, suppress
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+import httpx
+import msgspec
+
+from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.cluster.processes.children import open_nursery
+from tasuki.cluster.processes.supervisor import Supervisor
+from tasuki.cluster.requests import GrowFabric, Reply, Request, StartProcess, StopProcess
+from tasuki.cluster.state import Role, StateFolder
+from tasuki.errors import ConflictError, TasukiError, UnavailableError
+from tasuki.fabric import Fabric, load_fabric
+
+if TYPE_CHECKING:
+    from tasuki.cluster.etcd import Member
+
+_POLL_S = 0.1
+_GROWTH_TIMEOUT_S = 120.0
+_TRIM_LOGS_EVERY_S = 60.0
+_LOG_TAIL_LINES = 12
+
+Fit = Callable[[Blueprint, Fabric], Blueprint]
+"""Extends a blueprint to a larger fabric."""
+
+
+@dataclass(frozen=True, slots=True)
+class Conduct:
+    """`on_ready` is called once a leader has heard of every node."""
+
+    restart: bool
+    stop_with_stdin: bool
+    on_ready: Callable[[Blueprint], None]
+
+
+class Service:
+    _supervisor: Supervisor
+
+    def __init__(self, machine: str, state: StateFolder, conduct: Conduct, fit: Fit | None) -> None:
+        self._machine = machine
+        self._state = state
+        self._conduct = conduct
+        self._fit = fit
+        self._growing = asyncio.Lock()
+
+    def run(self, blueprint: Blueprint) -> None:
+        members = _members(blueprint, self._machine, self._state)
+        blueprint.install(self._state, self._machine)
+        try:
+            with suppress(asyncio.CancelledError):
+                asyncio.run(self._serve(blueprint, members))
+        except* (TasukiError, OSError) as errors:
+            raise errors.exceptions[0] from None
+
+    async def _serve(self, blueprint: Blueprint, members: dict[str, "Member"]) -> None:
+        _stop_when_told(self._conduct)
+        async with AsyncExitStack() as stack:
+            children = await stack.enter_async_context(open_nursery(self._state))
+            for member in members.values():
+                stack.callback((await member.bear_witness()).close)
+            tasks = await stack.enter_async_context(asyncio.TaskGroup())
+            tasks.create_task(children.follow())
+            self._supervisor = Supervisor(
+                blueprint,
+                self._machine,
+                self._state,
+                children=children,
+                members=members,
+                tasks=tasks,
+                restart=self._conduct.restart,
+            )
+            await self._supervisor.start_all()
+            with self._state.socket_path() as path:
+                stack.callback((await asyncio.start_unix_server(self._answer, path)).close)
+            await self._announce(blueprint, tasks.create_task(_wait_until_ready(blueprint, self._state)))
+            while True:
+                await asyncio.to_thread(self._state.trim_logs)
+                await asyncio.sleep(_TRIM_LOGS_EVERY_S)
+
+    async def _announce(self, blueprint: Blueprint, ready: asyncio.Task[None]) -> None:
+        """Among several machines, the others may start much later, so `cluster.json` does not wait."""
+        if len(blueprint.machines) == 1:
+            outcomes: list[asyncio.Future[Any]] = [ready, self._supervisor.first_death]
+            await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
+            if not ready.done():
+                raise TasukiError(_obituary(self._state, self._supervisor.first_death.result()))
+        self._supervisor.announce()
+        await ready
+        self._conduct.on_ready(blueprint)
+
+    async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        reply = Reply()
+        with closing(writer):
+            try:
+                match msgspec.json.decode(await reader.read(), type=Request):
+                    case StartProcess(name, wipe, trust_disk):
+                        await self._supervisor.start(name, wipe=wipe, trust_disk=trust_disk)
+                    case StopProcess(name):
+                        await self._supervisor.stop(name)
+                    case GrowFabric(document):
+                        async with self._growing:
+                            await self._grow(load_fabric(document))
+            except (TasukiError, OSError, msgspec.DecodeError) as error:
+                reply = Reply(str(error))
+            writer.write(msgspec.json.encode(reply))
+
+    async def _grow(self, fabric: Fabric) -> None:
+        if self._fit is None:
+            raise ConflictError(
+                "The fabric of a cluster file cannot grow while it runs: see docs/operating.md."
+            )
+        old = load_fabric(self._supervisor.blueprint.fabric)
+        if fabric == old:
+            return
+        blueprint = self._fit(self._supervisor.blueprint, fabric)
+        rewired = [name for name, had in old.neighbours.items() if len(fabric.neighbours[name]) > len(had)]
+        await self._supervisor.adopt(blueprint, rewired)
+        try:
+            await asyncio.wait_for(_wait_for(any, "readyz", blueprint, self._state), _GROWTH_TIMEOUT_S)
+        except TimeoutError:
+            raise UnavailableError(
+                "The fabric has grown, but no orchestrator has taken the lead yet."
+            ) from None
+
+
+def _members(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[str, "Member"]:
+    names = [name for name, process in blueprint.share(machine).items() if process.role is Role.STORE]
+    if not names:
+        return {}
+    from tasuki.cluster.etcd import Member
+
+    return {name: Member(name, blueprint, state) for name in names}
+
+
+def _stop_when_told(conduct: Conduct) -> None:
+    loop, task = asyncio.get_running_loop(), asyncio.current_task()
+
+    def stop() -> None:
+        if conduct.stop_with_stdin:
+            loop.remove_reader(sys.stdin)
+        if task and not task.cancelling():
+            task.cancel()
+
+    for number in (signal.SIGINT, signal.SIGTERM):
+        loop.add_signal_handler(number, stop)
+    if conduct.stop_with_stdin:
+        loop.add_reader(sys.stdin, stop)
+
+
+async def _wait_until_ready(blueprint: Blueprint, state: StateFolder) -> None:
+    """Until every orchestrator serves, and one of them leads and has heard of every node."""
+    await _wait_for(all, "healthz", blueprint, state)
+    await _wait_for(any, "readyz", blueprint, state)
+
+
+async def _wait_for(
+    enough: Callable[[list[bool]], bool], path: str, blueprint: Blueprint, state: StateFolder
+) -> None:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    if tls := blueprint.tls(state):
+        context.load_verify_locations(tls.authority)
+        context.load_cert_chain(tls.certificate, tls.key)
+    async with httpx.AsyncClient(verify=context, trust_env=False) as client:
+
+        async def answers(url: str) -> bool:
+            try:
+                return (await client.get(f"{url}/{path}")).is_success
+            except httpx.HTTPError:
+                return False
+
+        while not enough(await asyncio.gather(*map(answers, blueprint.api_urls()))):  # noqa: ASYNC110
+            await asyncio.sleep(_POLL_S)
+
+
+def _obituary(state: StateFolder, name: str) -> str:
+    log = state.log_file(name)
+    tail = log.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINES:] if log.exists() else []
+    return "\n".join([f"{name} ended while the cluster was starting. The end of {log}:", *tail])
