@@ -15,6 +15,7 @@ from tasuki.place.model import (
     Routing,
 )
 from tasuki.place.network import Network
+from tasuki.place.occupying import occupy
 from tasuki.place.placing import place
 from tasuki.place.routes import route
 
@@ -31,6 +32,7 @@ __all__ = [
     "Route",
     "Routing",
     "gate",
+    "occupy",
     "place",
     "route",
     "split_limits",
