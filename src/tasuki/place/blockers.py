@@ -8,9 +8,8 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import maximum_flow
 
 from tasuki.fabric import TAG_BYTES, Reason
-from tasuki.place.gate import routing_faults
 from tasuki.place.hosts import Room, Shortage, Site, totals
-from tasuki.place.model import Chain, ChainSegment, Outage, Placed, Placement
+from tasuki.place.model import Chain, ChainSegment, Outage
 from tasuki.place.network import FAR
 
 _RESOURCES = (
@@ -113,8 +112,7 @@ def of_segments(site: Site, chain: Chain) -> Iterator[Reason]:
         )
     room, copies = Room(site), chain.service.copies
     for index, segment in enumerate(chain.segments if site.programmable.sum() >= copies else ()):
-        resident = site.serving_hosts.get(segment.id, frozenset()) - site.avoid
-        roomy = (room.fullness(segment, evicting=True) <= 1) | site.network.mask(resident)
+        roomy = (room.fullness(segment, evicting=True) <= 1) | room.serving_hosts(segment)
         if roomy.sum() < copies and not site.occupancy.pinned:
             yield _of_room(site, chain, index, int(roomy.sum()))
 
@@ -185,10 +183,6 @@ def of_hops(chain: Chain, hops: int) -> Reason:
         f" and max_hops is {limit}."
     )
     return Reason("max_hops", message, hops, limit, remedy=f"Raise max_hops to {hops}.")
-
-
-def of_routes(site: Site, chain: Chain, placement: Placement, serving: Placed | None) -> list[Reason]:
-    return list(routing_faults(site.network.fabric, chain, placement, site.occupancy, serving))
 
 
 def merged(attempts: Sequence[Sequence[Reason]]) -> tuple[Reason, ...]:

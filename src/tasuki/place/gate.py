@@ -1,5 +1,6 @@
 """Rechecks a proposed placement against the present state. It shares no code with the search."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import astuple
@@ -168,7 +169,7 @@ def _capacity_faults(
                 f" and has {free:.1f} free."
             )
             remedy = (
-                f"Lower the demand by {100 * (1 - max(0, free) / needed):.0f}%,"
+                f"Lower the demand by {math.ceil(100 - 100 * max(0, free) / needed)}%,"
                 " or add capacity beside this link."
             )
             yield Reason("link_capacity", message, needed, free, subjects=link, remedy=remedy)

@@ -1,21 +1,27 @@
 """Finds a placement: chooses hosts, routes between them, and learns from what goes wrong."""
 
+import math
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import blockers
-from tasuki.place.hosts import Chooser, Room, Shortage, Site, fewest_hops, switch_prices
+from tasuki.place.gate import routing_faults
+from tasuki.place.hosts import Chooser, Room, Shortage, Site, Tactics, fewest_hops, switch_prices
 from tasuki.place.model import Chain, Copy, Occupancy, Outage, Placed, Placement, Routing
 from tasuki.place.network import FAR, Network, Vector, View
-from tasuki.place.routes import lay_home
+from tasuki.place.routes import Traffic, lay_home
 
-_ATTEMPTS = 5
+_ATTEMPTS = 6
 _GENERATIONS = 2
 _NOISE = 0.05
 _BLAME = 3.0
 _SCARCE = 100.0
+_MOST_CHAINS = 6
+
+_Copies = tuple[tuple[Copy, ...], ...]
 
 
 def place(
@@ -72,80 +78,96 @@ class _Search:
         self._serving = serving
         self._prices = switch_prices(site, chain, serving)
         self._random = np.random.default_rng([seed, *chain.name.encode()])
+        self._links_filled = math.ceil(sum(Traffic(chain).sent_mbps.values()) / site.network.typical_mbps)
 
     def run(self, view: View, *, keep: bool) -> Placement | Refusal:
-        """The first placement with no warning, or else the one with the fewest."""
-        count, max_hops = len(self._network.switches), self._chain.service.max_hops or FAR
-        bias = [_NOISE * self._random.random(count) for _ in self._chain.segments]
-        hops_bind = False
+        """The first placement with no warning, or else the better of two."""
+        bias = tuple(self._noise(_NOISE) for _ in self._chain.segments)
+        tactics = Tactics(bias, chains=min(self._chain.service.copies, self._links_filled))
         placements: list[Placement] = []
         failures: list[Sequence[Reason]] = []
         for _ in range(_ATTEMPTS):
             room = Room(self._site)
-            chooser = Chooser(view, room, self._chain, self._prices, self._kept(room, keep=keep), bias)
-            copies = chooser.choose(hops_bind=hops_bind)
+            copies = Chooser(
+                view, room, self._chain, self._prices, self._kept(room, keep=keep), tactics
+            ).choose()
             if isinstance(copies, Shortage):
                 failures.append([blockers.of_shortage(self._site, self._chain, copies)])
-                self._reserve_for(copies.segment, bias)
+                tactics = self._reserving(copies.segment, tactics)
                 continue
-            hosts = tuple(tuple(copy.switch for copy in row) for row in copies)
-            if (hops := max(fewest_hops(view, self._chain, hosts).values(), default=0)) > max_hops:
-                failures.append([blockers.of_hops(self._chain, hops)])
-                bias = [row + hops_bind * self._random.random(count) / len(bias) for row in bias]
-                hops_bind = True
-                continue
-            routing = lay_home(
-                view, self._chain, hosts, self._site.occupancy, previous=self._previous, serving=self._serving
-            )
-            placement = _placement(self._network, copies, routing)
-            if faults := [
-                *routing.stranded,
-                *blockers.of_routes(self._site, self._chain, placement, self._serving),
-            ]:
+            placement, faults = self._route(view, copies)
+            if placement is None:
                 failures.append(faults)
-                hops_bind |= any(fault.code == "max_hops" for fault in faults)
             else:
                 placements.append(placement)
-                if not placement.warnings or len(placements) > 1:
+                if not faults or len(placements) > 1:
                     break
-            self._blame([*faults, *placement.warnings], hosts, bias)
+            tactics = self._after(faults, copies, tactics)
         if placements:
             return min(placements, key=lambda placement: len(placement.warnings))
         return Refusal(blockers.merged(failures))
 
+    def _route(self, view: View, copies: _Copies) -> tuple[Placement | None, Sequence[Reason]]:
+        """A placement and its warnings, or none and the reasons."""
+        chain, occupancy = self._chain, self._site.occupancy
+        hosts = tuple(tuple(copy.switch for copy in row) for row in copies)
+        hops = max(fewest_hops(view, chain, hosts).values(), default=0)
+        if hops > (chain.service.max_hops or FAR):
+            return None, [blockers.of_hops(chain, hops)]
+        routing = lay_home(view, chain, hosts, occupancy, previous=self._previous, serving=self._serving)
+        placement = _placement(self._network, copies, routing)
+        faults = routing.stranded or tuple(
+            routing_faults(self._network.fabric, chain, placement, occupancy, self._serving)
+        )
+        return (None, faults) if faults else (placement, placement.warnings)
+
     def _kept(self, room: Room, *, keep: bool) -> list[list[Copy]]:
         """Each segment's copies that stay, which take their room before anything else can."""
         kept: dict[str, dict[str, Copy]] = {segment.id: {} for segment in self._chain.segments}
+        wanted = self._chain.service.copies
         for old_chain, old in filter(None, (self._previous, self._serving) if keep else ()):
             rows = zip(old_chain.segments, old.copies, strict=True)
-            pairs = [(segment, copy) for segment, copies in rows if segment.id in kept for copy in copies]
+            pairs = [(s, copy) for s, copies in rows if len(kept.get(s.id, ())) < wanted for copy in copies]
             for segment, copy in sorted(pairs, key=lambda pair: pair[1].late):
-                if copy.switch not in self._site.avoid and (
+                if segment.id not in kept or copy.switch in self._site.avoid:
+                    continue
+                surplus = wanted <= len(kept[segment.id]) and wanted < old_chain.service.copies
+                if not surplus and (
                     still := room.resident(segment, copy.switch) or room.renew(segment, copy)
                 ):
                     room.take(segment, still)
                     kept[segment.id].setdefault(copy.switch, still)
         return [list(kept[segment.id].values()) for segment in self._chain.segments]
 
-    def _reserve_for(self, segment: int, bias: list[Vector]) -> None:
-        """The other segments are to keep off the switches that are roomy enough for this one."""
+    def _noise(self, hops: float) -> Vector:
+        return hops * self._random.random(len(self._network.switches))
+
+    def _reserving(self, segment: int, tactics: Tactics) -> Tactics:
+        """The other segments are to keep off the switches that have room for this one, the roomiest most."""
         fullness = Room(self._site).fullness(self._chain.segments[segment], evicting=True)
-        for other, row in enumerate(bias):
-            row += self._random.random(len(row)) + (other != segment) * _SCARCE * (fullness <= 1) * (
-                2 - np.minimum(1, fullness)
-            )
+        scarce = _SCARCE * (fullness <= 1) * (2 - np.minimum(1, fullness))
+        bias = (row + self._noise(1) + (other != segment) * scarce for other, row in enumerate(tactics.bias))
+        return replace(tactics, bias=tuple(bias), chains=1)
 
-    def _blame(self, reasons: Sequence[Reason], hosts: Sequence[Sequence[str]], bias: list[Vector]) -> None:
-        """Makes the switches at fault dearer, and if none is a host, those that were chosen."""
-        blamed = {
-            name for reason in reasons for name in reason.subjects if name in self._network.fabric.switches
-        }
-        no_host = blamed.isdisjoint(host for row in hosts for host in row)
-        for row, chosen in zip(bias, hosts, strict=True):
-            row += _BLAME * self._network.mask(blamed) + no_host * self._network.mask(chosen)
+    def _after(self, faults: Sequence[Reason], copies: _Copies, tactics: Tactics) -> Tactics:
+        codes = {fault.code for fault in faults}
+        if "max_hops" in codes and not tactics.hops_bind:
+            return replace(tactics, hops_bind=True)
+        if "link_capacity" in codes and tactics.chains <= self._links_filled > 1:
+            return replace(tactics, chains=max(tactics.chains + 1, min(self._links_filled, _MOST_CHAINS)))
+        # The switches at fault get dearer, and if none of them is a host, so do the hosts.
+        blamed = self._network.mask(
+            name for f in faults for name in f.subjects if name in self._network.index
+        )
+        hosts = [self._network.mask(copy.switch for copy in row) for row in copies]
+        nudge = 0.0 if (blamed & hosts).any() else 1 / len(hosts) if tactics.hops_bind else 1.0
+        bias = (
+            row + _BLAME * blamed + nudge * chosen for row, chosen in zip(tactics.bias, hosts, strict=True)
+        )
+        return replace(tactics, bias=tuple(bias))
 
 
-def _placement(network: Network, copies: tuple[tuple[Copy, ...], ...], routing: Routing) -> Placement:
+def _placement(network: Network, copies: _Copies, routing: Routing) -> Placement:
     switches = network.fabric.switches
     return Placement(
         copies=copies,

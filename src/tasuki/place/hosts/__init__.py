@@ -1,7 +1,7 @@
 """Chooses the switches that hold each segment's copies."""
 
-from tasuki.place.hosts.choice import Chooser, Shortage, fewest_hops
+from tasuki.place.hosts.choice import Chooser, Shortage, Tactics, fewest_hops
 from tasuki.place.hosts.prices import switch_prices
 from tasuki.place.hosts.room import Room, Site, totals
 
-__all__ = ["Chooser", "Room", "Shortage", "Site", "fewest_hops", "switch_prices", "totals"]
+__all__ = ["Chooser", "Room", "Shortage", "Site", "Tactics", "fewest_hops", "switch_prices", "totals"]

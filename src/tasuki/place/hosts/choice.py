@@ -5,7 +5,7 @@ there. That knows only each switch's totals, so the chain is then walked forward
 the best switch in which the segment really packs.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -50,8 +50,21 @@ def fewest_hops(view: View, chain: Chain, hosts: Sequence[Sequence[str]]) -> dic
     return visits
 
 
+@dataclass(frozen=True, slots=True)
+class Tactics:
+    """How to make one attempt. `bias` is added to each segment's prices.
+
+    Where `hops_bind`, prices hardly count, and ports that are too far get copies of their own. Traffic
+    that is too much for one link gets several `chains` side by side, which meet only at register owners.
+    """
+
+    bias: tuple[Vector, ...]
+    hops_bind: bool = False
+    chains: int = 1
+
+
 class Chooser:
-    """One attempt. `kept` are the copies that must stay, owner first, and `bias` is added to the prices."""
+    """One attempt. `kept` are the copies that must stay, owner first."""
 
     def __init__(
         self,
@@ -60,7 +73,7 @@ class Chooser:
         chain: Chain,
         prices: Prices,
         kept: Sequence[Sequence[Copy]],
-        bias: Sequence[Vector],
+        tactics: Tactics,
     ) -> None:
         self._view = view
         self._network = view.network
@@ -68,112 +81,113 @@ class Chooser:
         self._chain = chain
         self._prices = prices
         self._kept = kept
-        self._bias = bias
+        self._tactics = tactics
         self._traffic = Traffic(chain)
         self._copies: list[list[Copy]] = [[] for _ in chain.segments]
         self._second_wave = np.zeros(len(self._network.switches))
-        self._reachable = self._reachable_switches()
+        self._ends = self._hops_at_ends(self._traffic.mbps)
+        self._reachable = np.isfinite(self._from_ports(dict.fromkeys(self._traffic.endpoints, 1.0)))
 
-    def choose(self, *, hops_bind: bool) -> tuple[tuple[Copy, ...], ...] | Shortage:
-        """Where `hops_bind`, prices hardly count, and ports that are too far get copies of their own."""
-        scale = _PRICE_WHEN_HOPS_BIND if hops_bind else 1.0
-        if shortage := self._lay_chain(self._traffic.mbps, scale, by_worst=hops_bind):
+    def choose(self) -> tuple[tuple[Copy, ...], ...] | Shortage:
+        if shortage := self._lay_chain(self._ends, self._price_in_chain):
             return shortage
-        for port, row in self._traffic.mbps.items() if hops_bind else ():
-            hosts = [[copy.switch for copy in copies] for copies in self._copies]
-            if fewest_hops(self._view, self._chain, hosts).get(port, 0) > (
-                self._chain.service.max_hops or FAR
-            ):
-                self._lay_chain({port: row}, scale, by_worst=True)
+        for _ in range(1, self._tactics.chains):
+            self._lay_chain(self._ends, self._price_in_parallel_chain)
+        for port in self._traffic.mbps if self._tactics.hops_bind else ():
+            if self._is_too_far(port):
+                self._lay_chain(self._hops_at_ends({port: self._traffic.mbps[port]}), self._price_in_chain)
+        for segment, kept in enumerate(self._kept):
+            for copy in kept:
+                self._take(segment, copy)
         for count in range(1, self._chain.service.copies):
             for segment, copies in enumerate(self._copies):
                 if len(copies) <= count and not self._add_spare(segment):
                     return Shortage(segment, len(copies))
         return tuple(tuple(copies) for copies in self._copies)
 
-    def _reachable_switches(self) -> Vector:
-        """Zero for the switches that every port can reach, and infinity for the rest."""
-        hops = self._from_ports(dict.fromkeys(self._traffic.endpoints, 1.0), by_worst=False)
-        return np.where(np.isfinite(hops), 0.0, np.inf)
-
-    def _from_ports(self, weights: Mapping[int, float], *, by_worst: bool) -> Vector:
-        hops = np.array([self._view.hops_from_all(self._traffic.endpoints[port]) for port in weights])
-        mean: Vector = np.average(hops, axis=0, weights=[weight + 1e-9 for weight in weights.values()])
-        return 0.2 * mean + 0.8 * hops.max(axis=0) if by_worst else mean
-
-    def _ends(self, mbps: Mapping[int, Mapping[int, float]], *, by_worst: bool) -> tuple[Vector, Vector]:
-        """Hops from the ports to each switch, and from each switch to the ports."""
-        sent = {port: sum(row.values()) for port, row in mbps.items() if row}
-        received = {
-            port: sum(other.get(port, 0.0) for other in mbps.values())
-            for row in mbps.values()
-            for port in row
-        }
-        every = dict.fromkeys(self._traffic.endpoints, 1.0)
-        return self._from_ports(sent or every, by_worst=by_worst), self._from_ports(
-            received or every, by_worst=by_worst
+    def _is_too_far(self, port: int) -> bool:
+        hosts = [[copy.switch for copy in copies] for copies in self._copies]
+        return fewest_hops(self._view, self._chain, hosts).get(port, 0) > (
+            self._chain.service.max_hops or FAR
         )
 
-    def _lay_chain(
-        self, mbps: Mapping[int, Mapping[int, float]], scale: float, *, by_worst: bool
-    ) -> Shortage | None:
-        arrival, departure = self._ends(mbps, by_worst=by_worst)
+    def _from_ports(self, weights: Mapping[int, float]) -> Vector:
+        hops = np.array([self._view.hops_from_all(self._traffic.endpoints[port]) for port in weights])
+        mean: Vector = np.average(hops, axis=0, weights=[weight + 1e-9 for weight in weights.values()])
+        return 0.2 * mean + 0.8 * hops.max(axis=0) if self._tactics.hops_bind else mean
+
+    def _hops_at_ends(self, mbps: Mapping[int, Mapping[int, float]]) -> tuple[Vector, Vector]:
+        """From the ports to each switch, and from each switch to the ports."""
+        sent = {port: sum(row.values()) for port, row in mbps.items() if row}
+        received = {to: sum(row.get(to, 0.0) for row in mbps.values()) for port in sent for to in mbps[port]}
+        every = dict.fromkeys(self._traffic.endpoints, 1.0)
+        return self._from_ports(sent or every), self._from_ports(received or every)
+
+    def _lay_chain(self, ends: tuple[Vector, Vector], price: Callable[[int], Vector]) -> Shortage | None:
+        arrival, departure = ends
         count = len(self._copies)
         onward = [departure] * count
         for segment in range(count):
             # The first pass works out every step. Later ones allow for the room that has just been taken.
             horizon = min(count - 1, segment + _LOOK_AHEAD) if segment else count - 1
             for later in range(horizon, segment, -1):
-                costs = self._chain_price(later, scale) + onward[later]
-                if not np.isfinite(costs).any():
+                if not np.isfinite(costs := price(later) + onward[later]).any():
                     return Shortage(later, len(self._copies[later]))
                 onward[later - 1] = self._view.cheapest_onward(costs)
-            host = self._take_best(segment, arrival + self._chain_price(segment, scale) + onward[segment])
+            host = self._take_best(segment, arrival + price(segment) + onward[segment])
             if host is None:
                 return Shortage(segment, len(self._copies[segment]))
             arrival = self._view.hops_from_all(host)
             arrival[self._network.index[host]] = 2 if self._view.beside(host) else np.inf
         return None
 
-    def _chain_price(self, segment: int, scale: float) -> Vector:
-        """Copies that exist are free. An owner is not moved, and no copy is added beyond those needed."""
+    def _price_in_chain(self, segment: int) -> Vector:
+        """Copies that exist are free, and the first chain adds none to a segment that has enough."""
         chosen, kept = self._copies[segment], [copy for copy in self._kept[segment] if not copy.late]
-        if self._chain.segments[segment].registers and (chosen or kept):
-            return self._only((chosen or kept)[:1])
-        if not chosen and kept and len(self._kept[segment]) >= self._chain.service.copies:
-            return self._only(kept)
-        return np.minimum(self._only([*chosen, *kept]), self._new_price(segment, scale))
+        stateful = bool(self._chain.segments[segment].registers)
+        existing = (chosen or kept)[:1] if stateful else [*chosen, *kept]
+        has_enough = kept and len(self._kept[segment]) >= self._chain.service.copies
+        if stateful if chosen else has_enough:
+            return self._only(existing)
+        return np.minimum(self._only(existing), self._new_price(segment))
+
+    def _price_in_parallel_chain(self, segment: int) -> Vector:
+        chosen = self._copies[segment]
+        if self._chain.segments[segment].registers:
+            return self._only(chosen[:1])
+        if unused := [copy for copy in self._kept[segment] if copy not in chosen]:
+            return self._only(unused)
+        return self._spare_price(segment)
 
     def _only(self, copies: Sequence[Copy]) -> Vector:
         return np.where(self._network.mask(copy.switch for copy in copies), 0.0, np.inf)
 
-    def _new_price(self, segment: int, scale: float) -> Vector:
+    def _new_price(self, segment: int) -> Vector:
         needs = self._chain.segments[segment]
         beside, instead = self._room.fullness(needs), self._room.fullness(needs, evicting=True)
-        price = (
-            self._prices.base
-            + self._second_wave
-            + _TIGHT_FIT * self._room.in_use() * np.minimum(beside, 1) ** 4
+        tightness = self._room.in_use() * np.minimum(beside, 1) ** 4
+        price = self._prices.base + self._second_wave + _TIGHT_FIT * tightness + _EVICTION * (beside > 1)
+        price = np.where(
+            instead <= 1, price * (_PRICE_WHEN_HOPS_BIND if self._tactics.hops_bind else 1), np.inf
         )
-        price = scale * (price + _EVICTION * (beside > 1)) + self._bias[segment] + self._reachable
-        return np.where(instead <= 1, price, np.inf)
+        price[self._room.serving_hosts(needs)] = 0
+        return np.where(self._reachable, price + self._tactics.bias[segment], np.inf)
+
+    def _spare_price(self, segment: int) -> Vector:
+        taken = self._network.mask(copy.switch for copy in self._copies[segment])
+        same_domain = np.isin(self._network.domain, self._network.domain[taken])
+        return np.where(taken, np.inf, self._new_price(segment) + _SAME_DOMAIN * same_domain)
 
     def _add_spare(self, segment: int) -> bool:
-        """Near the hosts before and after, so that an escape is short, and in another domain."""
-        chosen = self._copies[segment]
-        for copy in self._kept[segment]:
-            if copy not in chosen:
-                self._take(segment, copy)
-                return True
-        arrival, departure = self._ends(self._traffic.mbps, by_worst=False)
+        """Near the hosts before and after, so that an escape is short."""
+        arrival, departure = self._ends
         if segment:
             arrival = self._view.hops_from_all(self._copies[segment - 1][0].switch)
         if segment + 1 < len(self._copies):
             departure = self._view.hops_from_all(self._copies[segment + 1][0].switch)
-        domains = self._network.domain[[self._network.index[copy.switch] for copy in chosen]]
-        costs = self._new_price(segment, 1.0) + _SPARE_ON_HUB * self._prices.hub
-        costs += _SPARE_HOP * (arrival + departure) + _SAME_DOMAIN * np.isin(self._network.domain, domains)
-        costs[self._network.mask(copy.switch for copy in chosen)] = np.inf
+        costs = (
+            self._spare_price(segment) + _SPARE_ON_HUB * self._prices.hub + _SPARE_HOP * (arrival + departure)
+        )
         return self._take_best(segment, costs) is not None
 
     def _take_best(self, segment: int, costs: Vector) -> str | None:

@@ -115,6 +115,11 @@ class Room:
     def in_use(self) -> NDArray[np.bool_]:
         return np.asarray((self._free < self._site.capacity).any(axis=1))
 
+    def serving_hosts(self, segment: ChainSegment) -> NDArray[np.bool_]:
+        return self._site.network.mask(
+            self._site.serving_hosts.get(segment.id, frozenset()) - self._site.avoid
+        )
+
     def resident(self, segment: ChainSegment, switch: str) -> Copy | None:
         """The copy that this switch holds already, or has been given."""
         if segment.id in self._taken[switch]:

@@ -1,9 +1,10 @@
 """Lays each port's traffic over copies and links, in as many lanes as capacity calls for."""
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from itertools import chain, pairwise
+from operator import itemgetter
 
 from tasuki.place.model import Load
 from tasuki.place.network import FAR
@@ -25,6 +26,8 @@ _ATTEMPTS = (
     (Margin(), 0.001),
 )
 """From generous to desperate: how full links may get, and the least part of a share worth a lane."""
+
+_Hops = Callable[[str, str], int]
 
 
 class LaneLayer:
@@ -97,57 +100,55 @@ class LaneLayer:
         return None
 
     def _lane(self, port: int, share: float, margin: Margin, laid: Load) -> Lane | None:
-        """Tries the nearest copies first, and others where there is no room on the way to those."""
-        blocked: set[Link] = set()
-        while stops := self._nearest_stops(port, blocked):
-            endpoints, view = self._traffic.endpoints, self._finder.view
-            sent = {
-                to: mbps
-                for to, mbps in self._traffic.mbps[port].items()
-                if view.hops(stops[-1], endpoints[to]) < FAR
-            }
+        """Tries the nearest copies, and chooses again when full links make a way longer than it looked."""
+        lengths: dict[Link, int] = {}
+
+        def hops(start: str, goal: str) -> int:
+            return lengths.get((start, goal)) or self._finder.view.hops(start, goal)
+
+        while stops := self._nearest_stops(port, hops):
+            tails = self._tails(port, stops[-1])
             wanted = [(ends, self._traffic.sent_mbps[port]) for ends in pairwise(stops)]
-            wanted += [((stops[-1], endpoints[to_port]), mbps) for to_port, mbps in sent.items()]
+            wanted += [(ends, self._traffic.mbps[port][to_port]) for to_port, ends in tails.items()]
             pending = dict(laid)
             paths: list[Path] = []
             for ends, mbps in wanted:
                 path = self._finder.find(*ends, admits=self._ledger.admits(share * mbps, margin, pending))
-                if path is None:
-                    blocked.add(ends)
+                if path is None or len(path) - 1 > hops(*ends):
+                    lengths[ends] = len(path) - 1 if path else FAR
                     break
                 add_load(pending, path, share * mbps)
                 paths.append(path)
             else:
                 count = len(self._hosts)
-                return Lane(port, share, tuple(paths[:count]), dict(zip(sent, paths[count:], strict=True)))
+                return Lane(port, share, tuple(paths[:count]), dict(zip(tails, paths[count:], strict=True)))
         return None
 
-    def _nearest_stops(self, port: int, blocked: set[Link]) -> Path | None:
+    def _tails(self, port: int, last_host: str) -> dict[int, Link]:
+        goals = {to_port: self._traffic.endpoints[to_port] for to_port in self._traffic.mbps[port]}
+        return {
+            to: (last_host, goal)
+            for to, goal in goals.items()
+            if self._finder.view.hops(last_host, goal) < FAR
+        }
+
+    def _nearest_stops(self, port: int, hops: _Hops) -> Path | None:
         """The port's endpoint and one host for each segment, for the fewest hops by traffic."""
-        hops = self._finder.view.hops
         ways: list[tuple[int, Path]] = [(0, (self._traffic.endpoints[port],))]
         for hosts in self._hosts:
-            choices = (
-                [
-                    (cost + hops(way[-1], host), (*way, host))
-                    for cost, way in ways
-                    if (way[-1], host) not in blocked
-                ]
-                for host in hosts
-            )
-            ways = [min(options, key=lambda option: option[0]) for options in choices if options]
-        demanded = [self._traffic.endpoints[to_port] for to_port in self._traffic.mbps[port]]
+            choices = ([(cost + hops(way[-1], host), (*way, host)) for cost, way in ways] for host in hosts)
+            ways = [min(options, key=itemgetter(0)) for options in choices if options]
         finished = [
-            (self._finish(port, cost, way[-1]), way)
+            (self._finish(port, cost, way[-1], hops), way)
             for cost, way in ways
-            if cost < FAR and all((way[-1], endpoint) not in blocked for endpoint in demanded)
+            if cost < FAR and all(hops(*ends) < FAR for ends in self._tails(port, way[-1]).values())
         ]
-        return min(finished, key=lambda option: option[0])[1] if finished else None
+        return min(finished, key=itemgetter(0))[1] if finished else None
 
-    def _finish(self, port: int, hops_so_far: int, last_host: str) -> tuple[bool, float]:
+    def _finish(self, port: int, hops_so_far: int, last_host: str, hops: _Hops) -> tuple[bool, float]:
         """Whether the lane would pass `max_hops`, and its mean length. Idle pairs count for a little."""
         row = self._traffic.mbps[port]
-        tails = {to: self._finder.view.hops(last_host, name) for to, name in self._traffic.endpoints.items()}
+        tails = {to: hops(last_host, name) for to, name in self._traffic.endpoints.items()}
         weights = {to: row.get(to, 0.0) + 1e-6 for to in tails}
         too_long = any(hops_so_far + tails[to] - 1 > self._max_hops for to in row)
         return too_long, hops_so_far + sum(tails[to] * weights[to] for to in tails) / sum(weights.values())
