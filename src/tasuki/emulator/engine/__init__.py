@@ -7,6 +7,8 @@ against `tasuki.forwarding.packets.PacketLoop`.
 from tasuki.emulator.engine.datagrams import (
     connected_socket,
     listening_socket,
+    overflow_count,
+    record_starts,
     receive_datagrams,
     send_datagrams,
 )
@@ -23,6 +25,8 @@ __all__ = [
     "Segment",
     "connected_socket",
     "listening_socket",
+    "overflow_count",
     "receive_datagrams",
+    "record_starts",
     "send_datagrams",
 ]

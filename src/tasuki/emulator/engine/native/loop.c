@@ -83,10 +83,7 @@ static inline Outlet *find_outlet(Loop *self, Exit *exit) {
 static inline bool append(Loop *self, Rule *rule, Exit *exit, Frame packet) {
     Outlet *outlet = find_outlet(self, exit);
     u32 origin = (u32)rule->tag << 16 | (u16)exit->way;
-    u8 *at = outlet && append_record(&outlet->records, exit->tag, packet) ? grow(&outlet->origins, 4) : NULL;
-    if (at)
-        memcpy(at, &origin, sizeof origin);
-    return at;
+    return outlet && append_record(&outlet->records, exit->tag, packet) && append_word(&outlet->origins, origin);
 }
 
 static inline bool leave(Loop *self, Rule *rule, Exit *exit, Frame packet) {

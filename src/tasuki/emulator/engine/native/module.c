@@ -90,12 +90,27 @@ PyTypeObject MachineType = {
     .tp_methods = (PyMethodDef[]){{"process", (PyCFunction)machine_process, METH_VARARGS, NULL}, {0}},
 };
 
+static PyObject *record_starts(PyObject *Py_UNUSED(module), PyObject *source) {
+    Py_buffer records;
+    if (PyObject_GetBuffer(source, &records, PyBUF_SIMPLE) < 0)
+        return NULL;
+    Growing starts = {0};
+    Frame rest = {records.buf, records.len}, packet;
+    u16 tag;
+    bool fine = true;
+    for (u32 start = 0; fine && next_record(&rest, &tag, &packet); start = records.len - rest.length)
+        fine = append_word(&starts, start);
+    PyBuffer_Release(&records);
+    return fine ? finish(&starts) : NULL;
+}
+
 static PyModuleDef definition = {
     PyModuleDef_HEAD_INIT,
     .m_name = "_native",
     .m_size = -1,
     .m_methods = (PyMethodDef[]){
         {"receive_datagrams", receive_datagrams, METH_VARARGS, NULL},
+        {"record_starts", record_starts, METH_O, NULL},
         {"send_datagrams", send_datagrams, METH_VARARGS, NULL},
         {0},
     },

@@ -51,6 +51,13 @@ static inline bool append_record(Growing *self, u16 tag, Frame packet) {
     return at;
 }
 
+static inline bool append_word(Growing *self, u32 word) {
+    u8 *at = grow(self, sizeof word);
+    if (at)
+        memcpy(at, &word, sizeof word);
+    return at;
+}
+
 /* Gives the bytes away, and starts again empty. */
 static inline PyObject *finish(Growing *self) {
     Growing taken = *self;
