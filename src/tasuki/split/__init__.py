@@ -1,1 +1,21 @@
-"""Splits one BMv2 program into a chain of them, with the fewest bytes carried between."""
+"""Splits one BMv2 program into a chain of them, with the fewest bytes carried between.
+
+`dataflow` finds what really depends on what, `carry` what would cross a cut, `search` where to cut, and
+`emit` writes the segments. docs/compiler.md tells the whole story.
+"""
+
+from tasuki.split.result import ALL_PASSES, CarriedValue, Limits, Pass, RegisterShape, Segment, Solver, Split
+from tasuki.split.splitter import segment_entries, split
+
+__all__ = [
+    "ALL_PASSES",
+    "CarriedValue",
+    "Limits",
+    "Pass",
+    "RegisterShape",
+    "Segment",
+    "Solver",
+    "Split",
+    "segment_entries",
+    "split",
+]

@@ -1,11 +1,14 @@
 """What is asked of the splitter, and what it gives back."""
 
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, get_args
 
 from tasuki.fabric import Needs, SwitchModel
 
 Solver = Literal["default", "exact", "hermes", "source-order"]
+Pass = Literal["rename", "recompute", "repeat", "narrow", "hoist", "park", "overlay"]
+"""The ways to carry less than whole fields, which docs/compiler.md explains and measures."""
+ALL_PASSES: frozenset[Pass] = frozenset(get_args(Pass))
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,38 @@
+"""How few bits a value can cross in."""
+
+from dataclasses import dataclass
+
+from tasuki.split.dataflow import Facts, Term, Use, all_bits
+
+
+@dataclass(frozen=True, slots=True)
+class Coding:
+    """What crosses is the `sent` bits of the value or, where there are `codes`, of its position in them."""
+
+    use: Use
+    sent: int
+    codes: tuple[int, ...] = ()
+
+    @property
+    def term(self) -> Term:
+        return self.use.term
+
+    @property
+    def bits(self) -> int:
+        return self.sent.bit_count()
+
+    @property
+    def when(self) -> Facts:
+        """In a packet of which any of these is false, 0 will do for the value."""
+        return self.use.care | self.term.support
+
+
+def coding_of(use: Use, *, narrow: bool) -> Coding:
+    if not narrow and use.term.ones > 0:
+        whole = all_bits(use.term.ones.bit_length())
+        return Coding(use._replace(bits=whole), whole)
+    if use.term.choices:
+        codes = tuple(sorted({choice & use.bits for choice in use.term.choices}))
+        if (bits := (len(codes) - 1).bit_length()) < use.bits.bit_count():
+            return Coding(use, all_bits(bits), codes)
+    return Coding(use, use.bits)

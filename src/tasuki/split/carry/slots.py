@@ -1,0 +1,61 @@
+"""Bits of the tenant's own headers in which values can be parked between segments."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+from tasuki import p4
+from tasuki.split.carry.coding import Coding
+from tasuki.split.dataflow import Dataflow, Term, all_bits
+
+
+@dataclass(frozen=True, slots=True)
+class Slot:
+    """These `bits` of the field are free in the packets of which `when` holds.
+
+    Either nobody will read them again, or the parser has shown that they are `known`, and the next
+    segment's parser puts that back.
+    """
+
+    field: p4.Field
+    bits: int
+    when: Term
+    known: int | None = None
+
+
+def overwritable_fields(flow: Dataflow, *, verifies: bool) -> list[p4.Field]:
+    """Those that the packet will not leave with as they came, and that do not steer the parser."""
+    read = set(flow.parser_facts.read)
+    for checksum in flow.program.checksums if verifies else ():
+        if checksum.verify:
+            read |= {checksum.target, *p4.fields_in(checksum.condition)}
+            read |= p4.calculation_reads(checksum.calculation, flow.program)
+    return [field for field in flow.rewritten if field not in read and _is_plain(field, flow)]
+
+
+def dead_slots(flow: Dataflow, fields: Iterable[p4.Field], still_read: Mapping[p4.Field, int]) -> list[Slot]:
+    free = {field: all_bits(flow.program.bits(field)) & ~still_read.get(field, 0) for field in fields}
+    return [Slot(field, bits, flow.parsed[p4.valid(field.header)]) for field, bits in free.items() if bits]
+
+
+def known_slots(flow: Dataflow, values: Iterable[Coding]) -> list[Slot]:
+    """What the parser matched on its way to one header: that for which these values gain most."""
+    values = list(values)
+    best: list[Slot] = []
+    most_bits = 0
+    for header, context in sorted(flow.parser_facts.contexts.items()):
+        when = flow.parsed[p4.valid(header)]
+        matched = dict(sorted(context.matched, key=lambda m: (m[0], m[1].mask.bit_count(), m[1].mask)))
+        slots = [Slot(f, m.mask, when, m.value) for f, m in matched.items() if m.mask and _is_plain(f, flow)]
+        bits = min(free_bits(slots), sum(value.bits for value in values if when in value.when))
+        if bits > most_bits:
+            best, most_bits = slots, bits
+    return best
+
+
+def free_bits(slots: Iterable[Slot]) -> int:
+    return sum(slot.bits.bit_count() for slot in slots)
+
+
+def _is_plain(field: p4.Field, flow: Dataflow) -> bool:
+    kind = flow.program.type_of(field)
+    return field.name != p4.VALID and not (kind.varbit or kind.signed or kind.saturating)

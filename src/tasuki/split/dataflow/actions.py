@@ -1,0 +1,288 @@
+"""Runs a table's actions on terms. What glue can do becomes a term, and the rest stays in the table."""
+
+from collections import ChainMap, Counter
+from collections.abc import Iterable, Mapping, MutableMapping, Sequence
+from dataclasses import dataclass, field
+
+from tasuki import p4
+from tasuki.errors import UnsupportedError
+from tasuki.split.dataflow.model import Digest, HashInput, Step
+from tasuki.split.dataflow.terms import UNBOUNDED, Facts, Term, Terms, all_bits, assuming
+
+Changes = MutableMapping[p4.Field, Term]
+
+EXITED = p4.Field("$control", "exited")
+_TEST = p4.Field("$control", "test")
+
+
+@dataclass(slots=True)
+class Ledger:
+    """Statements whose effects add up at the end, each with the pseudo-field that says whether it ran.
+
+    `resized` gives the bytes by which each changes egress's packet_length, and is None where nothing
+    reads that. `truncated` gives the pseudo-field that holds each one's length.
+    """
+
+    resized: dict[p4.Field, int] | None
+    truncated: dict[p4.Field, p4.Field] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class Results:
+    """A table's results. Its actions share one for their `n`th write to a field.
+
+    `ones` outlives an attempt: where a later action needs more bits than a result was given, `stale`
+    is set, and the table is run again.
+    """
+
+    terms: Terms
+    unit: int
+    site: str
+    support: Facts
+    ones: dict[tuple[p4.Field, int], int]
+    made: dict[tuple[p4.Field, int], Term] = field(default_factory=dict)
+    stale: bool = False
+
+    def get(self, of: p4.Field, write: int, ones: int) -> Term:
+        ones = self.ones[of, write] = self.ones.get((of, write), 0) | all_bits(ones.bit_length() or 1)
+        if (result := self.made.get((of, write))) is None:
+            result = self.made[of, write] = self.terms.leaf("result", ones, self.support)
+            result.origins, result.label, result.site = 1 << self.unit, str(of), self.site
+        self.stale |= result.ones != ones
+        return result
+
+
+class Fields:
+    """The packet at one place in the control flow, for a packet of which `facts` hold."""
+
+    def __init__(
+        self,
+        program: p4.Program,
+        terms: Terms,
+        parsed: Mapping[p4.Field, Term],
+        written: Mapping[p4.Field, Term],
+        facts: Facts,
+    ) -> None:
+        self.program, self.terms, self.facts = program, terms, facts
+        self._parsed, self._written = parsed, written
+
+    def before(self, of: p4.Field) -> Term:
+        """For any packet."""
+        if (term := self._written.get(of)) is not None:
+            return term
+        return self.terms.false if of.header.startswith("$") else self._parsed[of]
+
+    def read(self, of: p4.Field) -> Term:
+        return assuming(self.before(of), self.facts)
+
+    def evaluate(self, expression: p4.Expression, arguments: Sequence[Term] = ()) -> Term:
+        if isinstance(expression, p4.Field):
+            term, kind = self.read(expression), self.program.type_of(expression)
+            return (
+                self.terms.apply("two_comp_mod", term, self.terms.const(kind.bits)) if kind.signed else term
+            )
+        if isinstance(expression, p4.Op):
+            operands = [self.evaluate(operand, arguments) for operand in expression.operands]
+            return self.terms.apply(expression.operator, *operands)
+        if isinstance(expression, p4.Const):
+            return self.terms.const(expression.value)
+        if isinstance(expression, p4.Param):
+            return arguments[expression.index]
+        raise UnsupportedError(f"{expression} has no meaning outside the parser")
+
+    def key(self, key: p4.Key) -> Term:
+        """A table sees zeros in place of a field whose header is not valid."""
+        if key.field.name == p4.VALID:
+            return self.read(key.field)
+        value = self.terms.select(
+            self.read(p4.valid(key.field.header)), self.read(key.field), self.terms.false
+        )
+        return assuming(value, self.facts)
+
+    def digest(self, calculation: p4.Calculation) -> Digest:
+        fields = [part for part in calculation.inputs if isinstance(part, p4.Field)]
+        inputs = tuple(HashInput(f, self.read(f), self.read(p4.valid(f.header))) for f in fields)
+        for of, value, valid in inputs:
+            if self.program.type_of(of).varbit and (value.source, valid.source) != (of, p4.valid(of.header)):
+                raise UnsupportedError(
+                    f"A program that changes the varbit {of} and hashes it cannot be split"
+                )
+        return Digest(calculation, inputs)
+
+
+class ActionRun(Fields):
+    """One run of one action: the fields that it changes, and the steps that remain of it."""
+
+    def __init__(self, at: Fields, results: Results, ledger: Ledger, arguments: Sequence[Term]) -> None:
+        super().__init__(at.program, at.terms, at._parsed, at._written, at.facts)
+        self._results, self._ledger, self._arguments = results, ledger, arguments
+        self._writes: Counter[p4.Field] = Counter()
+        self._settled: dict[Term, Term] = {}
+        self.changes: Changes = {}
+        self.steps: list[Step] = []
+        self.written: set[Term] = set()
+
+    def read(self, of: p4.Field) -> Term:
+        term = self.changes.get(of)
+        return super().read(of) if term is None else term
+
+    def run(self, body: Iterable[p4.Statement]) -> None:
+        for statement in body:
+            match statement:
+                case p4.Assign(target, value):
+                    self.changes[target] = self._settle(target, self._stored(target, self._value(value)))
+                case p4.Drop():
+                    self.changes[p4.EGRESS_SPEC] = self.terms.const(p4.DROP_PORT)
+                    if group := self.program.intrinsic(p4.MCAST_GRP):
+                        self.changes[group] = self.terms.false
+                case p4.Exit():
+                    self.changes[EXITED] = self.terms.true
+                case p4.If():
+                    self._branch(statement)
+                case p4.Truncate(length):
+                    self._truncate(self.terms.mask(self._value(length), all_bits(64)))
+                case p4.WriteRegister() | p4.Count():
+                    self.steps.append(Step(statement, tuple(map(self._value, p4.operands(statement)))))
+                case p4.Hash():
+                    self._hash(statement)
+                case p4.Random() | p4.ReadRegister() | p4.Meter():
+                    self._draw(statement)
+                case _:
+                    self._edit_headers(statement)
+
+    def _value(self, expression: p4.Expression) -> Term:
+        return self.evaluate(expression, self._arguments)
+
+    def _stored(self, target: p4.Field, value: Term) -> Term:
+        """The bits that the field keeps."""
+        kind = self.program.type_of(target)
+        width = self.terms.const(kind.bits)
+        if kind.saturating and not 0 <= value.ones < 1 << kind.bits - kind.signed:
+            value = self.terms.apply("sat_cast" if kind.signed else "usat_cast", value, width)
+        if value.kind == "two_comp_mod" and value.operands[1] is width:
+            value = value.operands[0]
+        return self.terms.mask(value, all_bits(kind.bits))
+
+    def _result(self, target: p4.Field, ones: int) -> Term:
+        self._writes[target] += 1
+        result = self._results.get(target, self._writes[target], ones)
+        self.written.add(result)
+        return result
+
+    def _settle(self, target: p4.Field, value: Term) -> Term:
+        """An equal term that can be computed outside the table, because a step stores what cannot."""
+        if value.portable:
+            return value
+        if value.kind == "|" and value.operands[0].portable:  # a write to a slice of the field
+            return self.terms.apply("|", value.operands[0], self._settle(target, value.operands[1]))
+        if value not in self._settled:
+            result = self._result(target, value.ones)
+            self.steps.append(Step(p4.Assign(target, p4.Const(0)), (value,), result))
+            self._settled[value] = self.terms.mask(result, value.ones)
+        return self._settled[value]
+
+    def _hash(self, statement: p4.Hash) -> None:
+        base, size = self._value(statement.base), self._value(statement.size)
+        bounded = size.kind == "const" and size.value >= 0 and base.ones != UNBOUNDED
+        ones = all_bits((base.ones + max(size.value, 1) - 1).bit_length() if bounded else 64)
+        self._yield(Step(statement, (base, size), digest=self.digest(statement.calculation)), ones, None)
+
+    def _draw(self, statement: p4.Random | p4.ReadRegister | p4.Meter) -> None:
+        """Each of these leaves its target alone where its operands are out of range."""
+        operands = tuple(map(self._value, p4.operands(statement)))
+        if isinstance(statement, p4.Random):
+            low, high = operands
+            ones = all_bits(64 if high.ones == UNBOUNDED else high.ones.bit_length())
+            writes = low is self.terms.false or (
+                high.kind == "const" and 0 <= low.ones <= high.value < 1 << 64
+            )
+        else:
+            array = self.program.arrays[statement.array]
+            ones = all_bits(array.bits or 2)
+            writes = 0 <= operands[0].ones < array.size
+        self._yield(Step(statement, operands), ones, None if writes else self.read(statement.target))
+
+    def _yield(self, step: Step, ones: int, kept: Term | None) -> None:
+        """Adds a step that yields `ones` for its statement's target, unless it leaves it as `kept`."""
+        (target,) = p4.writes(step.statement, self.program)
+        kind = self.program.type_of(target)
+        ones = (ones if kind.saturating else ones & all_bits(kind.bits)) | (kept.ones if kept else 0)
+        result = self._result(target, ones)
+        if kept is not None and kept is not self.terms.false:
+            self.steps.append(Step(p4.Assign(target, p4.Const(0)), (kept,), result))
+        self.steps.append(Step(step.statement, step.operands, result, step.digest))
+        self.changes[target] = self._settle(target, self._stored(target, result))
+
+    def _branch(self, statement: p4.If) -> None:
+        fact = self._settle(_TEST, self.terms.truth(self._value(statement.condition)))
+        changes, steps, settled = self.changes, self.steps, self._settled
+        arms = []
+        for body in (statement.then, statement.otherwise):
+            own: Changes = {}
+            self.changes, self.steps, self._settled = ChainMap(own, changes), [], dict(settled)
+            self.run(body)
+            arms.append((own, tuple(self.steps)))
+        self.changes, self.steps, self._settled = changes, steps, settled
+        (then, then_steps), (otherwise, otherwise_steps) = arms
+        for target in {**then, **otherwise}:
+            old = self.read(target)
+            changes[target] = self.terms.select(fact, then.get(target, old), otherwise.get(target, old))
+        if then_steps or otherwise_steps:
+            steps.append(Step(statement, (fact,), then=then_steps, otherwise=otherwise_steps))
+
+    def _truncate(self, length: Term) -> None:
+        number = str(len(self._ledger.truncated))
+        ran, length_field = p4.Field("$truncated", number), p4.Field("$length", number)
+        self._ledger.truncated[ran] = length_field
+        self.changes[ran], self.changes[length_field] = self.terms.true, self._settle(length_field, length)
+
+    def _edit_headers(
+        self, statement: p4.SetValid | p4.SetInvalid | p4.CopyHeader | p4.CopyStack | p4.ShiftStack
+    ) -> None:
+        terms, stacks = self.terms, self.program.stacks
+        match statement:
+            case p4.SetValid(name) if not self.program.headers[name].metadata:
+                *fields, valid = self.program.headers[name].all_fields()
+                was_valid = self.read(valid)
+                self._resize(terms.negate(was_valid), name, 1)
+                self.changes.update({f: terms.select(was_valid, self.read(f), terms.false) for f in fields})
+                self.changes[valid] = terms.true
+            case p4.SetInvalid(name) if not self.program.headers[name].metadata:
+                self._resize(self.read(p4.valid(name)), name, -1)
+                self.changes[p4.valid(name)] = terms.false
+            case p4.CopyHeader(target, source):
+                self._copy(target, source)
+            case p4.CopyStack(target, source):
+                for pair in zip(stacks[target], stacks[source], strict=True):
+                    self._copy(*pair)
+            case p4.ShiftStack(stack, count):
+                self._shift(stacks[stack][::-1] if count > 0 else stacks[stack], abs(count))
+
+    def _resize(self, happens: Term, name: str, sign: int) -> None:
+        if (resized := self._ledger.resized) is None:
+            return
+        header = self.program.headers[name]
+        if sign < 0 and any(kind.varbit for kind in header.fields.values()):
+            raise UnsupportedError(
+                f"A program that removes {name}, which has a varbit, and reads packet_length in egress "
+                "cannot be split"
+            )
+        ran = p4.Field("$resized", str(len(resized)))
+        resized[ran], self.changes[ran] = sign * header.fixed_bits // 8, happens
+
+    def _copy(self, target: str, source: str) -> None:
+        valid = self.read(p4.valid(source))
+        for name in self.program.headers[source].fields:
+            to = p4.Field(target, name)
+            self.changes[to] = self.terms.select(valid, self.read(p4.Field(source, name)), self.read(to))
+        if not self.program.headers[target].metadata:
+            self.changes[p4.valid(target)] = valid
+
+    def _shift(self, elements: Sequence[str], count: int) -> None:
+        """Toward the first of `elements`, by swaps as on simple_switch."""
+        for near, far in zip(elements, elements[count:], strict=False):
+            for name in (*self.program.headers[near].fields, p4.VALID):
+                a, b = p4.Field(near, name), p4.Field(far, name)
+                self.changes[a], self.changes[b] = self.read(b), self.read(a)
+        for vacated in elements[::-1][:count]:
+            self.changes[p4.valid(vacated)] = self.terms.false

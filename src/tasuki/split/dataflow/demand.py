@@ -1,0 +1,71 @@
+"""Which bits of which terms are needed, and in which packets: liveness, a bit at a time."""
+
+import heapq
+from collections.abc import Callable, Iterable, Iterator
+
+from tasuki.split.dataflow.model import Use
+from tasuki.split.dataflow.terms import UNBOUNDED, Term, all_bits, plain_shift, shifted
+
+
+class Demand:
+    """Follows uses down to the leaves, or to the terms at which `stops_at` says so.
+
+    A term that is absent from `uses` can be taken as 0, and so can a term's other bits, and its value
+    in the packets that nobody cares about.
+    """
+
+    def __init__(self, uses: Iterable[Use] = (), stops_at: Callable[[Term], bool] | None = None) -> None:
+        self.uses: dict[Term, Use] = {}
+        self._stops_at = stops_at
+        self._pending: list[tuple[int, Term]] = []
+        self._queued: set[Term] = set()
+        self.add(uses)
+        self.settle()
+
+    def bits(self, term: Term) -> int:
+        return use.bits if (use := self.uses.get(term)) else 0
+
+    def add(self, uses: Iterable[Use]) -> None:
+        for term, wanted, care in uses:
+            bits = wanted & term.ones
+            if not bits or term.kind == "const":
+                continue
+            if old := self.uses.get(term):
+                if bits | old.bits == old.bits and old.care <= care:
+                    continue
+                bits, care = bits | old.bits, care & old.care
+            self.uses[term] = Use(term, bits, care)
+            if term.operands and term not in self._queued and not (self._stops_at and self._stops_at(term)):
+                self._queued.add(term)
+                heapq.heappush(self._pending, (-term.index, term))
+
+    def settle(self, down_to: int = 0) -> None:
+        """Makes `uses` complete for the terms whose index is `down_to` or more."""
+        while self._pending and -self._pending[0][0] >= down_to:
+            _, term = heapq.heappop(self._pending)
+            self._queued.remove(term)
+            self.add(operand_uses(self.uses[term]))
+
+
+def operand_uses(use: Use) -> Iterator[Use]:
+    term, bits, care = use
+    first, last = term.operands[0], term.operands[-1]
+    match term.kind:
+        case "?":
+            yield Use(first, care=care)
+            yield Use(term.operands[1], bits, care | first.support)
+            yield Use(last, bits, care | first.opposite.support if first.opposite else care)
+        case "and":
+            yield Use(first, care=care)
+            yield Use(last, care=care | first.support)
+        case "&":
+            yield Use(first, bits & last.ones, care)
+            yield Use(last, bits & first.ones, care)
+        case "|" | "^" | "~":
+            yield from (Use(operand, bits, care) for operand in term.operands)
+        case "+" | "-" | "*" if bits >= 0:
+            yield from (Use(operand, all_bits(bits.bit_length()), care) for operand in term.operands)
+        case "<<" | ">>" if (left := plain_shift(term.kind, term.operands)) is not None:
+            yield Use(first, shifted(bits, -left), care)
+        case _:
+            yield from (Use(operand, UNBOUNDED, care) for operand in term.operands)

@@ -1,0 +1,159 @@
+"""From a program to its data flow, by following a packet through the steps that `p4.program` lists."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+
+from tasuki import p4
+from tasuki.errors import UnsupportedError
+from tasuki.split.dataflow.actions import EXITED, Fields, Ledger, Results
+from tasuki.split.dataflow.control import Lowering, Written, walk
+from tasuki.split.dataflow.model import Dataflow, Departure, Step, Unit, Use
+from tasuki.split.dataflow.parsed import Parsed
+from tasuki.split.dataflow.pruning import prune
+from tasuki.split.dataflow.terms import NO_FACTS, Term, Terms, all_bits, assuming
+from tasuki.split.parsing import PREFIX, WireFormat, parser_facts, wire_format
+
+PRIORITY = "intrinsic_metadata.priority"
+_EGRESS_TIME = "intrinsic_metadata.egress_global_timestamp"
+_QUEUE_FIELDS = ("enq_timestamp", "enq_qdepth", "deq_timedelta", "deq_qdepth")
+
+
+def lower(program: p4.Program) -> Dataflow:
+    """Raises `UnsupportedError` for the few things that can run on one switch but not on several."""
+    wire, terms = wire_format(program), Terms()
+    facts = parser_facts(program, wire)
+    parsed = Parsed(program, wire, facts, terms)
+    egress = program.egress.nodes.values()
+    read_in_egress = set().union(*(p4.reads(n, program) | p4.implicit_reads(n, program) for n in egress))
+    ledger = Ledger({} if p4.PACKET_LENGTH in read_in_egress else None)
+    lowering = Lowering(program, terms, parsed, ledger, [])
+
+    written = walk(program.ingress, {}, lowering, in_egress=False)
+    after_ingress = lowering.fields(written, NO_FACTS)
+    port = _port(after_ingress)
+    written = {**written, **_queued(lowering, after_ingress, read_in_egress)}
+    at_end = lowering.fields(walk(program.egress, written, lowering, in_egress=True), NO_FACTS)
+    _truncate(lowering, at_end)
+
+    departure, rewritten = _departure(at_end, parsed, wire, port)
+    units = prune(_skipping_dropped(lowering.units, port, terms), departure, terms)
+    return Dataflow(program, wire, facts, terms, parsed, units, departure, rewritten)
+
+
+def _port(at: Fields) -> Term:
+    """No multicast group exists and a port has one queue, so to ask for either is to be dropped."""
+    port = at.read(p4.EGRESS_SPEC)
+    for field in filter(None, map(at.program.intrinsic, (p4.MCAST_GRP, PRIORITY))):
+        port = at.terms.select(at.terms.truth(at.read(field)), at.terms.const(p4.DROP_PORT), port)
+    port.label = port.label or str(p4.EGRESS_SPEC)
+    return port
+
+
+def _skipping_dropped(units: Iterable[Unit], port: Term, terms: Terms) -> list[Unit]:
+    """A dropped packet goes on to the last segment, and what egress computes of it is never seen."""
+    forwarded = terms.negate(terms.among(port, [p4.DROP_PORT]))
+    return [
+        replace(unit, guard=terms.both(forwarded, unit.guard))
+        if unit.in_egress and unit.has_effects
+        else unit
+        for unit in units
+    ]
+
+
+def _queued(lowering: Lowering, at: Fields, read: set[p4.Field]) -> Written:
+    """What the switch writes between ingress and egress."""
+    program, terms = lowering.program, lowering.terms
+    written = {EXITED: terms.false, p4.EGRESS_PORT: at.read(p4.EGRESS_SPEC), p4.INSTANCE_TYPE: terms.false}
+    written[p4.EGRESS_SPEC] = terms.mask(
+        terms.const(p4.DROP_PORT + 1), all_bits(program.bits(p4.EGRESS_SPEC))
+    )
+    queue = [program.intrinsic(f"queueing_metadata.{name}") for name in _QUEUE_FIELDS]
+    queue = [*queue, program.intrinsic("queueing_metadata.qid")] if all(queue) else []
+    for field in (f for f in [program.intrinsic(_EGRESS_TIME), *queue] if f and f in read):
+        # Read once, on one switch, so that all who use it agree.
+        local = terms.leaf("local", all_bits(program.bits(field)))
+        local.source, local.portable = field, False
+        written[field] = _computed(lowering, field, local)
+    if (resized := lowering.ledger.resized) is not None:
+        ones = all_bits(program.bits(p4.PACKET_LENGTH))
+        changes = [
+            terms.select(at.read(f), terms.const(size & ones), terms.false) for f, size in resized.items()
+        ]
+        length = terms.mask(_sum([lowering.parsed[p4.PACKET_LENGTH], *changes], terms), ones)
+        written[p4.PACKET_LENGTH] = (
+            length if length.portable else _computed(lowering, p4.PACKET_LENGTH, length)
+        )
+        lowering.ledger.resized = None
+    return written
+
+
+def _sum(addends: Sequence[Term], terms: Terms) -> Term:
+    half = len(addends) // 2
+    return terms.apply("+", _sum(addends[:half], terms), _sum(addends[half:], terms)) if half else addends[0]
+
+
+def _computed(lowering: Lowering, field: p4.Field, value: Term) -> Term:
+    name = f"{PREFIX}{field.name}"
+    result = Results(lowering.terms, len(lowering.units), name, NO_FACTS, {}).get(field, 0, value.ones)
+    _add_unit(lowering, name, [Step(p4.Assign(field, p4.Const(0)), (value,), result)], (result,))
+    return result
+
+
+def _truncate(lowering: Lowering, at: Fields) -> None:
+    """The frame must stay whole until the last segment, so one table there does all truncation."""
+    steps = [
+        Step(p4.If(ran, ()), (at.read(ran),), then=(Step(p4.Truncate(length), (at.read(length),)),))
+        for ran, length in lowering.ledger.truncated.items()
+        if at.read(ran) is not at.terms.false
+    ]
+    if not steps:
+        return
+    if any(s.digest and s.digest.calculation.with_payload for unit in lowering.units for s in unit.steps()):
+        raise UnsupportedError("A program that both truncates and hashes the payload cannot be split")
+    _add_unit(lowering, f"{PREFIX}truncate", steps, ())
+
+
+def _add_unit(lowering: Lowering, name: str, steps: Iterable[Step], results: tuple[Term, ...]) -> None:
+    table = p4.Table(name, (), (p4.Action(name),), p4.Call(name), None, max_size=1, const_default=True)
+    unit = Unit(len(lowering.units), table, True, lowering.terms.true, {name: tuple(steps)}, results)
+    lowering.units.append(unit)
+
+
+def _departure(
+    at: Fields, parsed: Parsed, wire: WireFormat, port: Term
+) -> tuple[Departure, tuple[p4.Field, ...]]:
+    program, terms = at.program, at.terms
+    updates = [checksum for checksum in program.checksums if checksum.update]
+    tested = {field for checksum in updates for field in p4.fields_in(checksum.condition)}
+    summed = {field for checksum in updates for field in p4.calculation_reads(checksum.calculation, program)}
+    shown = dict.fromkeys([*program.deparser, *sorted(field.header for field in tested | summed)])
+    recomputed = {c.target: terms.truth(at.evaluate(c.condition)) for c in updates}
+    valid, fields, kept = {}, {}, set()
+    for name in shown:
+        *own_fields, valid_bit = program.headers[name].all_fields()
+        present = at.read(valid_bit)
+        if present is not parsed[valid_bit]:
+            valid[name] = present
+        for field in own_fields:
+            if field in tested:
+                fields[field] = Use(at.read(field))
+            elif present is not terms.false and (field in summed or name in program.deparser):
+                value = at.read(field)
+                if field in recomputed and field not in summed and _whenever(present, recomputed[field]):
+                    value = terms.false
+                value = assuming(value, present.support)
+                if value is parsed[field] and (name not in valid or name not in wire.edited):
+                    kept.add(field)
+                else:
+                    fields[field] = Use(value, care=present.support)
+    for field in (f for f in fields if program.type_of(f).varbit):
+        raise UnsupportedError(f"A program that changes the varbit {field} cannot be split")
+    on_wire = (
+        f for name in wire.order if name in program.headers for f in program.headers[name].all_fields()[:-1]
+    )
+    dropped = terms.among(at.read(p4.EGRESS_SPEC), [p4.DROP_PORT])
+    return Departure(port, dropped, valid, fields), tuple(field for field in on_wire if field not in kept)
+
+
+def _whenever(fact: Term, consequence: Term) -> bool:
+    return (consequence.kind == "const" and bool(consequence.value)) or consequence in fact.support

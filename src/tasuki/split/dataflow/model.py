@@ -1,0 +1,136 @@
+"""A program as data flow: the tables that do work, over terms, and what the packet leaves with."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from tasuki import p4
+from tasuki.split.dataflow.terms import NO_FACTS, UNBOUNDED, Facts, Term, Terms
+from tasuki.split.parsing import ParserFacts, WireFormat
+
+
+class Use(NamedTuple):
+    """Someone needs these `bits` of a term, in the packets in which all of `care` holds."""
+
+    term: Term
+    bits: int = UNBOUNDED
+    care: Facts = NO_FACTS
+
+
+class HashInput(NamedTuple):
+    """A hash leaves the field out where its header is not valid."""
+
+    field: p4.Field
+    value: Term
+    valid: Term
+
+
+@dataclass(frozen=True, slots=True)
+class Digest:
+    """A `p4.Calculation` over terms."""
+
+    calculation: p4.Calculation
+    inputs: tuple[HashInput, ...]
+
+    def uses(self, care: Facts) -> Iterator[Use]:
+        for _, value, valid in self.inputs:
+            yield Use(valid, care=care)
+            yield Use(value, care=care | valid.support)
+
+
+@dataclass(frozen=True, slots=True)
+class Step:
+    """A statement that must run inside its table. `statement` gives only its kind, and its array."""
+
+    statement: p4.Statement
+    operands: tuple[Term, ...]
+    target: Term | None = None
+    digest: Digest | None = None
+    then: tuple["Step", ...] = ()
+    otherwise: tuple["Step", ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Unit:
+    """A table that runs where `guard` holds, and writes nothing but its own results, which start as 0.
+
+    `bodies` replace its actions' bodies. `branch` is a result that is set on the way out of the table:
+    on a hit, or else to the number that `branch_codes` gives the action. `meter` is its direct meter's
+    target, and what that holds on a miss. `uses` is all that it reads.
+    """
+
+    number: int
+    table: p4.Table
+    in_egress: bool
+    guard: Term
+    bodies: Mapping[str, tuple[Step, ...]]
+    results: tuple[Term, ...]
+    keys: tuple[Term, ...] = ()
+    selector: Digest | None = None
+    branch: Term | None = None
+    branch_codes: Mapping[str, int] | None = None
+    meter: tuple[Term, Term] | None = None
+    uses: tuple[Use, ...] = ()
+
+    def steps(self) -> Iterator[Step]:
+        pending = [step for body in self.bodies.values() for step in body]
+        while pending:
+            yield (step := pending.pop())
+            pending += step.then + step.otherwise
+
+    @property
+    def arrays(self) -> list[str]:
+        return sorted({array for step in self.steps() if (array := getattr(step.statement, "array", None))})
+
+    @property
+    def has_effects(self) -> bool:
+        """Whether it changes anything but its results."""
+        return bool(self.table.direct_counter or self.table.direct_meter or self.arrays or self.truncates)
+
+    @property
+    def is_repeatable(self) -> bool:
+        """Whether a second copy of it would yield the same results, and do nothing else."""
+        varies = any(
+            isinstance(step.statement, p4.Random) or any(term.kind == "local" for term in step.operands)
+            for step in self.steps()
+        )
+        return bool(self.results) and not self.has_effects and not varies
+
+    @property
+    def truncates(self) -> bool:
+        return any(isinstance(step.statement, p4.Truncate) for step in self.steps())
+
+
+@dataclass(frozen=True, slots=True)
+class Departure:
+    """What the last segment must do to the packet as it arrived.
+
+    `port` is the drop port where ingress drops it. `valid` and `fields` hold only what has changed.
+    """
+
+    port: Term
+    dropped_in_egress: Term
+    valid: Mapping[str, Term]
+    fields: Mapping[p4.Field, Use]
+
+    def uses(self) -> list[Use]:
+        verdicts = (self.port, self.dropped_in_egress, *self.valid.values())
+        return [*map(Use, verdicts), *self.fields.values()]
+
+
+@dataclass(frozen=True, slots=True)
+class Dataflow:
+    """Units are in source order, and `units[n].number` rises with `n`.
+
+    `parsed` holds the leaves by field. `rewritten` are the fields on the wire whose parsed value does
+    not leave with the packet, unless some term of `departure` says so.
+    """
+
+    program: p4.Program
+    wire: WireFormat
+    parser_facts: ParserFacts
+    terms: Terms
+    parsed: Mapping[p4.Field, Term]
+    units: tuple[Unit, ...]
+    departure: Departure
+    rewritten: tuple[p4.Field, ...]

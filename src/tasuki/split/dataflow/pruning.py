@@ -1,0 +1,70 @@
+"""Removes the work whose results nobody reads, and notes what each unit then reads."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+
+from tasuki import p4
+from tasuki.split.dataflow.demand import Demand
+from tasuki.split.dataflow.model import Departure, Step, Unit, Use
+from tasuki.split.dataflow.terms import UNBOUNDED, Facts, Terms
+
+
+def prune(units: Sequence[Unit], departure: Departure, terms: Terms) -> tuple[Unit, ...]:
+    """A table with a key stays even where nothing reads it, but then it reads nothing either."""
+    demand = Demand(departure.uses())
+    kept = []
+    for unit in reversed(units):
+        pruned = _Pruner(unit, demand).unit()
+        if pruned.results or pruned.has_effects:
+            kept.append(pruned)
+        elif unit.table.keys:
+            blind = (terms.false,) * len(unit.keys)
+            selector = unit.selector and replace(unit.selector, inputs=())
+            kept.append(replace(pruned, guard=terms.true, keys=blind, selector=selector, uses=()))
+    return tuple(reversed(kept))
+
+
+class _Pruner:
+    def __init__(self, unit: Unit, demand: Demand) -> None:
+        self._unit, self._demand = unit, demand
+        self._first = min((result.index for result in unit.results), default=None)
+        self._uses: list[Use] = []
+
+    def unit(self) -> Unit:
+        unit, care = self._unit, self._unit.guard.support
+        self._note([])
+        bodies = {name: self._steps(body, care) for name, body in unit.bodies.items()}
+        results = tuple(result for result in unit.results if self._demand.bits(result))
+        pruned = replace(unit, bodies=bodies, results=results)
+        if unit.branch not in results:
+            pruned = replace(pruned, branch=None, branch_codes=None)
+        if results or pruned.has_effects:
+            masks = (UNBOUNDED if key.mask is None else key.mask for key in unit.table.keys)
+            self._note([Use(unit.guard), *(Use(k, m, care) for k, m in zip(unit.keys, masks, strict=True))])
+            self._note(unit.selector.uses(care) if unit.selector else [])
+            self._note([Use(unit.meter[1], self._demand.bits(unit.meter[0]), care)] if unit.meter else [])
+        return replace(pruned, uses=tuple(dict.fromkeys(self._uses)))
+
+    def _note(self, uses: Iterable[Use]) -> None:
+        uses = [use for use in uses if use.term.kind != "const"]
+        self._uses += uses
+        self._demand.add(uses)
+        if self._first is not None:
+            self._demand.settle(down_to=self._first)
+
+    def _steps(self, steps: Sequence[Step], care: Facts) -> tuple[Step, ...]:
+        kept = []
+        for step in reversed(steps):
+            wanted = self._demand.bits(step.target) if step.target else 0
+            if isinstance(step.statement, p4.If):
+                arms = self._steps(step.then, care), self._steps(step.otherwise, care)
+                if not any(arms):
+                    continue
+                step = replace(step, then=arms[0], otherwise=arms[1])
+            elif not wanted and isinstance(step.statement, p4.Assign | p4.Hash | p4.Random):
+                continue
+            bits = wanted if isinstance(step.statement, p4.Assign) else UNBOUNDED
+            self._note(Use(operand, bits, care) for operand in step.operands)
+            self._note(step.digest.uses(care) if step.digest else [])
+            kept.append(step)
+        return tuple(reversed(kept))

@@ -1,0 +1,323 @@
+"""Values as expressions over what the parser and the tables yield. Equal expressions are one object.
+
+A term never changes, so it can be computed wherever its operands are at hand, as often as is useful.
+That is what frees tables from the source's order, and lets a cut carry a value's inputs in its place.
+"""
+
+from collections.abc import Hashable, Iterable
+from dataclasses import dataclass, field
+from typing import Literal
+
+from tasuki import p4
+
+Leaf = Literal["const", "parsed", "arrival", "result", "param", "local"]
+Kind = Leaf | p4.Operator | Literal["among"]
+Facts = frozenset["Term"]
+
+NO_FACTS: Facts = frozenset()
+UNBOUNDED = -1
+_MOST_CHOICES = 64
+_LARGEST_PLAIN_SHIFT = 1 << 12
+_TESTS = p4.COMPARISONS | p4.CONNECTIVES | {"among"}
+
+
+@dataclass(eq=False, slots=True)
+class Term:
+    """A constant, a leaf, or an operator on earlier terms. `among` tests its operand against `values`.
+
+    The leaves are a field as the parser leaves it, which every segment can read anew (`parsed`) or
+    only the first (`arrival`); what a table yields (`result`); an action's argument (`param`); and a
+    field that the switch fills in for egress (`local`).
+
+    ones: the bits that may be set, or `UNBOUNDED`. A term whose `ones` is 1 is a *fact* where it is 1.
+    support: facts that hold whenever this term is not 0.
+    rivals: facts that never hold together with this one.
+    choices: every value that it can take, where these are few.
+    origins: the set of units whose results it is made of, as bits.
+    glue: whether a table that takes no stage can compute it.
+    portable: whether glue or a conditional can, so that it needs no table of its own.
+    """
+
+    index: int
+    kind: Kind
+    ones: int
+    operands: tuple["Term", ...] = ()
+    value: int = 0
+    values: frozenset[int] = frozenset()
+    source: p4.Field | None = None
+    support: Facts = NO_FACTS
+    rivals: set["Term"] = field(default_factory=set)
+    choices: frozenset[int] | None = None
+    origins: int = 0
+    has_params: bool = False
+    glue: bool = True
+    portable: bool = True
+    opposite: "Term | None" = None
+    label: str = ""
+    site: str = ""
+
+    @property
+    def description(self) -> str:
+        """The field that first held it in the source, or else the nearest such that it is made of."""
+        term = self
+        while not term.label and term.operands:
+            term = max(term.operands, key=lambda operand: (operand.kind != "const", operand.origins))
+        return term.label if term is self else f"part of {term.label or 'an expression'}"
+
+    def __repr__(self) -> str:
+        return f"<{self.index} {self.kind} {self.label or self.value}>"
+
+
+def all_bits(bits: int) -> int:
+    return (1 << bits) - 1
+
+
+def in_order(terms: Iterable[Term]) -> list[Term]:
+    """Operands before their users. Sets of terms have no stable order of their own."""
+    return sorted(terms, key=lambda term: term.index)
+
+
+def clash(some: Facts, others: Facts) -> bool:
+    """Whether no packet satisfies both."""
+    return any(not fact.rivals.isdisjoint(others) for fact in some)
+
+
+def assuming(term: Term, facts: Facts) -> Term:
+    """The term, less the outer selections that the facts decide."""
+    while term.kind == "?":
+        condition, then, otherwise = term.operands
+        if implied(condition, facts):
+            term = then
+        elif clash(condition.support, facts):
+            term = otherwise
+        else:
+            break
+    return term
+
+
+def implied(fact: Term, facts: Facts) -> bool:
+    pending = [fact]
+    while pending:
+        if (part := pending.pop()) not in facts:
+            if part.kind != "and":
+                return False
+            pending += part.operands
+    return True
+
+
+class Terms:
+    """Makes terms, simplified, and each only once."""
+
+    def __init__(self) -> None:
+        self.count = 0
+        self._known: dict[Hashable, Term] = {}
+        self._tests_of: dict[Term, list[Term]] = {}
+        self.false, self.true = self.const(0), self.const(1)
+
+    def leaf(self, kind: Kind, ones: int, support: Facts = NO_FACTS) -> Term:
+        """A new term, unlike any other."""
+        term = Term(self.count, kind, ones, support=support)
+        self.count += 1
+        if ones == 1 and kind != "const":
+            term.support |= {term}
+        return term
+
+    def const(self, value: int) -> Term:
+        if (term := self._known.get(value)) is None:
+            term = self._known[value] = self.leaf("const", value if value >= 0 else UNBOUNDED)
+            term.value, term.choices, term.portable = value, frozenset({value}), value >= 0
+        return term
+
+    def param(self, position: int, bits: int) -> Term:
+        if (term := self._known.get(("param", position, bits))) is None:
+            term = self._known["param", position, bits] = self.leaf("param", all_bits(bits))
+            term.value, term.has_params, term.portable = position, True, False
+        return term
+
+    def apply(self, operator: p4.Operator, *operands: Term) -> Term:
+        if all(operand.kind == "const" for operand in operands):
+            return self.const(p4.apply_operator(operator, *(operand.value for operand in operands)))
+        first, last = operands[0], operands[-1]
+        match operator:
+            case "?":
+                return self.select(self.truth(first), operands[1], last)
+            case "not":
+                return self.negate(self.truth(first))
+            case "and":
+                return self.both(self.truth(first), self.truth(last))
+            case "or":
+                return self.either(self.truth(first), self.truth(last))
+            case "==" | "!=" if "const" in (first.kind, last.kind):
+                subject, known = (last, first) if first.kind == "const" else (first, last)
+                equal = self.among(subject, [known.value])
+                return equal if operator == "==" else self.negate(equal)
+            case "&" if "const" in (first.kind, last.kind):
+                return self.mask(last, first.value) if first.kind == "const" else self.mask(first, last.value)
+            case "+" | "|" | "^" if first is self.false:
+                return last
+            case "+" | "-" | "|" | "^" | "<<" | ">>" if last is self.false:
+                return first
+            case "+" if first.kind == "+" and _only_first_has_params((*first.operands, last)):
+                # The part of a sum that needs no argument is a term, which may cross in place of its inputs.
+                return self.apply("+", first.operands[0], self.apply("+", first.operands[1], last))
+        return self._make(operator, operands)
+
+    def mask(self, term: Term, bits: int) -> Term:
+        if term.kind == "const":
+            return self.const(term.value & bits)
+        if term.ones & bits == term.ones:
+            return term
+        return self._make("&", (term, self.const(term.ones & bits)))
+
+    def truth(self, term: Term) -> Term:
+        """The fact that the term is not 0."""
+        if term.ones == 1 and (term.portable or term.kind in _TESTS):
+            return term
+        return self.negate(self.among(term, [0]))
+
+    def among(self, term: Term, wanted: Iterable[int]) -> Term:
+        values = frozenset(v for v in wanted if v & term.ones == v and v in (term.choices or (v,)))
+        if not values or values == term.choices or (term.ones == 1 and len(values) == 2):
+            return self.const(bool(values))
+        if term.ones == 1 and term.portable:
+            return term if 1 in values else self.negate(term)
+        if (test := self._known.get((term, values))) is None:
+            test = self._known[term, values] = self._new("among", (term,))
+            test.values = values
+            if 0 not in values:
+                test.support |= term.support
+            for other in self._tests_of.setdefault(term, []):
+                if values.isdisjoint(other.values):
+                    make_rivals(test, other)
+            self._tests_of[term].append(test)
+        return test
+
+    def negate(self, fact: Term) -> Term:
+        if fact.kind == "const":
+            return self.const(1 - fact.value)
+        if fact.opposite is None:
+            fact.opposite = self._new("not", (fact,))
+            fact.opposite.opposite = fact
+            make_rivals(fact, fact.opposite)
+            if fact.kind == "among" and 0 in fact.values:
+                fact.opposite.support |= fact.operands[0].support
+        return fact.opposite
+
+    def both(self, first: Term, second: Term) -> Term:
+        if self.false in (first, second) or clash(first.support, second.support):
+            return self.false
+        if first is self.true or implied(first, second.support):
+            return second
+        if second is self.true or implied(second, first.support):
+            return first
+        return self._make("and", (first, second))
+
+    def either(self, first: Term, second: Term) -> Term:
+        if self.true in (first, second) or first is second.opposite:
+            return self.true
+        if first is self.false or second in first.support:
+            return second
+        if second is self.false or first in second.support:
+            return first
+        return self._make("or", (first, second))
+
+    def select(self, fact: Term, then: Term, otherwise: Term) -> Term:
+        if fact.kind == "const":
+            return then if fact.value else otherwise
+        then = assuming(then, fact.support)
+        if then is otherwise or self._differs_only_where(fact, then, otherwise):
+            return then
+        opposite = self.negate(fact)
+        otherwise = assuming(otherwise, opposite.support)
+        if self._differs_only_where(opposite, otherwise, then):
+            return otherwise
+        if 0 <= then.ones | otherwise.ones <= 1 and then.portable and otherwise.portable:
+            if then.kind == "const":
+                return self.either(fact, otherwise) if then.value else self.both(opposite, otherwise)
+            if otherwise.kind == "const":
+                return self.either(opposite, then) if otherwise.value else self.both(fact, then)
+        return self._make("?", (fact, then, otherwise))
+
+    def _differs_only_where(self, fact: Term, term: Term, usual: Term) -> bool:
+        """Whether `term` equals `usual` in every packet in which the fact does not hold."""
+        while term is not usual:
+            if usual is self.false and implied(fact, term.support):
+                return True
+            if term.kind != "?" or not implied(fact, term.operands[0].support):
+                return False
+            term = term.operands[2]
+        return True
+
+    def _make(self, kind: p4.Operator, operands: tuple[Term, ...]) -> Term:
+        if (term := self._known.get((kind, operands))) is None:
+            term = self._new(kind, operands)
+            term = self._known[kind, operands] = term if term.ones else self.false
+        return term
+
+    def _new(self, kind: Kind, operands: tuple[Term, ...]) -> Term:
+        term = self.leaf(kind, _ones(kind, operands), _support(kind, operands))
+        term.operands, term.glue = operands, kind == "among" or kind in p4.GLUE_OPERATORS
+        for operand in operands:
+            term.origins |= operand.origins
+            term.has_params |= operand.has_params
+            term.glue &= operand.portable
+        term.glue &= term.ones != UNBOUNDED
+        term.portable = term.glue or (kind in _TESTS and not term.has_params)
+        if kind == "?" and (some := operands[1].choices) and (others := operands[2].choices):
+            term.choices = some | others if len(some | others) <= _MOST_CHOICES else None
+        return term
+
+
+def make_rivals(fact: Term, other: Term) -> None:
+    fact.rivals.add(other)
+    other.rivals.add(fact)
+
+
+def _only_first_has_params(addends: tuple[Term, ...]) -> bool:
+    return addends[0].has_params and not any(addend.has_params for addend in addends[1:])
+
+
+def plain_shift(term_kind: Kind, operands: tuple[Term, ...]) -> int | None:
+    """How far a shift by a constant moves bits to the left, which is negative for `>>`."""
+    if term_kind in ("<<", ">>") and operands[1].kind == "const":
+        amount = operands[1].value
+        if 0 <= amount <= _LARGEST_PLAIN_SHIFT:
+            return amount if term_kind == "<<" else -amount
+    return None
+
+
+def shifted(bits: int, left: int) -> int:
+    return bits << left if left >= 0 else bits >> -left
+
+
+def _ones(kind: Kind, operands: tuple[Term, ...]) -> int:
+    if kind in _TESTS:
+        return 1
+    first, last = operands[1 if kind == "?" else 0].ones, operands[-1].ones
+    if kind == "&":
+        return first & last
+    if first == UNBOUNDED or last == UNBOUNDED:
+        return UNBOUNDED
+    if kind in ("?", "|", "^"):
+        return first | last
+    if kind in ("+", "*"):
+        return all_bits((first + last if kind == "+" else first * last).bit_length())
+    left = plain_shift(kind, operands)
+    return UNBOUNDED if left is None else shifted(first, left)
+
+
+def _support(kind: Kind, operands: tuple[Term, ...]) -> Facts:
+    if kind in ("and", "&", "*"):
+        return operands[0].support | operands[1].support
+    if kind in ("or", "|", "^", "+"):
+        return operands[0].support & operands[1].support
+    if kind in ("<<", ">>"):
+        return operands[0].support
+    if kind == "?":
+        fact, then, otherwise = operands
+        where_then = fact.support | then.support
+        where_otherwise = (fact.opposite.support if fact.opposite else NO_FACTS) | otherwise.support
+        if not then.ones:
+            return where_otherwise
+        return where_then & where_otherwise if otherwise.ones else where_then
+    return NO_FACTS

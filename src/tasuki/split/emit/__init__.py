@@ -1,0 +1,5 @@
+"""Writes each part of a split as a program that a stock simple_switch runs."""
+
+from tasuki.split.emit.segment import segment_program
+
+__all__ = ["segment_program"]

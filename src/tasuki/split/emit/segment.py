@@ -1,0 +1,155 @@
+"""Writes one part of a split as a program of its own.
+
+It names only what it uses, in an order that depends on nothing else, so that a segment which an edit
+did not touch comes out the same to the byte.
+"""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+from tasuki import p4
+from tasuki.split.carry import Layout, Part
+from tasuki.split.dataflow import PRIORITY, Dataflow, Term
+from tasuki.split.emit.control import Chain, Group, Item, When
+from tasuki.split.emit.link import INCOMING, OUTGOING, Receiver, carried_header, pack
+from tasuki.split.emit.units import UnitWriter
+from tasuki.split.emit.values import LOCALS, ZERO, Scratch, Values
+from tasuki.split.parsing import CHECKSUM_ERROR, PREFIX
+
+_START = f"{PREFIX}start"
+_SWITCH_HEADERS = (p4.STANDARD_METADATA, "intrinsic_metadata", "queueing_metadata")
+
+
+def segment_program(flow: Dataflow, part: Part) -> p4.Program:
+    return _Writer(flow, part).program()
+
+
+class _Writer:
+    def __init__(self, flow: Dataflow, part: Part) -> None:
+        self._flow, self._part, self._source = flow, part, flow.program
+        self._scratch = Scratch()
+        self._receiver = Receiver(part.incoming, flow.program, self._scratch)
+        self._values = Values(flow, part, self._scratch, self._receiver.fields)
+        restored = part.outgoing.restored if part.outgoing else ()
+        self._restored = {field: self._scratch.field(field.name, bits) for field, bits in restored}
+
+    def program(self) -> p4.Program:
+        part, source = self._part, self._source
+        ingress, egress = self._controls()
+        chain = Chain()
+        pipelines = {"egress": chain.pipeline(egress), "ingress": chain.pipeline(ingress)}
+        deparser = source.deparser
+        if part.outgoing:
+            deparser = (OUTGOING,) * bool(part.outgoing.bytes) + self._flow.wire.order
+        checksums = self._checksums()
+        return replace(
+            source,
+            headers=self._headers(deparser, checksums),
+            parser=self._parser(),
+            ingress=pipelines["ingress"],
+            egress=pipelines["egress"],
+            deparser=deparser,
+            stacks={},
+            arrays={name: source.arrays[name] for unit in part.units for name in unit.arrays},
+            checksums=checksums,
+        )
+
+    def _controls(self) -> tuple[list[Item], list[Item]]:
+        part, values = self._part, self._values
+        tables = [UnitWriter(unit, self._flow, values, self._scratch).apply() for unit in part.units]
+        port = ZERO if part.outgoing else values.expression(self._flow.departure.port)
+        ending = Group(self._handing_on(part.outgoing) if part.outgoing else self._departing())
+        glue = values.glue_after()
+        ingress: list[Item] = [Group(list(self._receiver.unpack())), *glue[-1]]
+        egress: list[Item] = []
+        for unit, table in zip(part.units, tables, strict=True):
+            (egress if unit.in_egress else ingress).extend([table, *glue[unit.number]])
+        return [*ingress, Group(list(self._sending_to(port)))], [*egress, ending]
+
+    def _sending_to(self, port: p4.Expression) -> Iterator[p4.Statement]:
+        """The port already allows for what the parser may have asked of the queues."""
+        written = self._flow.parser_facts.written
+        if port != ZERO or p4.EGRESS_SPEC in written:
+            yield p4.Assign(p4.EGRESS_SPEC, port)
+        for field in map(self._source.intrinsic, (p4.MCAST_GRP, PRIORITY)):
+            if field and field in written:
+                yield p4.Assign(field, ZERO)
+
+    def _handing_on(self, layout: Layout) -> list[Item]:
+        items: list[Item] = [*pack(layout, self._restored, self._source, self._values, self._scratch)]
+        return items + [When(*step) for log in self._flow.wire.logs for step in log.write_out()]
+
+    def _departing(self) -> list[Item]:
+        """Everything is read before any header is written."""
+        departure = self._flow.departure
+        reading: list[Item] = []
+        writing: list[Item] = []
+
+        def settled(term: Term) -> p4.Expression:
+            value = self._values.expression(term)
+            if all(field.header == LOCALS for field in p4.fields_in(value)):
+                return value
+            field = self._scratch.field(term.label, term.ones.bit_length())
+            reading.append(p4.Assign(field, value))
+            return field
+
+        if (dropped := settled(departure.dropped_in_egress)) != ZERO:
+            writing.append(When(dropped, (p4.Drop(),)))
+        for name, valid in departure.valid.items():
+            writing.append(When(settled(valid), (p4.SetValid(name),), (p4.SetInvalid(name),)))
+        for field, use in departure.fields.items():
+            value, kind = settled(use.term), self._source.type_of(field)
+            writing.append(
+                p4.Assign(field, p4.op("two_comp_mod", value, kind.bits) if kind.signed else value)
+            )
+        return reading + writing
+
+    def _parser(self) -> p4.Parser:
+        wire, incoming = self._flow.wire, self._part.incoming
+        steps = self._receiver.first_steps()
+        steps += (p4.Assign(kept, field) for field, kept in self._restored.items())
+        if incoming.bytes and self._reads(p4.PACKET_LENGTH):
+            steps.append(p4.Assign(p4.PACKET_LENGTH, p4.op("-", p4.PACKET_LENGTH, incoming.bytes)))
+        for name in sorted(name for name in wire.edited if not wire.headers[name].metadata):
+            steps += [p4.SetValid(name), p4.SetInvalid(name)]  # clears what an earlier packet left
+        states = {name: self._receiver.restoring(state) for name, state in wire.parser.states.items()}
+        if not steps:
+            return p4.Parser(wire.parser.start, states)
+        return p4.Parser(
+            _START, {_START: p4.ParserState(_START, tuple(steps), default=wire.parser.start), **states}
+        )
+
+    def _reads(self, field: p4.Field | None) -> bool:
+        return field is not None and (
+            field in self._flow.parser_facts.read or self._flow.parsed[field] in self._part.uses
+        )
+
+    def _checksums(self) -> tuple[p4.Checksum, ...]:
+        verifies, updates = self._reads(self._source.intrinsic(CHECKSUM_ERROR)), not self._part.outgoing
+        wanted = (
+            replace(c, verify=c.verify and verifies, update=c.update and updates)
+            for c in self._source.checksums
+        )
+        return tuple(checksum for checksum in wanted if checksum.verify or checksum.update)
+
+    def _headers(self, deparser: tuple[str, ...], checksums: tuple[p4.Checksum, ...]) -> dict[str, p4.Header]:
+        flow, part = self._flow, self._part
+        used = {*flow.parser_facts.read, *flow.parser_facts.written, *self._source.aliases.values()}
+        for checksum in checksums:
+            used |= {checksum.target, *p4.fields_in(checksum.condition)}
+            used |= p4.calculation_reads(checksum.calculation, self._source)
+        names = {*_SWITCH_HEADERS, *deparser, *flow.wire.order, *(field.header for field in used)}
+        if not part.outgoing:
+            names |= {*flow.departure.valid, *(field.header for field in flow.departure.fields)}
+            used |= flow.departure.fields.keys()
+        headers = {name: header for name, header in flow.wire.headers.items() if name in names}
+        for name, header in headers.items():
+            if header.metadata and name not in _SWITCH_HEADERS:
+                fields = {f: kind for f, kind in header.fields.items() if p4.Field(name, f) in used}
+                headers[name] = replace(header, fields=fields)
+        for name, layout in ((INCOMING, part.incoming), (OUTGOING, part.outgoing)):
+            if layout and layout.bytes:
+                headers[name] = carried_header(name, layout)
+        if self._scratch.fields:
+            headers[LOCALS] = p4.Header(LOCALS, self._scratch.fields, metadata=True)
+        return headers | self._scratch.headers

@@ -1,0 +1,104 @@
+"""Writes a unit as a table again. It keeps its name, size, keys and actions, and so its entries."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+
+from tasuki import p4
+from tasuki.split.dataflow import Dataflow, Digest, HashInput, Step, Term, Unit
+from tasuki.split.emit.control import Apply, Item, When
+from tasuki.split.emit.values import ONE, ZERO, Scratch, Values
+
+
+class UnitWriter:
+    def __init__(self, unit: Unit, flow: Dataflow, values: Values, scratch: Scratch) -> None:
+        self._unit, self._flow, self._values, self._scratch = unit, flow, values, scratch
+        self._own = 1 << unit.number
+
+    def apply(self) -> Apply:
+        unit, source, values = self._unit, self._unit.table, self._values
+        keys = tuple(
+            replace(key, field=values.field(term, self._flow.program.bits(key.field)))
+            for key, term in zip(source.keys, unit.keys, strict=True)
+        )
+        actions = tuple(replace(a, body=tuple(self._statements(unit.bodies[a.name]))) for a in source.actions)
+        table = replace(source, keys=keys, actions=actions)
+        before: list[Item] = []
+        if unit.selector:
+            selector, preparation = self._calculation(unit.selector)
+            table = replace(table, selector=selector)
+            before += preparation
+        if unit.meter and source.direct_meter:
+            target = values.result(unit.meter[0])
+            table = replace(table, direct_meter=replace(source.direct_meter, target=target))
+            before.append(p4.Assign(target, values.expression(unit.meter[1])))
+        apply = Apply(table, values.expression(unit.guard), before)
+        if unit.branch is None:
+            return apply
+        branch = values.result(unit.branch)
+        if unit.branch_codes is None:
+            return replace(apply, on_hit=(p4.Assign(branch, ONE),))
+        codes = unit.branch_codes.items()
+        return replace(apply, on_action={a: (p4.Assign(branch, p4.Const(n)),) if n else () for a, n in codes})
+
+    def _statements(self, steps: Iterable[Step]) -> Iterator[p4.Statement]:
+        for step in steps:
+            operands = [self._values.expression(term, inside=self._own) for term in step.operands]
+            match step.statement:
+                case p4.If():
+                    arms = tuple(self._statements(step.then)), tuple(self._statements(step.otherwise))
+                    yield p4.If(operands[0], *arms)
+                case p4.WriteRegister(array):
+                    yield p4.WriteRegister(array, *operands)
+                case p4.Count(array):
+                    yield p4.Count(array, *operands)
+                case p4.Truncate():
+                    yield p4.Truncate(*operands)
+                case _ if step.target:
+                    yield from self._yielding(step, self._values.result(step.target), operands)
+
+    def _yielding(
+        self, step: Step, target: p4.Field, operands: list[p4.Expression]
+    ) -> Iterator[p4.Statement]:
+        match step.statement:
+            case p4.Hash() if step.digest:
+                calculation, preparation = self._calculation(step.digest)
+                yield from (p4.If(i.condition, i.then) if isinstance(i, When) else i for i in preparation)
+                yield p4.Hash(target, operands[0], calculation, operands[1])
+            case p4.Random():
+                yield p4.Random(target, *operands)
+            case p4.ReadRegister(array=array):
+                yield p4.ReadRegister(target, array, *operands)
+            case p4.Meter(array=array):
+                yield p4.Meter(target, array, *operands)
+            case _:
+                yield p4.Assign(target, *operands)
+
+    def _calculation(self, digest: Digest) -> tuple[p4.Calculation, list[p4.Statement | When]]:
+        """An input that may be left out is put in a header of its own, which is valid as the source's is."""
+        fields: dict[p4.Field, p4.Field] = {}
+        preparation: list[p4.Statement | When] = []
+        by_validity: dict[Term, list[HashInput]] = defaultdict(list)
+        for given in dict.fromkeys(digest.inputs):
+            field, value, valid = given
+            bits = self._flow.program.bits(field)
+            if (value.source, valid.source) == (field, p4.valid(field.header)):
+                fields[field] = field
+            elif valid is not self._flow.terms.true and valid not in self._unit.guard.support:
+                by_validity[valid].append(given)
+            elif self._values.is_ready(value, inside=self._own):
+                fields[field] = self._values.field(value, bits)
+            else:
+                fields[field] = self._scratch.field(field.name, bits)
+                preparation.append(p4.Assign(fields[field], self._values.expression(value, inside=self._own)))
+        for valid, inputs in by_validity.items():
+            if (condition := self._values.expression(valid, inside=self._own)) != ZERO:
+                header = self._scratch.header(self._flow.program.bits(given.field) for given in inputs)
+                fields |= {given.field: to for given, to in zip(inputs, header.all_fields(), strict=False)}
+                fill = (
+                    p4.Assign(fields[f], self._values.expression(v, inside=self._own)) for f, v, _ in inputs
+                )
+                preparation.append(When(condition, (p4.SetValid(header.name), *fill)))
+        kept = [p for p in digest.calculation.inputs if isinstance(p, p4.Literal) or p in fields]
+        inputs_now = tuple(fields[part] if isinstance(part, p4.Field) else part for part in kept)
+        return replace(digest.calculation, inputs=inputs_now), preparation

@@ -1,0 +1,165 @@
+"""Gives each term of a segment an expression, and writes the glue that computes the shared ones.
+
+Glue is grouped by the tables of this segment that it depends on, and each group runs right after the last
+of them. So no table waits for a stage on account of a value that it does not use.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from typing import cast
+
+from tasuki import p4
+from tasuki.split.carry import Part
+from tasuki.split.dataflow import Dataflow, Term, all_bits, in_order
+from tasuki.split.emit.control import Arithmetic, Group, Item, When
+from tasuki.split.parsing import PREFIX
+
+LOCALS = f"{PREFIX}values"
+ZERO, ONE = p4.Const(0), p4.Const(1)
+_DEEPEST_EXPRESSION = 6
+
+
+def balanced(operator: p4.Operator, operands: Sequence[p4.Expression]) -> p4.Expression:
+    half = len(operands) // 2
+    if not half:
+        return operands[0]
+    return p4.op(operator, balanced(operator, operands[:half]), balanced(operator, operands[half:]))
+
+
+class Scratch:
+    """The fields and headers that a segment adds, named in order of first use."""
+
+    def __init__(self) -> None:
+        self.fields: dict[str, p4.FieldType] = {}
+        self.headers: dict[str, p4.Header] = {}
+
+    def field(self, label: str, bits: int) -> p4.Field:
+        name = f"{re.sub('[^0-9A-Za-z_]', '', label.rpartition('.')[2]) or 'value'}_{len(self.fields)}"
+        self.fields[name] = p4.FieldType(bits)
+        return p4.Field(LOCALS, name)
+
+    def header(self, widths: Iterable[int]) -> p4.Header:
+        name = f"{PREFIX}hashed_{len(self.headers)}"
+        self.headers[name] = p4.Header(name, {f"input_{i}": p4.FieldType(b) for i, b in enumerate(widths)})
+        return self.headers[name]
+
+
+class Values:
+    """`received` are the fields that hold what came from the last segment."""
+
+    def __init__(
+        self, flow: Dataflow, part: Part, scratch: Scratch, received: Mapping[Term, p4.Field]
+    ) -> None:
+        self._flow, self._uses, self._scratch = flow, part.uses, scratch
+        self._held = dict(received)
+        self._received = set(received)
+        self._sized: dict[tuple[Term, int], p4.Field] = {}
+        self._waits_for: dict[Term, int] = defaultdict(int)
+        self._groups: dict[int, list[Item]] = defaultdict(list)
+        for term in in_order(part.uses.keys() - self._received):
+            for operand in term.operands:
+                self._waits_for[term] |= self._waits_for[operand]
+            if term.kind == "result":
+                self._waits_for[term] = term.origins
+        self._compute_shared(part)
+
+    def glue_after(self) -> dict[int, list[Group]]:
+        """By the number of the unit that it follows, which is -1 for the segment's start."""
+        after = defaultdict(list)
+        for units in sorted(self._groups):
+            after[units.bit_length() - 1].append(Group(self._groups[units]))
+        return after
+
+    def expression(self, term: Term, *, inside: int = 0) -> p4.Expression:
+        """`inside` is the bit of the unit in whose action it will stand, before any glue on its results."""
+        if term.kind == "const":
+            return p4.Const(term.value)
+        if term.kind == "result":
+            return self.result(term)
+        if term in self._held and not self._waits_for[term] & inside:
+            return self._held[term]
+        if term not in self._uses:
+            return ZERO
+        if term.source:
+            return self._read(term, term.source)
+        if term.kind == "param":
+            return p4.Param(term.value)
+        operands = [self.expression(operand, inside=inside) for operand in term.operands]
+        if term.kind == "among":
+            return balanced("or", [p4.op("==", operands[0], value) for value in sorted(term.values)])
+        return p4.Op(cast("p4.Operator", term.kind), tuple(operands))
+
+    def result(self, term: Term) -> p4.Field:
+        if term not in self._held:
+            self._held[term] = self._scratch.field(term.label, term.ones.bit_length())
+        return self._held[term]
+
+    def field(self, term: Term, bits: int) -> p4.Field:
+        """A field of exactly this width that holds the term once the glue has run."""
+        expression = self.expression(term)
+        if isinstance(expression, p4.Field) and self._bits(expression) == bits:
+            return expression
+        if (term, bits) not in self._sized:
+            field = self._sized[term, bits] = self._scratch.field(term.label, bits)
+            if expression != ZERO:
+                assign = p4.Assign(field, expression)
+                needs_table = not term.portable and term not in self._held
+                self._groups[self._waits_for[term]].append(Arithmetic(assign) if needs_table else assign)
+        return self._sized[term, bits]
+
+    def is_ready(self, term: Term, *, inside: int) -> bool:
+        """Whether glue can compute the term before that unit runs."""
+        return not self._waits_for[term] & inside
+
+    def _bits(self, field: p4.Field) -> int:
+        return (
+            self._scratch.fields[field.name].bits
+            if field.header == LOCALS
+            else self._flow.program.bits(field)
+        )
+
+    def _read(self, term: Term, source: p4.Field) -> p4.Expression:
+        """simple_switch leaves an earlier packet's values in a header that is not valid."""
+        kind = self._flow.program.type_of(source)
+        value = p4.op("&", source, all_bits(kind.bits)) if kind.signed else source
+        if source.name == p4.VALID or self._is_metadata(term) or source.header in self._flow.wire.edited:
+            return value
+        valid = p4.valid(source.header)
+        return value if self._flow.parsed[valid] in self._uses[term].care else p4.op("?", valid, value, 0)
+
+    def _is_metadata(self, term: Term) -> bool:
+        return term.source is not None and self._flow.program.headers[term.source.header].metadata
+
+    def _compute_shared(self, part: Part) -> None:
+        users = self._users(part)
+        depth: dict[Term, int] = defaultdict(int)
+        for term in in_order(users.keys() - self._received):
+            depth[term] = 1 + max((depth[operand] for operand in term.operands), default=0)
+            shared = bool(term.operands) and (users[term] > 1 or depth[term] > _DEEPEST_EXPRESSION)
+            # The switch overwrites some metadata on the way to egress.
+            if term.portable and (shared or not term.glue or self._is_metadata(term)):
+                value, depth[term] = self.expression(term), 0
+                field = self._held[term] = self._scratch.field(term.label, term.ones.bit_length())
+                item = p4.Assign(field, value) if term.glue else When(value, (p4.Assign(field, ONE),))
+                self._groups[self._waits_for[term]].append(item)
+
+    def _users(self, part: Part) -> Counter[Term]:
+        """How often each term is wanted, apart from within the actions whose results it is made of."""
+        users: Counter[Term] = Counter()
+        if part.outgoing:
+            wanted = [value.coding.use for value in part.outgoing.values] + part.outgoing.facts()
+        else:
+            wanted = self._flow.departure.uses()
+        pending = [(use.term, 0, 1) for use in wanted + part.incoming.facts()]
+        pending += [(term, 1 << u.number, 1) for u in part.units for term in {use.term for use in u.uses}]
+        while pending:
+            term, inside, times = pending.pop()
+            if term not in self._uses or term in self._received:
+                continue
+            if not self._waits_for[term] & inside:
+                inside, users[term] = 0, users[term] + times
+                if users[term] > times:
+                    continue
+            pending += ((operand, inside, len(term.values) or 1) for operand in term.operands)
+        return users

@@ -1,0 +1,89 @@
+"""What the parser reads and writes, and what it proves about the headers that it extracts."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+
+from tasuki import p4
+from tasuki.split.parsing.steps import step_reads, step_writes
+from tasuki.split.parsing.wire import WireFormat
+
+PARSER_ERROR = "standard_metadata.parser_error"
+CHECKSUM_ERROR = "standard_metadata.checksum_error"
+ARRIVAL_TIME = "intrinsic_metadata.ingress_global_timestamp"
+
+
+@dataclass(frozen=True, slots=True)
+class Context:
+    """The headers that were surely extracted, that may have been, and the bits that were matched."""
+
+    surely: frozenset[str] = frozenset()
+    possibly: frozenset[str] = frozenset()
+    matched: frozenset[tuple[p4.Field, p4.Masked]] = frozenset()
+
+    def join(self, other: "Context | None") -> "Context":
+        if other is None:
+            return self
+        return Context(
+            self.surely & other.surely, self.possibly | other.possibly, self.matched & other.matched
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class ParserFacts:
+    """`contexts` says what holds of a packet that has a header.
+
+    `restored` are the fields that differ from switch to switch and steer the parser, so that every cut
+    must carry them. `first_only` are those that differ and do not, with what the parser makes of them.
+    """
+
+    contexts: Mapping[str, Context]
+    read: frozenset[p4.Field]
+    written: frozenset[p4.Field]
+    restored: tuple[p4.Field, ...]
+    first_only: frozenset[p4.Field]
+
+
+def parser_facts(program: p4.Program, wire: WireFormat) -> ParserFacts:
+    program = replace(program, headers=wire.headers)
+    states = wire.parser.states.values()
+    steering = {key for state in states for key in state.keys if isinstance(key, p4.Field)}
+    flows = [(step_reads(s, program), step_writes(s, program)) for state in states for s in state.steps]
+    steering.update(*(reads for reads, writes in flows if not writes))
+    restored, first_only = [], set()
+    for field in filter(None, [p4.INGRESS_PORT, program.intrinsic(ARRIVAL_TIME)]):
+        derived = {field}
+        while more := {f for reads, writes in flows if reads & derived for f in writes} - derived:
+            derived |= more
+        if derived & steering or any(not program.headers[f.header].metadata for f in derived):
+            restored.append(field)
+        else:
+            first_only |= derived
+    read = frozenset(steering.union(*(reads for reads, _ in flows)))
+    written = frozenset(field for _, writes in flows for field in writes)
+    return ParserFacts(_contexts(wire), read, written, tuple(restored), frozenset(first_only))
+
+
+def _contexts(wire: WireFormat) -> dict[str, Context]:
+    entering: dict[str | None, Context] = {wire.parser.start: Context()}
+    contexts: dict[str, Context] = {}
+    in_place, plain = set(wire.order), wire.extracted - wire.edited
+    pending = [wire.parser.start]
+    while pending:
+        state = wire.parser.states[pending.pop(0)]
+        context = entering[state.name]
+        for step in state.steps:
+            header = step.target if isinstance(step, p4.CopyHeader) else getattr(step, "header", "")
+            if header in plain:
+                contexts[header] = context.join(contexts.get(header))
+                context = Context(context.surely | {header}, context.possibly | {header}, context.matched)
+        for case in (*state.cases, p4.Case((), state.default)):
+            matched = {
+                (key, match)
+                for key, match in zip(state.keys, case.match, strict=False)
+                if isinstance(key, p4.Field) and key.header in in_place and key.header in context.surely
+            }
+            joined = replace(context, matched=context.matched | matched).join(entering.get(case.next))
+            if case.next and joined != entering.get(case.next) and case.next not in pending:
+                pending.append(case.next)
+            entering[case.next] = joined
+    return contexts

@@ -1,0 +1,139 @@
+"""A parser that can be undone: it leaves what the source's leaves, and keeps every byte that it took.
+
+Every segment but the last passes the frame on as it arrived, and every segment parses it anew. So
+validity, parser errors and whatever the parser sets never cross a cut, and a frame between segments is
+never longer than it arrived by more than what is carried. For that, skipped bytes are extracted, and a
+header that could not be emitted back in place is extracted into a *shadow* first.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, replace
+
+import rustworkx
+
+from tasuki import p4
+from tasuki.split.parsing.loops import MOST_LOG_BYTES, Log, logged
+from tasuki.split.parsing.stacks import without_stacks
+from tasuki.split.parsing.steps import PREFIX, following, step_writes
+
+
+@dataclass(frozen=True, slots=True)
+class WireFormat:
+    """Emitting `order` undoes `parser`, once each of `logs` has been written out.
+
+    `headers` are the source's, the shadows and the logs'. `edited` are the headers that the parser
+    writes by other means than extracting them.
+    """
+
+    parser: p4.Parser
+    headers: Mapping[str, p4.Header]
+    order: tuple[str, ...]
+    logs: tuple[Log, ...]
+    extracted: frozenset[str]
+    edited: frozenset[str]
+
+
+def wire_format(program: p4.Program) -> WireFormat:
+    states = _in_reverse_postorder(without_stacks(program))
+    start, headers = next(iter(states)), dict(program.headers)
+    steps = [step for state in states.values() for step in state.steps]
+    extracted = frozenset(_extracts(states.values()))
+    edited = frozenset(field.header for step in steps for field in step_writes(step, program))
+    loops = _cycles({name: following(state) for name, state in states.items()})
+    shadowed = edited.union(
+        *_cycles(_precedence(states)), *(_extracts(states[name] for name in loop) for loop in loops)
+    )
+    states = {name: _with_shadows(state, shadowed, headers) for name, state in states.items()}
+    precedence = _precedence(states)
+    rounds: dict[str, tuple[str, ...]] = {}
+    logs = []
+    for number, loop in enumerate(loops):
+        members = {name: states[name] for name in states if name in loop}
+        if shadows := _extracts(members.values()):
+            log, rewired = logged(f"{PREFIX}log_{number}", members, [headers[name] for name in shadows])
+            states |= rewired
+            headers |= {header.name: header for header in log.headers()}
+            logs.append(log)
+            rounds |= dict.fromkeys(shadows, (*(piece.name for piece in log.pieces), *shadows))
+    order = _emitted(precedence, rounds)
+    return WireFormat(p4.Parser(start, states), headers, order, tuple(logs), extracted, edited)
+
+
+def _extracts(states: Iterable[p4.ParserState]) -> list[str]:
+    return [step.header for state in states for step in state.steps if isinstance(step, p4.Extract)]
+
+
+def _in_reverse_postorder(states: Mapping[str, p4.ParserState]) -> dict[str, p4.ParserState]:
+    """Each state comes before those that follow it, except where a loop goes back."""
+    path, finished = [next(iter(states))], []
+    seen = set(path)
+    while path:
+        if unseen := [name for name in following(states[path[-1]]) if name not in seen]:
+            seen.add(unseen[-1])
+            path.append(unseen[-1])
+        else:
+            finished.append(path.pop())
+    return {name: states[name] for name in reversed(finished)}
+
+
+def _precedence(states: Mapping[str, p4.ParserState]) -> dict[str, set[str]]:
+    """For each header, those that can be extracted right after it."""
+    first: dict[str, set[str]] = defaultdict(set)
+    after: dict[str, set[str]] = defaultdict(set)
+    size = -1
+    while size < (size := sum(map(len, first.values()))):
+        for name, state in reversed(list(states.items())):
+            coming = set[str]().union(*(first[later] for later in following(state)))
+            for header in reversed(_extracts([state])):
+                after[header] |= coming
+                coming = {header}
+            first[name] |= coming
+    return dict(after)
+
+
+def _graph(edges: Mapping[str, Iterable[str]]) -> "rustworkx.PyDiGraph[str, None]":
+    graph: rustworkx.PyDiGraph[str, None] = rustworkx.PyDiGraph()
+    node = {name: graph.add_node(name) for name in edges}
+    graph.add_edges_from_no_data([(node[a], node[b]) for a in edges for b in edges[a]])
+    return graph
+
+
+def _cycles(edges: Mapping[str, Iterable[str]]) -> list[frozenset[str]]:
+    graph = _graph(edges)
+    components = rustworkx.strongly_connected_components(graph)
+    cyclic = (c for c in components if len(c) > 1 or graph.has_edge(c[0], c[0]))
+    return sorted((frozenset(graph[node] for node in component) for component in cyclic), key=min)
+
+
+def _emitted(precedence: Mapping[str, set[str]], rounds: Mapping[str, tuple[str, ...]]) -> tuple[str, ...]:
+    """An order of all headers, in which a loop's log and shadows stay together as `rounds` has them."""
+    group = {header: rounds.get(header, (header,)) for header in precedence}
+    edges: dict[str, set[str]] = {members[-1]: set() for members in group.values()}
+    for header, later in precedence.items():
+        edges[group[header][-1]] |= {group[other][-1] for other in later if other not in group[header]}
+    lasts = rustworkx.lexicographical_topological_sort(_graph(edges), key=str)
+    return tuple(header for last in lasts for header in group[last])
+
+
+def _with_shadows(
+    state: p4.ParserState, shadowed: frozenset[str], headers: dict[str, p4.Header]
+) -> p4.ParserState:
+    """Adds the shadows that it makes to `headers`."""
+    steps: list[p4.ParserStep] = []
+    for position, step in enumerate(state.steps):
+        shadow = f"{PREFIX}wire_{state.name}_{position}".replace(".", "_")
+        match step:
+            case p4.Extract(header, bits) if header in shadowed:
+                headers[shadow] = replace(headers[header], name=shadow)
+                steps += [p4.Extract(shadow, bits), p4.CopyHeader(header, shadow)]
+            case p4.Advance(p4.Const(value)) if 0 < value <= 8 * MOST_LOG_BYTES and value % 8 == 0:
+                headers[shadow] = p4.Header(shadow, {"skipped": p4.FieldType(value)})
+                steps.append(p4.Extract(shadow))
+            case p4.Advance(bits):
+                skipped = p4.FieldType(8 * MOST_LOG_BYTES, varbit=True)
+                headers[shadow] = p4.Header(shadow, {"skipped": skipped})
+                steps.append(p4.Extract(shadow, bits))
+            case _:
+                steps.append(step)
+    return replace(state, steps=tuple(steps))

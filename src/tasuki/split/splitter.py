@@ -1,0 +1,128 @@
+"""The whole way from a program to its segments."""
+
+import zlib
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass, replace
+
+import msgspec
+
+from tasuki import p4
+from tasuki.errors import UnsupportedError
+from tasuki.fabric import Reason, Refusal, SwitchModel, needs_of, pack
+from tasuki.split import search
+from tasuki.split.carry import Abstraction, Part, abstract, parts_of
+from tasuki.split.dataflow import lower
+from tasuki.split.emit import segment_program
+from tasuki.split.parsing import PREFIX
+from tasuki.split.report import carried_values, over_budget
+from tasuki.split.result import ALL_PASSES, Limits, Pass, RegisterShape, Segment, Solver, Split
+
+_EMISSION_FACTOR = 2.0
+"""Time to keep for writing the segments, as a multiple of what the analysis took."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Memo:
+    start: search.Start
+    fingerprints: dict[str, int]
+
+
+def split(
+    program: p4.Program,
+    limits: Limits,
+    *,
+    time_limit_s: float,
+    clock: Callable[[], float],
+    seed: int = 0,
+    previous: Split | None = None,
+    improve: bool = False,
+    solver: Solver = "default",
+    passes: Collection[Pass] = ALL_PASSES,
+) -> Split | Refusal:
+    """A chain of segments that does what the program does, or why none was found.
+
+    After `previous` it changes as few segments as it can, unless it is asked to `improve` on it.
+    """
+    started_s = clock()
+    if reserved := [n for n in (*program.headers, *program.tables()) if n.startswith(PREFIX)]:
+        message = f"Names that begin with {PREFIX} are the compiler's own."
+        return Refusal((Reason("unsupported", message, subjects=tuple(reserved), remedy="Rename them."),))
+    if whole := _unsplit(program, limits.model):
+        return whole
+    try:
+        abstraction = abstract(lower(program), passes)
+    except UnsupportedError as error:
+        message = f"The program does not fit one switch. {error}."
+        return Refusal((Reason("unsupported", message, remedy="Do without that, or shrink the program."),))
+    fingerprints = _fingerprints(abstraction)
+    start = _start(previous, fingerprints)
+    time_left_s = time_limit_s - (1 + _EMISSION_FACTOR) * (clock() - started_s)
+    solution = search.solve(
+        abstraction.problem,
+        limits,
+        time_limit_s=max(0.0, time_left_s),
+        clock=clock,
+        seed=seed,
+        start=start,
+        solver=solver,
+    )
+    if isinstance(solution, Refusal):
+        return solution
+    parts = parts_of(abstraction, solution.segments or [()])
+    carried_bytes = max(part.incoming.bytes for part in parts)
+    lower_bound_bytes = min(carried_bytes, -(-solution.lower_bound_bits // 8))
+    if carried_bytes > limits.carried_budget_bytes:
+        return Refusal((over_budget(abstraction, parts, limits, lower_bound_bytes),))
+    segments = compile_segments(abstraction, parts)
+    memo = msgspec.msgpack.encode(_Memo(solution.restart, fingerprints))
+    return Split(segments, carried_bytes, lower_bound_bytes, abstraction.problem.cost_model, memo)
+
+
+def segment_entries(program: p4.Program, split: Split, entries: p4.Entries) -> tuple[bytes, ...]:
+    """Each segment's entries file. A table keeps its keys and actions, so its entries are the source's."""
+    return tuple(p4.dump_entries(entries.restrict(set(s.tables)), program) for s in split.segments)
+
+
+def compile_segments(abstraction: Abstraction, parts: Sequence[Part]) -> tuple[Segment, ...]:
+    segments = []
+    for k, part in enumerate(parts):
+        segment = _segment(segment_program(abstraction.flow, part))
+        if part.outgoing:
+            carried = carried_values(abstraction, part.outgoing, parts[k + 1 :])
+            segment = replace(segment, carried=carried, carried_bytes=part.outgoing.bytes)
+        segments.append(segment)
+    return tuple(segments)
+
+
+def _unsplit(program: p4.Program, model: SwitchModel) -> Split | None:
+    """A program that fits one switch runs as it was written."""
+    needs = needs_of(program)
+    if needs.tables and pack(needs, model, thorough=True) is None:
+        return None
+    return Split((_segment(program),), 0, 0, "any")
+
+
+def _segment(program: p4.Program) -> Segment:
+    used = {name for table in program.tables().values() for name in p4.arrays(table)}
+    registers = (a for name, a in sorted(program.arrays.items()) if name in used and a.kind == "register")
+    return Segment(
+        p4.dump_program(program),
+        needs_of(program),
+        tuple(name for name in program.tables() if not name.startswith(PREFIX)),
+        tuple(RegisterShape(array.name, array.bits, array.size) for array in registers),
+        carried=(),
+        carried_bytes=0,
+    )
+
+
+def _fingerprints(abstraction: Abstraction) -> dict[str, int]:
+    tables = (replace(unit.table, next=None) for unit in abstraction.flow.units)
+    return {table.name: zlib.crc32(msgspec.json.encode(table)) for table in tables}
+
+
+def _start(previous: Split | None, fingerprints: dict[str, int]) -> search.Start | None:
+    if previous is None or not previous.memo:
+        return None
+    memo = msgspec.msgpack.decode(previous.memo, type=_Memo)
+    edited = frozenset(name for name, print_ in fingerprints.items() if memo.fingerprints.get(name) != print_)
+    return replace(memo.start, edited=edited)
