@@ -18,7 +18,7 @@ from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.place import Network
-from tasuki.rollout import Observed, Situation, State, changed_nodes, node_configs, step, store_is_behind
+from tasuki.rollout import Observer, Situation, State, changed_nodes, node_configs, step, store_is_behind
 from tasuki.store import Term
 from tasuki.wire.directory import Directory
 
@@ -44,20 +44,16 @@ class Leader:
         self.frozen: str | None = None
         self._saved_s = 0.0
         self._configured = False
-        self._reports: dict[str, NodeReport] = {}
-        self._down: dict[str, float] = {}
-        self._back: dict[str, float] = {}
-        self._unheard = set(network.fabric.neighbours)
+        self._observer = Observer(network.fabric.neighbours)
         self._lock = asyncio.Lock()
         self._news = asyncio.Event()
 
     @property
     def has_heard_of_all(self) -> bool:
-        return not self._unheard
+        return self._observer.has_heard_of_all
 
     def situation(self) -> Situation:
-        observed = Observed(dict(self._reports), dict(self._down), dict(self._back))
-        return Situation(self.network, self.state, observed, time.time())
+        return Situation(self.network, self.state, self._observer.observed(), time.time())
 
     async def change(self, decide: Callable[[Situation], Decision]) -> Decision:
         """Returns once the decided state is durable. A caller who gives up does not cut it short."""
@@ -123,20 +119,5 @@ class Leader:
             await self.term.sweep_blobs(lambda: self.blobs.needed(self.state))
 
     def _hear(self, node: str, report: NodeReport | None) -> None:
-        self._unheard.discard(node)
-        if report is None:
-            self._down.setdefault(node, time.time())
+        if self._observer.hear(node, report, time.time()):
             self._news.set()
-            return
-        earlier, self._reports[node] = self._reports.get(node), report
-        if node in self._down:
-            self._back[node] = time.time() - self._down.pop(node)
-            self._news.set()
-        elif earlier is None or _standing(earlier) != _standing(report):
-            self._news.set()
-
-
-def _standing(report: NodeReport) -> object:
-    """The part of a report that the planner should not wait a tick to see."""
-    progress = {number: (p.phase, p.cut, p.took_over) for number, p in report.generations.items()}
-    return report.boot, report.pipeline, report.reprogramming, report.rejected, progress

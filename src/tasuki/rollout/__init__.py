@@ -4,9 +4,10 @@ from tasuki.rollout import intent
 from tasuki.rollout.accounts import NOT_DROPS, add_cells, owner_of, packet_counts
 from tasuki.rollout.configs import changed_nodes, node_configs
 from tasuki.rollout.moves import switches_to_avoid, wanted_moves
+from tasuki.rollout.observer import Observed, Observer
 from tasuki.rollout.planner import step, store_is_behind
 from tasuki.rollout.room import copies_of, occupancy, releases_of
-from tasuki.rollout.situation import Observed, Situation
+from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import (
     TABLES,
     Build,
@@ -37,6 +38,7 @@ __all__ = [
     "Maintenance",
     "MaintenanceProgress",
     "Observed",
+    "Observer",
     "Receipt",
     "Release",
     "Situation",

@@ -1,26 +1,13 @@
 """The stored state and the nodes' reports together, and the questions that every decision asks of them."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from typing import Any
 
 from tasuki.fabric import Fabric
-from tasuki.forwarding import NodeReport, Phase, Progress
+from tasuki.forwarding import Phase, Progress
 from tasuki.place import Network, Outage
+from tasuki.rollout.observer import Observed
 from tasuki.rollout.state import Deployment, Duty, Event, Generation, Release, State, link_ends
-
-
-@dataclass(frozen=True, slots=True)
-class Observed:
-    """Each node's latest report, and since when those in `down` have been out of reach.
-
-    `back` has how long each node was out of reach the last time. A report may be stale, and a node
-    that is down may be alive. Neither may cost a right answer.
-    """
-
-    reports: Mapping[str, NodeReport] = field(default_factory=dict)
-    down: Mapping[str, float] = field(default_factory=dict)
-    back: Mapping[str, float] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,53 @@
+"""What one leader has heard from the nodes. None of it is stored: a new leader listens afresh."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+
+from tasuki.forwarding import NodeReport
+
+
+@dataclass(frozen=True, slots=True)
+class Observed:
+    """Each node's latest report, and since when those in `down` have been out of reach.
+
+    `back` has how long each node was out of reach the last time. A report may be stale, and a node
+    that is down may be alive. Neither may cost a right answer.
+    """
+
+    reports: Mapping[str, NodeReport] = field(default_factory=dict)
+    down: Mapping[str, float] = field(default_factory=dict)
+    back: Mapping[str, float] = field(default_factory=dict)
+
+
+class Observer:
+    def __init__(self, nodes: Iterable[str]) -> None:
+        self._unheard = set(nodes)
+        self._reports: dict[str, NodeReport] = {}
+        self._down: dict[str, float] = {}
+        self._back: dict[str, float] = {}
+
+    @property
+    def has_heard_of_all(self) -> bool:
+        """Until then a silent node cannot be told from an empty one, and nothing may be planned."""
+        return not self._unheard
+
+    def observed(self) -> Observed:
+        return Observed(dict(self._reports), dict(self._down), dict(self._back))
+
+    def hear(self, node: str, report: NodeReport | None, now_s: float) -> bool:
+        """None means out of reach. Says whether the planner should look at once."""
+        self._unheard.discard(node)
+        if report is None:
+            self._down.setdefault(node, now_s)
+            return True
+        earlier, self._reports[node] = self._reports.get(node), report
+        if node in self._down:
+            self._back[node] = now_s - self._down.pop(node)
+            return True
+        return earlier is None or _standing(earlier) != _standing(report)
+
+
+def _standing(report: NodeReport) -> object:
+    """All of a report but its counts."""
+    progress = {number: (p.phase, p.cut, p.took_over) for number, p in report.generations.items()}
+    return report.boot, report.pipeline, report.reprogramming, report.rejected, progress

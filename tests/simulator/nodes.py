@@ -1,0 +1,225 @@
+"""Node processes, and the sessions between them."""
+
+import json
+import random
+from collections import deque
+from dataclasses import dataclass, field
+
+from tasuki.fabric import Fabric
+from tasuki.forwarding import NodeConfig, NodeReport, Pipeline
+from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
+from tasuki.forwarding.packets import split_records
+from tests.simulator.promises import Promises
+
+FENCE_S = 0.9
+
+
+class Cells:
+    def __init__(self, _width_bits: int, _size: int) -> None:
+        self.values: dict[str, int] = {}
+        self.changed: set[str] = set()
+
+    def add_one(self, key: str) -> int:
+        self.values[key] = self.values.get(key, 0) + 1
+        self.changed.add(key)
+        return self.values[key]
+
+    def snapshot(self) -> bytes:
+        return json.dumps(self.values, sort_keys=True).encode()
+
+    def take_changes(self) -> bytes:
+        changes, self.changed = {key: self.values[key] for key in sorted(self.changed)}, set()
+        return json.dumps(changes).encode() if changes else b""
+
+    def apply(self, data: bytes, replace: bool = False) -> None:
+        self.values = ({} if replace else self.values) | json.loads(data or b"{}")
+
+
+@dataclass
+class Segment:
+    """Runs only if its switch really holds it, and leaves a note of that with the checker."""
+
+    process: object
+
+
+@dataclass
+class Session:
+    queues: dict[str, deque] = field(default_factory=dict)
+    ended_by: set[str] = field(default_factory=set)
+
+
+class Process:
+    """One boot of one node."""
+
+    def __init__(self, name: str, boot: str, fabric: Fabric, promises: Promises) -> None:
+        self.name, self.boot, self.fabric, self.promises = name, boot, fabric, promises
+        self.machine = NodeMachine(name, fabric, segments=self._runner, new_cells=Cells)
+        self.sessions: dict[str, Session] = {}
+        self.silent_since_s: dict[str, float] = {}
+        self.datagrams: list[bytes] = []
+        self.paused = False
+        self.stirred = True
+        self.pipeline = Pipeline()
+        self.loading: tuple[float, NodeConfig] | None = None
+        self.epoch = self.revision = self._sequence = 0
+        self._last_report: tuple = ()
+
+    def _runner(self, binding, cells) -> Segment:
+        self.promises.check_loaded(self.name, self.pipeline, binding)
+        return Segment(lambda _port, frame: self.promises.run(binding, cells, frame))
+
+    def obey(self, epoch: int, config: NodeConfig, now_s: float) -> None:
+        if config.boot != self.boot or epoch < self.epoch or config.revision < self.revision:
+            return
+        self.epoch, self.revision, self.stirred = epoch, config.revision, True
+        if self.loading:
+            self.loading = self.loading[0], config
+        elif config.reprogram and config.reprogram.number != self.pipeline.number:
+            self.promises.check_pipeline(self.fabric.switches[self.name], config.reprogram)
+            self.machine.reset()
+            self.pipeline = config.reprogram
+            self.loading = now_s + self.fabric.switches[self.name].model.reprogram_ms / 1000, config
+        else:
+            self.write(config)
+
+    def write(self, config: NodeConfig) -> None:
+        held = self.machine.progress().keys()
+        wanted = {
+            routes.generation: routes
+            for routes in config.routes
+            if routes.generation in held or routes.generation not in config.commits[routes.deployment]
+        }
+        self.promises.check_routes(self.fabric.switches.get(self.name), list(wanted.values()))
+        for number in sorted(held - wanted.keys()):
+            self.machine.remove(number)
+        for routes in wanted.values():
+            self.machine.install(routes)
+        for deployment, generations in config.commits.items():
+            self.machine.commit(deployment, generations)
+
+    def report(self, *, even_if_unchanged: bool = False) -> NodeReport | None:
+        if not self.stirred and not even_if_unchanged:
+            return None
+        self.stirred = False
+        content = self.revision, bool(self.loading), self.machine.progress(), self.machine.counts()
+        if content == self._last_report and not even_if_unchanged:
+            return None
+        self._last_report, self._sequence = content, self._sequence + 1
+        return NodeReport(
+            self.boot,
+            self._sequence,
+            self.revision,
+            pipeline=self.pipeline.number,
+            reprogramming=bool(self.loading),
+            generations=content[2],
+            counts=content[3],
+        )
+
+    def leave(self, neighbour: str) -> None:
+        if session := self.sessions.pop(neighbour, None):
+            session.ended_by.add(self.name)
+        self.silent_since_s.pop(neighbour, None)
+        self.stirred = True
+
+
+class Wiring:
+    """Moves what nodes send, late and in any order between links. `cut` links lose everything."""
+
+    def __init__(self, rng: random.Random, fabric: Fabric, promises: Promises) -> None:
+        self.rng, self.fabric, self.promises = rng, fabric, promises
+        self.processes: dict[str, Process] = {}
+        self.cut: set[frozenset[str]] = set()
+        for name in fabric.neighbours:
+            self.start(name)
+
+    def start(self, name: str) -> None:
+        self.processes[name] = Process(name, f"{self.rng.getrandbits(48):x}", self.fabric, self.promises)
+
+    def kill(self, name: str) -> None:
+        process = self.processes.pop(name)
+        for neighbour in list(process.sessions):
+            process.leave(neighbour)
+
+    def turn(self, now_s: float, *, tick: bool) -> None:
+        for process in self.rng.sample(list(self.processes.values()), len(self.processes)):
+            if process.paused:
+                continue
+            if process.loading and now_s >= process.loading[0]:
+                config, process.loading, process.stirred = process.loading[1], None, True
+                process.write(config)
+            if tick and process.machine.needs_tick:
+                process.machine.tick()
+            self._receive(process)
+            while not process.machine.settled or process.stirred or process.machine.waiting:
+                self._act(process)
+                self._send(process, now_s)
+                if process.machine.settled:
+                    break
+            if tick:
+                self._probe(process, now_s)
+
+    def _answers(self, process: Process, neighbour: str) -> bool:
+        peer = self.processes.get(neighbour)
+        return not (peer and peer.paused) and not (self.cut and frozenset((process.name, neighbour)) in self.cut)
+
+    def _receive(self, process: Process) -> None:
+        while process.datagrams:
+            process.machine.enter(process.datagrams.pop(0))
+            process.stirred = True
+        for neighbour, session in list(process.sessions.items()):
+            queue = session.queues[process.name]
+            if not (queue or session.ended_by) or frozenset((process.name, neighbour)) in self.cut:
+                continue
+            unread_is_lost = session.ended_by and self.rng.random() < 0.5
+            while queue and not unread_is_lost and self.rng.random() < 0.9:
+                item, process.stirred = queue.popleft(), True
+                if isinstance(item, Batch):
+                    process.machine.receive_packets(neighbour, item.records)
+                else:
+                    process.machine.receive(neighbour, item)
+            if session.ended_by and (unread_is_lost or not queue):
+                self._end(process, neighbour)
+
+    def _act(self, process: Process) -> None:
+        for notice in process.machine.advance():
+            process.stirred = True
+            if isinstance(notice, HangUp):
+                process.leave(notice.neighbour)
+            elif isinstance(notice, Delivery):
+                for _, frame in split_records(notice.records):
+                    self.promises.delivered(notice.port, frame)
+
+    def _send(self, process: Process, now_s: float) -> None:
+        for neighbour in list(process.machine.waiting):
+            if not self._answers(process, neighbour):
+                first_silence = neighbour not in process.silent_since_s
+                process.silent_since_s.setdefault(neighbour, now_s)
+                if not first_silence or neighbour not in process.sessions:
+                    continue
+            elif neighbour not in process.sessions and not self._dial(process, neighbour):
+                self._end(process, neighbour)
+                continue
+            process.sessions[neighbour].queues[neighbour].extend(process.machine.take(neighbour, float("inf")))
+
+    def _dial(self, process: Process, neighbour: str) -> bool:
+        peer = self.processes.get(neighbour)
+        if peer is None or peer.loading:
+            return False
+        self._act(peer)
+        if process.name in peer.sessions:
+            self._end(peer, process.name)
+        session = Session({process.name: deque(), neighbour: deque()})
+        process.sessions[neighbour] = peer.sessions[process.name] = session
+        return True
+
+    def _probe(self, process: Process, now_s: float) -> None:
+        for neighbour in sorted(process.machine.awaited.union(process.silent_since_s)):
+            if self._answers(process, neighbour):
+                process.silent_since_s.pop(neighbour, None)
+            elif now_s > process.silent_since_s.setdefault(neighbour, now_s) + FENCE_S:
+                self._end(process, neighbour)
+
+    @staticmethod
+    def _end(process: Process, neighbour: str) -> None:
+        process.leave(neighbour)
+        process.machine.end_session(neighbour)

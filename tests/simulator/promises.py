@@ -1,0 +1,119 @@
+"""The five promises, checked from what clients and hardware could see."""
+
+import struct
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from tasuki.fabric import Port, Switch, overuse, stage_use
+from tasuki.forwarding import Binding, NodeRoutes, Pipeline
+from tasuki.forwarding.packets import record
+from tasuki.rollout import NOT_DROPS, Build, State, packet_counts
+
+DURABLE, ONE_VERSION, WITHIN_LIMITS, ALL_OR_NOTHING, NO_DROPS = PROMISES = (
+    "acknowledged deployments survive",
+    "one version processes a packet",
+    "no limit is exceeded",
+    "a refusal changes nothing",
+    "drops need a cause, and are counted",
+)
+PROGRESS = "it settles once the faults end"
+
+
+class BrokenPromiseError(Exception):
+    def __init__(self, promise: str, how: str) -> None:
+        super().__init__(f"{promise}: {how}")
+        self.promise = promise
+
+
+def expect(holds: object, promise: str, how: str) -> None:
+    if not holds:
+        raise BrokenPromiseError(promise, how)
+
+
+@dataclass
+class Packet:
+    deployment: str
+    to_port: int
+    oldest_allowed: int
+    trail: list[tuple[str, str]] = field(default_factory=list)
+    delivered: bool = False
+
+
+class Promises:
+    def __init__(self) -> None:
+        self.packets: list[Packet] = []
+        self.stored: dict[str, dict[int, Build]] = defaultdict(dict)
+        self.acknowledged: dict[str, int] = {}
+        self.live: dict[str, int] = {}
+        self.seen: dict[str, list[int]] = defaultdict(list)
+        self._segments: dict[str, tuple] = {}
+
+    def propose(self, build: Build) -> None:
+        for segment in build.chain.segments:
+            self._segments[segment.id] = segment.needs, segment is build.chain.segments[-1]
+
+    def datagram(self, deployment: str, port: Port, to_port: int) -> bytes:
+        self.packets.append(Packet(deployment, to_port, self.live[deployment]))
+        return record(0, struct.pack("!II12xI", 1 << 27, port.vni << 8, len(self.packets) - 1))
+
+    def _packet(self, frame: bytes) -> Packet:
+        return self.packets[int.from_bytes(frame[-4:])]
+
+    def run(self, binding: Binding, cells, frame: bytes) -> tuple[int, bytes, int]:
+        packet = self._packet(frame)
+        packet.trail.append((binding.segment, binding.bank))
+        for register in binding.registers:
+            self.seen[register.id].append(cells[register.name].add_one("packets"))
+        return packet.to_port if self._segments[binding.segment][1] else 0, frame, 0
+
+    def delivered(self, port: Port, frame: bytes) -> None:
+        packet = self._packet(frame)
+        expect(not packet.delivered, ONE_VERSION, f"{packet} was delivered twice")
+        packet.delivered = True
+        allowed = [b for version, b in self.stored[packet.deployment].items() if version >= packet.oldest_allowed]
+        right = any(
+            packet.trail == list(zip(b.programs, b.banks, strict=True)) and port in b.chain.service.ports
+            for b in allowed
+        )
+        expect(right and port.port == packet.to_port, ONE_VERSION, f"{packet} left by {port}")
+
+    def check_loaded(self, switch: str, pipeline: Pipeline, binding: Binding) -> None:
+        loaded = any(segment.id == binding.segment for segment in pipeline.segments)
+        expect(loaded, ONE_VERSION, f"{switch} is to run {binding.segment}, which it lacks")
+
+    def check_pipeline(self, switch: Switch, pipeline: Pipeline) -> None:
+        use = stage_use((segment.layout, self._segments[segment.id][0]) for segment in pipeline.segments)
+        expect(not (faults := overuse(switch.model, use)), WITHIN_LIMITS, f"{switch.name}: {faults}")
+
+    def check_routes(self, switch: Switch | None, shares: list[NodeRoutes]) -> None:
+        if switch:
+            entries = sum(len(share.entries) for share in shares)
+            expect(entries <= switch.model.route_entries, WITHIN_LIMITS, f"{switch.name} has {entries} entries")
+            banks = Counter(s for s, _ in {(b.segment, b.bank) for r in shares for b in r.bindings.values()})
+            expect(max(banks.values(), default=0) <= 2, WITHIN_LIMITS, f"{switch.name} has banks {banks}")
+
+    def check_stored(self, state: State, budget_bytes: int) -> None:
+        """Called with what a new leader finds, and with each state that one saves."""
+        for name, version in self.acknowledged.items():
+            found = state.deployments.get(name)
+            expect(found and found.target and found.version >= version, DURABLE, f"{name} {version} is gone")
+        for deployment in state.deployments.values():
+            if target := state.release(deployment.target):
+                known = self.stored[deployment.id].get(deployment.version)
+                expect(known == target.build, ALL_OR_NOTHING, f"{deployment.id} has a target that nobody stored")
+                expect(target.chain.metadata_bytes <= budget_bytes, WITHIN_LIMITS, f"{deployment.id} is over budget")
+            if deployment.live_version:
+                self.live[deployment.id] = deployment.live_version
+
+    def check_accounts(self, state: State, *, nodes_failed: bool, endpoints_died: bool) -> None:
+        """Called at the end, when nothing is in flight."""
+        lost = Counter(packet.deployment for packet in self.packets if not packet.delivered)
+        for name, counts in packet_counts(state).items():
+            reported = sum(n for reason, n in counts.items() if reason not in NOT_DROPS)
+            expect(nodes_failed or not (lost[name] or reported), NO_DROPS, f"{name} lost {lost[name]}: {counts}")
+            expect(endpoints_died or reported >= lost[name], NO_DROPS, f"{name} lost {lost[name]}: {counts}")
+        for register, values in self.seen.items():
+            name = register.split(":")[0]
+            excused = name not in state.deployments or (name in state.totals and state.totals[name].register_losses)
+            exact = values == list(range(1, len(values) + 1))
+            expect(exact or (nodes_failed and excused), NO_DROPS, f"{register} counted {values}")
