@@ -25,7 +25,9 @@ def main() -> None:
     if args.replay is not None:
         return World(args.replay, log=print).run()
     with ProcessPoolExecutor(args.processes) as pool:
-        failures = list(filter(None, pool.map(failure_of, range(args.first, args.first + args.seeds), chunksize=8)))
+        failures = list(
+            filter(None, pool.map(failure_of, range(args.first, args.first + args.seeds), chunksize=8))
+        )
     print(*failures, f"{args.seeds - len(failures)} passed, {len(failures)} failed", sep="\n")
     sys.exit(bool(failures))
 

@@ -33,7 +33,9 @@ class Store:
 class Leader:
     """`crash_rate` is its chance of dying at each point where that could matter."""
 
-    def __init__(self, rng: random.Random, network: Network, store: Store, wiring: Wiring, promises: Promises) -> None:
+    def __init__(
+        self, rng: random.Random, network: Network, store: Store, wiring: Wiring, promises: Promises
+    ) -> None:
         self.rng, self.network, self.store, self.wiring, self.promises = rng, network, store, wiring, promises
         self.epoch = store.epoch = store.epoch + 1
         self.state = ledger.load_state(store.values)

@@ -160,7 +160,9 @@ class Wiring:
 
     def _answers(self, process: Process, neighbour: str) -> bool:
         peer = self.processes.get(neighbour)
-        return not (peer and peer.paused) and not (self.cut and frozenset((process.name, neighbour)) in self.cut)
+        return not (peer and peer.paused) and not (
+            self.cut and frozenset((process.name, neighbour)) in self.cut
+        )
 
     def _receive(self, process: Process) -> None:
         while process.datagrams:
@@ -199,7 +201,9 @@ class Wiring:
             elif neighbour not in process.sessions and not self._dial(process, neighbour):
                 self._end(process, neighbour)
                 continue
-            process.sessions[neighbour].queues[neighbour].extend(process.machine.take(neighbour, float("inf")))
+            process.sessions[neighbour].queues[neighbour].extend(
+                process.machine.take(neighbour, float("inf"))
+            )
 
     def _dial(self, process: Process, neighbour: str) -> bool:
         peer = self.processes.get(neighbour)

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from tasuki.fabric import Port, Switch, overuse, stage_use
-from tasuki.forwarding import Binding, NodeRoutes, Pipeline
+from tasuki.forwarding import NO_DEPLOYMENT, Binding, NodeRoutes, Pipeline
 from tasuki.forwarding.packets import record
 from tasuki.rollout import NOT_DROPS, Build, State, packet_counts
 
@@ -70,7 +70,9 @@ class Promises:
         packet = self._packet(frame)
         expect(not packet.delivered, ONE_VERSION, f"{packet} was delivered twice")
         packet.delivered = True
-        allowed = [b for version, b in self.stored[packet.deployment].items() if version >= packet.oldest_allowed]
+        allowed = [
+            b for version, b in self.stored[packet.deployment].items() if version >= packet.oldest_allowed
+        ]
         right = any(
             packet.trail == list(zip(b.programs, b.banks, strict=True)) and port in b.chain.service.ports
             for b in allowed
@@ -88,7 +90,9 @@ class Promises:
     def check_routes(self, switch: Switch | None, shares: list[NodeRoutes]) -> None:
         if switch:
             entries = sum(len(share.entries) for share in shares)
-            expect(entries <= switch.model.route_entries, WITHIN_LIMITS, f"{switch.name} has {entries} entries")
+            expect(
+                entries <= switch.model.route_entries, WITHIN_LIMITS, f"{switch.name} has {entries} entries"
+            )
             banks = Counter(s for s, _ in {(b.segment, b.bank) for r in shares for b in r.bindings.values()})
             expect(max(banks.values(), default=0) <= 2, WITHIN_LIMITS, f"{switch.name} has banks {banks}")
 
@@ -100,20 +104,42 @@ class Promises:
         for deployment in state.deployments.values():
             if target := state.release(deployment.target):
                 known = self.stored[deployment.id].get(deployment.version)
-                expect(known == target.build, ALL_OR_NOTHING, f"{deployment.id} has a target that nobody stored")
-                expect(target.chain.metadata_bytes <= budget_bytes, WITHIN_LIMITS, f"{deployment.id} is over budget")
+                expect(
+                    known == target.build, ALL_OR_NOTHING, f"{deployment.id} has a target that nobody stored"
+                )
+                expect(
+                    target.chain.metadata_bytes <= budget_bytes,
+                    WITHIN_LIMITS,
+                    f"{deployment.id} is over budget",
+                )
             if deployment.live_version:
                 self.live[deployment.id] = deployment.live_version
 
     def check_accounts(self, state: State, *, nodes_failed: bool, endpoints_died: bool) -> None:
         """Called at the end, when nothing is in flight."""
         lost = Counter(packet.deployment for packet in self.packets if not packet.delivered)
-        for name, counts in packet_counts(state).items():
+        all_counts, unexplained = packet_counts(state), 0
+        strays = all_counts.pop(NO_DEPLOYMENT)
+        expect(not strays["unknown_tag"] or nodes_failed, NO_DROPS, f"{strays}")
+        for name, counts in all_counts.items():
             reported = sum(n for reason, n in counts.items() if reason not in NOT_DROPS)
-            expect(nodes_failed or not (lost[name] or reported), NO_DROPS, f"{name} lost {lost[name]}: {counts}")
-            expect(endpoints_died or reported >= lost[name], NO_DROPS, f"{name} lost {lost[name]}: {counts}")
+            expect(
+                nodes_failed or not (lost[name] or reported), NO_DROPS, f"{name} lost {lost[name]}: {counts}"
+            )
+            missed = lost[name] - reported
+            never_entered = sum(packet.deployment == name for packet in self.packets) - counts["entered"]
+            expect(endpoints_died or missed <= never_entered, NO_DROPS, f"{name} lost {lost[name]}: {counts}")
+            unexplained += never_entered
+        # An endpoint that was out of reach may come back to find its ports gone, until they are laid again.
+        expect(
+            endpoints_died or unexplained <= strays["unknown_vni"],
+            NO_DROPS,
+            f"{unexplained} vanished: {strays}",
+        )
         for register, values in self.seen.items():
             name = register.split(":")[0]
-            excused = name not in state.deployments or (name in state.totals and state.totals[name].register_losses)
+            excused = name not in state.deployments or (
+                name in state.totals and state.totals[name].register_losses
+            )
             exact = values == list(range(1, len(values) + 1))
             expect(exact or (nodes_failed and excused), NO_DROPS, f"{register} counted {values}")

@@ -10,7 +10,17 @@ from functools import partial
 from tasuki.errors import ConflictError
 from tasuki.fabric import Refusal
 from tasuki.place import Network, Placement, place
-from tasuki.rollout import Build, Situation, State, intent, maintenance_progress, occupancy, switches_to_avoid, waiting_for, wanted_moves
+from tasuki.rollout import (
+    Build,
+    Situation,
+    State,
+    intent,
+    maintenance_progress,
+    occupancy,
+    switches_to_avoid,
+    waiting_for,
+    wanted_moves,
+)
 from tests.simulator import tenants
 from tests.simulator.control import Leader, LeaderGoneError, Store
 from tests.simulator.nodes import Wiring
@@ -40,7 +50,9 @@ class Weather:
 class World:
     leader_type = Leader
 
-    def __init__(self, seed: int, weather: Weather | None = None, log: Callable[[str], None] | None = None) -> None:
+    def __init__(
+        self, seed: int, weather: Weather | None = None, log: Callable[[str], None] | None = None
+    ) -> None:
         self.rng, self.weather, self._log = random.Random(seed), weather or Weather.of(seed), log
         self.fabric = tenants.draw_fabric(self.rng)
         self.network, self.store, self.promises = Network(self.fabric), Store(), Promises()
@@ -62,8 +74,12 @@ class World:
         sent = len(self.promises.packets)
         self.tick(self._send_packets)
         self.settle()
-        expect(all(p.delivered for p in self.promises.packets[sent:]), NO_DROPS, "a healed fabric still drops")
-        self.promises.check_accounts(self.leader.state, nodes_failed=self.nodes_failed, endpoints_died=self.endpoints_died)
+        expect(
+            all(p.delivered for p in self.promises.packets[sent:]), NO_DROPS, "a healed fabric still drops"
+        )
+        self.promises.check_accounts(
+            self.leader.state, nodes_failed=self.nodes_failed, endpoints_died=self.endpoints_died
+        )
 
     def settle(self) -> None:
         deadline_s, quiet = self.now_s + SETTLE_S, 0
@@ -77,14 +93,19 @@ class World:
             return "faults to end"
         situation = self.leader.situation(self.now_s)
         state = situation.state
-        if any(session.queues[p.name] for p in self.wiring.processes.values() for session in p.sessions.values()):
+        if any(
+            session.queues[p.name] for p in self.wiring.processes.values() for session in p.sessions.values()
+        ):
             return "links to empty"
         waits = {name: what for name, d in state.deployments.items() if (what := waiting_for(situation, d))}
         return waits or state.shunned or len(state.generations) > len(state.deployments)
 
     def tick(self, happen: Callable[[], None]) -> None:
         self.now_s += TICK_S
-        due, self._later = [a for a in self._later if a[0] <= self.now_s], [a for a in self._later if a[0] > self.now_s]
+        due, self._later = (
+            [a for a in self._later if a[0] <= self.now_s],
+            [a for a in self._later if a[0] > self.now_s],
+        )
         if self.leader is None and self.rng.random() < 0.3:
             self.leader = self.leader_type(self.rng, self.network, self.store, self.wiring, self.promises)
         for action in [*(action for _, action in due), happen, self._move_copies]:
@@ -136,14 +157,20 @@ class World:
         """A port sends only while it is in the same place in every version that could take its packets."""
         for name, live in self.promises.live.items():
             if name in self.promises.acknowledged:
-                places = {b.chain.service.ports for version, b in self.promises.stored[name].items() if version >= live}
-                port = self.rng.choice([p for p in min(places, key=repr) if all(p in ports for ports in places)])
+                places = {
+                    b.chain.service.ports
+                    for version, b in self.promises.stored[name].items()
+                    if version >= live
+                }
+                port = self.rng.choice(
+                    [p for p in min(places, key=repr) if all(p in ports for ports in places)]
+                )
                 if process := self.wiring.processes.get(port.endpoint):
                     process.datagrams.append(self.promises.datagram(name, port, self.rng.choice((1, 2))))
 
     def _edit(self) -> None:
         if self.leader is None:
-            return
+            return None
         situation, name = self.leader.situation(self.now_s), self.rng.choice("abc")
         known = situation.state.named(name)
         if known and self.rng.random() < 0.05:
@@ -151,7 +178,9 @@ class World:
             return self.leader.publish(intent.delete(situation, name, "tenant"))
         deployment = known.id if known else f"{name}@{self.rng.getrandbits(16):x}"
         if known:
-            build = tenants.edited(self.rng, self.fabric, deployment, situation.state.releases[known.target].build)
+            build = tenants.edited(
+                self.rng, self.fabric, deployment, situation.state.releases[known.target].build
+            )
         else:
             build = tenants.first_build(self.rng, self.fabric, deployment, name)
         self.promises.propose(build)
@@ -160,7 +189,9 @@ class World:
             edit = intent.Edit(deployment, name, "", "tenant", known.version + 1 if known else 1, "")
             self.after(self.rng.uniform(0, 0.4), partial(self._acknowledge, edit, build, placement))
 
-    def propose(self, situation: Situation, name: str, build: Build, avoid: frozenset[str]) -> Placement | Refusal:
+    def propose(
+        self, situation: Situation, name: str, build: Build, avoid: frozenset[str]
+    ) -> Placement | Refusal:
         state, known = situation.state, situation.state.deployments.get(name)
         return place(
             self.network,
@@ -171,7 +202,9 @@ class World:
             avoid=avoid,
         )
 
-    def decide(self, situation: Situation, edit: intent.Edit, build: Build, placement: Placement) -> State | Refusal:
+    def decide(
+        self, situation: Situation, edit: intent.Edit, build: Build, placement: Placement
+    ) -> State | Refusal:
         return intent.acknowledge(situation, edit, build, placement)
 
     def _acknowledge(self, edit: intent.Edit, build: Build, placement: Placement) -> None:
@@ -180,7 +213,9 @@ class World:
             with contextlib.suppress(ConflictError):
                 decision = self.decide(leader.situation(self.now_s), edit, build, placement)
                 expect(leader.state == before, ALL_OR_NOTHING, "the state changed before it was stored")
-                leader.publish(decision, partial(self.promises.stored[edit.deployment].update, {edit.version: build}))
+                leader.publish(
+                    decision, partial(self.promises.stored[edit.deployment].update, {edit.version: build})
+                )
                 if isinstance(decision, State):
                     self.promises.acknowledged[edit.deployment] = edit.version
 
@@ -192,14 +227,18 @@ class World:
                 outcome = self.propose(situation, name, old.build, avoid)
                 if isinstance(outcome, Placement):
                     outcome = intent.rearrange(situation, old, old.build, outcome, "Copies move.")
-                leader.publish(intent.note_stuck(situation, old, outcome) if isinstance(outcome, Refusal) else outcome)
+                leader.publish(
+                    intent.note_stuck(situation, old, outcome) if isinstance(outcome, Refusal) else outcome
+                )
 
     def _maintain(self) -> None:
         if self.leader and not self.leader.state.maintenance:
             switches = tuple(self.rng.sample(sorted(self.fabric.switches), self.rng.randint(1, 3)))
             self.after(self.rng.uniform(1, 4), self._power_cycle_and_return)
             situation = self.leader.situation(self.now_s)
-            self.leader.publish(intent.request_maintenance(situation, "m", switches, "operator", allow_drops=False))
+            self.leader.publish(
+                intent.request_maintenance(situation, "m", switches, "operator", allow_drops=False)
+            )
 
     def _power_cycle_and_return(self) -> None:
         """A drained switch may be powered off at once, and that is no failure."""
@@ -234,7 +273,10 @@ class World:
                 self.deposed.plan(self.now_s)
         else:
             # Out of reach for long, a node looks dead, which is a failure as far as routes go.
-            name, most_s = self.rng.choice(sorted(self.fabric.neighbours)), 4 if self.weather.node_faults else 1
+            name, most_s = (
+                self.rng.choice(sorted(self.fabric.neighbours)),
+                4 if self.weather.node_faults else 1,
+            )
             if name not in self.out_of_reach:
                 self.note(f"! {name} is out of reach")
                 self.nodes_failed |= most_s > 1
@@ -243,7 +285,10 @@ class World:
 
     def _fail_node(self) -> None:
         name = self.rng.choice(sorted(self.wiring.processes))
-        kind, seconds = self.rng.choice(["kill", "pause", "cut", "isolate"]), self.rng.choice([0.3, 1.5, 3, 10])
+        kind, seconds = (
+            self.rng.choice(["kill", "pause", "cut", "isolate"]),
+            self.rng.choice([0.3, 1.5, 3, 10]),
+        )
         self.note(f"! {kind} {name} for {seconds} s")
         self.nodes_failed = True
         if kind == "kill":
@@ -256,6 +301,9 @@ class World:
             self.after(seconds, partial(setattr, process, "paused", False))
         else:
             neighbours = self.fabric.neighbours[name]
-            links = {frozenset((name, n)) for n in (neighbours if kind == "isolate" else [self.rng.choice(neighbours)])}
+            links = {
+                frozenset((name, n))
+                for n in (neighbours if kind == "isolate" else [self.rng.choice(neighbours)])
+            }
             self.wiring.cut |= links
             self.after(seconds, partial(self.wiring.cut.difference_update, links))

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
-from tasuki.forwarding import NodeReport
+from tasuki.forwarding import NO_DEPLOYMENT, Export, NodeReport
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Cells, Generation, State, Tally, Totals
 
@@ -32,9 +32,13 @@ def absorb(state: State, node: str, report: NodeReport) -> None:
     balances.update(
         (number, p.balance) for number, p in report.generations.items() if p.balance or number in balances
     )
-    counts_now = {name: counts for name, counts in report.counts.items() if name in state.deployments}
+    counts_now = {name: counts for name, counts in report.counts.items() if _is_kept(state, name)}
     counters = {**tally.counters, **report.idle_counters}
     state.tallies[node] = Tally(report.boot, report.sequence, report.pipeline, counts_now, balances, counters)
+
+
+def _is_kept(state: State, deployment: str) -> bool:
+    return deployment in state.deployments or deployment == NO_DEPLOYMENT
 
 
 def _add(
@@ -45,7 +49,7 @@ def _add(
     counters: Mapping[str, Cells] | None = None,
     register_losses: int = 0,
 ) -> None:
-    if deployment in state.deployments:
+    if _is_kept(state, deployment):
         totals = state.totals.get(deployment, Totals())
         summed = {name: add_cells([totals.counters.get(name, {}), c]) for name, c in (counters or {}).items()}
         state.totals[deployment] = Totals(
@@ -77,20 +81,51 @@ def book_lost_packets(situation: Situation, closed: Generation) -> None:
         situation.record("packets_lost", message, deployment=closed.deployment)
 
 
-def book_register_losses(situation: Situation, closed: Generation) -> None:
+def book_lost_writes(situation: Situation, closed: Generation) -> None:
     progress = [p for node in closed.routing.entries if (p := situation.progress(node, closed))]
-    doubtful = {register for p in progress for register in p.took_over | p.incomplete}
-    holders = closed.routing.holders
-    doubtful.update(r for r, nodes in holders.items() if nodes and not situation.holds(nodes[0], closed))
-    if doubtful:
-        _add(situation.state, closed.deployment, register_losses=1)
-        message = f"The latest writes may have been lost from {', '.join(sorted(doubtful))}."
-        situation.record("register_writes_lost", message, deployment=closed.deployment)
+    _book_registers(
+        situation, closed, {register for p in progress for register in p.took_over | p.incomplete}
+    )
+
+
+def book_abandoned_cells(situation: Situation, old: Generation, new: Generation) -> None:
+    """Cells are whole only if their owner stays their owner, or hands them over."""
+    release = situation.state.release(new.release)
+    kept = (
+        {register.id for segment in release.chain.segments for register in segment.registers}
+        if release
+        else ()
+    )
+    abandoned = {
+        register
+        for register, (owner, *_) in old.routing.holders.items()
+        if register in kept and not (situation.holds(owner, old) and _passes_on(new, owner, register))
+    }
+    _book_registers(situation, old, abandoned)
+
+
+def _passes_on(new: Generation, owner: str, register: str) -> bool:
+    actions = (entry.action for entry in new.routing.entries.get(owner, ()))
+    handed_over = {r.id for a in actions if isinstance(a, Export) and a.hand_over for r in a.registers}
+    return register in handed_over or new.routing.holders.get(register, ())[:1] == (owner,)
+
+
+def _book_registers(situation: Situation, generation: Generation, registers: set[str]) -> None:
+    if registers:
+        _add(situation.state, generation.deployment, register_losses=1)
+        message = f"Writes may have been lost from {', '.join(sorted(registers))}."
+        situation.record("register_writes_lost", message, deployment=generation.deployment)
 
 
 def packet_counts(state: State) -> dict[str, Counter[str]]:
-    """Each deployment's packets since its first version: entered, delivered, and dropped by reason."""
-    counts = {name: Counter(state.totals.get(name, Totals()).counts) for name in state.deployments}
+    """Each deployment's packets since its first version: entered, delivered, and dropped by reason.
+
+    Packets that no deployment claimed, such as those of a VNI unknown to their endpoint, are under
+    NO_DEPLOYMENT.
+    """
+    counts = {
+        name: Counter(state.totals.get(name, Totals()).counts) for name in (*state.deployments, NO_DEPLOYMENT)
+    }
     for tally in state.tallies.values():
         for name in tally.counts.keys() & counts.keys():
             counts[name].update(tally.counts[name])

@@ -50,6 +50,8 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
 
 
 def _commit(situation: Situation, deployment: Deployment, pending: Generation) -> None:
+    if current := situation.state.current(deployment.id):
+        accounts.book_abandoned_cells(situation, current, pending)
     situation.state.generations[pending.number] = replace(pending, stage=Stage.COMMITTED)
     situation.update_deployment(deployment, serving=pending.release)
     release = situation.state.release(pending.release)
@@ -101,7 +103,7 @@ def _retire(situation: Situation, old: Generation) -> None:
     if old.stage is Stage.COMMITTED:
         if not all(situation.reached(n, old, Phase.CLOSED) for n in old.routing.entries if situation.up(n)):
             return
-        accounts.book_register_losses(situation, old)
+        accounts.book_lost_writes(situation, old)
         old = state.generations[old.number] = replace(old, stage=Stage.CLOSED)
     if (lost := accounts.unaccounted(state, old)) > old.lost:
         old = state.generations[old.number] = replace(old, lost=lost)
@@ -113,21 +115,24 @@ def _retire(situation: Situation, old: Generation) -> None:
 def renew(situation: Situation, deployment: Deployment) -> None:
     """Starts a generation if the current one is of the wrong release, damaged, or on a needless detour."""
     state = situation.state
-    if state.pending(deployment.id) or not _wants_renewal(situation, deployment):
+    if state.pending(deployment.id):
+        return
+    current = state.current(deployment.id)
+    outworn = current is not None and _is_outworn(situation, current)
+    if not outworn and release_to_run(situation, deployment) == deployment.serving:
         return
     proposal = propose(situation, deployment)
-    if not isinstance(proposal, Refusal) and proposal.routing.stranded:
+    if outworn and not isinstance(proposal, Refusal) and proposal.routing.stranded:
         proposal = _recall_switches(situation, deployment, proposal)
-    if not isinstance(proposal, Refusal):
+    if not isinstance(proposal, Refusal) and (outworn or proposal.release != deployment.serving):
         install(state, proposal)
 
 
-def _wants_renewal(situation: Situation, deployment: Deployment) -> bool:
-    current = situation.state.current(deployment.id)
-    release = situation.state.release(release_to_run(situation, deployment))
-    if current is None or release is None:
-        return release is not None or (current is not None and current.release is not None)
-    if current.release != release.serial or _is_damaged(situation, current):
+def _is_outworn(situation: Situation, current: Generation) -> bool:
+    release = situation.state.release(current.release)
+    if release is None:
+        return False
+    if _is_damaged(situation, current):
         return True
     away = {m for m in current.missing if m in situation.state.shunned or _is_away(situation, m)}
     gained = away != current.missing or situation.hosts(release) != current.hosts
@@ -142,7 +147,12 @@ def _is_away(situation: Situation, name: str) -> bool:
 def _is_damaged(situation: Situation, current: Generation) -> bool:
     for node in current.routing.lasting:
         progress = situation.progress(node, current)
-        if progress is None or progress.cut or progress.took_over or not situation.in_service(node):
+        if (
+            not (progress and situation.in_service(node))
+            or progress.cut
+            or progress.took_over
+            or progress.incomplete
+        ):
             return True
     return False
 

@@ -3,9 +3,8 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
-from itertools import zip_longest
 
-from tasuki.fabric import StageUse, stage_use
+from tasuki.fabric import StageUse, stage_use, sum_stage_use
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import ChainSegment, Copy, Load, Occupancy
 from tasuki.rollout.situation import Situation
@@ -62,7 +61,7 @@ def link_occupancy(state: State, *, besides: str | None) -> Occupancy:
         routings = [g.routing for g in state.generations_of(deployment.id) if g.stage is not Stage.CLOSED]
         for link, mbps in _largest([p.load for p in homes] + [r.load for r in routings]).items():
             load[link] += mbps
-        for link, mbps in _largest([r.spare_load for r in routings]).items():
+        for link, mbps in _largest([each.spare_load for each in (*homes, *routings)]).items():
             spare_load[link] += mbps
         for home in homes[-1:]:
             entries.update(home.route_entries)
@@ -90,7 +89,7 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
         crossings.update(_home_switches(releases[-1]))
     links = link_occupancy(state, besides=besides)
     return Occupancy(
-        stages={switch: _summed(parts) for switch, parts in uses.items()},
+        stages={switch: sum_stage_use(parts) for switch, parts in uses.items()},
         load=links.load,
         spare_load=links.spare_load,
         route_entries=links.route_entries,
@@ -103,20 +102,6 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
 def _stage_uses(*releases: Release) -> tuple[tuple[str, tuple[StageUse, ...]], ...]:
     distinct = {(c.switch, s.id): (c.layout, s.needs) for r in releases for s, _, c in copies_of(r)}
     return tuple((switch, stage_use([part])) for (switch, _), part in distinct.items())
-
-
-def _summed(uses: list[tuple[StageUse, ...]]) -> tuple[StageUse, ...]:
-    if len(uses) == 1:
-        return uses[0]
-    return tuple(
-        StageUse(
-            sum(use.tables for use in stage),
-            sum(use.sram_blocks for use in stage),
-            sum(use.tcam_blocks for use in stage),
-            sum(use.arrays for use in stage),
-        )
-        for stage in zip_longest(*uses, fillvalue=StageUse())
-    )
 
 
 @lru_cache(maxsize=1024)

@@ -12,6 +12,9 @@ TAGS = 1 << 8 * TAG_BYTES
 BANKS = 2
 PATIENT_WAVES = 2
 
+_HARMFUL_WARNINGS = ("link_capacity", "no_path")
+"""An overloaded link, and a hand-over of registers that has no route."""
+
 _NO_ROUTES = Routing(
     entries={}, lasting=frozenset(), carrying=frozenset(), holders={}, routes=(), load={}, spare_load={}
 )
@@ -64,9 +67,44 @@ def _holders(situation: Situation, deployment: Deployment) -> dict[str, tuple[st
 
 
 def propose(situation: Situation, deployment: Deployment) -> Generation | Refusal:
-    """A generation for the present outage, to replace any that is pending. It takes a serial."""
+    """A generation for the present outage, to replace any that is pending. It takes a serial.
+
+    The target waits for as long as it would strand flows, or cells, that the serving release does not.
+    """
+    serial = release_to_run(situation, deployment)
+    best = _generation(situation, deployment, serial)
+    if serial == deployment.serving or not (isinstance(best, Refusal) or _flaws(best.routing)):
+        return best
+    staying = _generation(situation, deployment, deployment.serving)
+    if isinstance(best, Refusal) or isinstance(staying, Refusal):
+        return staying
+    if deployment.serving is None:
+        return staying if situation.is_reprogramming() else best
+    return staying if harm(deployment, staying.routing, best.routing, allow_drops=False) else best
+
+
+def _flaws(routing: Routing) -> bool:
+    return bool(routing.stranded) or any(w.code in _HARMFUL_WARNINGS for w in routing.warnings)
+
+
+def harm(deployment: Deployment, old: Routing, new: Routing, *, allow_drops: bool) -> tuple[Reason, ...]:
+    """What the new routes would cost that the old ones do not."""
+    if len(new.stranded) > len(old.stranded) and not allow_drops:
+        return new.stranded
+    before, after = (tuple(w for w in r.warnings if w.code in _HARMFUL_WARNINGS) for r in (old, new))
+    if len(after) > len(before):
+        return after
+    if allow_drops and old.holders.keys() - new.holders.keys():
+        message = f"It holds the last copy of registers of {deployment.name}."
+        return (
+            Reason("registers", message, subjects=(deployment.name,), remedy="Make room for another copy."),
+        )
+    return ()
+
+
+def _generation(situation: Situation, deployment: Deployment, serial: int | None) -> Generation | Refusal:
     state, outage = situation.state, situation.outage()
-    release = state.release(release_to_run(situation, deployment))
+    release = state.release(serial)
     if release is None:
         return Generation(
             state.next_serial(), deployment.id, None, _NO_ROUTES, {}, (), frozenset(), situation.now_s

@@ -61,6 +61,11 @@ class Situation:
     def on_duty(self, *duties: Duty) -> list[str]:
         return sorted(name for name, node in self.state.nodes.items() if node.duty in duties)
 
+    def is_reprogramming(self) -> bool:
+        """Whether some switch is out of service only for the moment."""
+        away = set(self.on_duty(Duty.LEAVING, Duty.LOADING)) - self.state.under_maintenance()
+        return any(map(self.up, away))
+
     def outage(self) -> Outage:
         gone = frozenset(self.observed.down).union(self.on_duty(Duty.LOADING, Duty.OUT))
         return Outage(

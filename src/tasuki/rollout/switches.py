@@ -10,9 +10,9 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Phase, Pipeline
 from tasuki.rollout.moves import awaited_by_maintenance
 from tasuki.rollout.room import wanted_segments
-from tasuki.rollout.routes import install, propose
+from tasuki.rollout.routes import harm, install, propose
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Duty, Generation, Stage
+from tasuki.rollout.state import Deployment, Duty, Stage
 
 RETRY_S = 1.0
 
@@ -96,9 +96,7 @@ def claim(situation: Situation) -> Situation:
             situation.update_node(switch, blocked=())
     freed = sorted(maintained - awaited_by_maintenance(situation))
     situation = _claim_all(situation, _due(situation, freed), allow_drops=False)
-    if not any(
-        situation.up(s) and s not in maintained for s in situation.on_duty(Duty.LEAVING, Duty.LOADING)
-    ):
+    if not situation.is_reprogramming():
         allowed = {
             s for request in state.maintenance.values() if request.allow_drops for s in request.switches
         }
@@ -209,8 +207,8 @@ def _route_around(trial: Situation, switches: frozenset[str], *, allow_drops: bo
         after = propose(trial, deployment)
         if isinstance(after, Refusal):
             return after.reasons
-        if harm := _harm(deployment, before, after, allow_drops=allow_drops):
-            return harm
+        if reasons := harm(deployment, before.routing, after.routing, allow_drops=allow_drops):
+            return reasons
         install(state, after)
         if (release := state.release(after.release)) and (crossed := before.routing.carrying & switches):
             details = {
@@ -219,22 +217,4 @@ def _route_around(trial: Situation, switches: frozenset[str], *, allow_drops: bo
                 "switches": tuple(sorted(crossed)),
             }
             trial.record("detoured", f"Traffic detours around {len(crossed)} switches.", **details)
-    return ()
-
-
-def _harm(
-    deployment: Deployment, before: Generation, after: Generation, *, allow_drops: bool
-) -> tuple[Reason, ...]:
-    """What the new routes would cost that the old ones do not."""
-    old, new = before.routing, after.routing
-    if len(new.stranded) > len(old.stranded) and not allow_drops:
-        return new.stranded
-    overloads = [tuple(w for w in routing.warnings if w.code == "link_capacity") for routing in (old, new)]
-    if len(overloads[1]) > len(overloads[0]):
-        return overloads[1]
-    if any(old.holders.get(register) and not nodes for register, nodes in new.holders.items()):
-        message = f"It holds the last copy of registers of {deployment.name}."
-        return (
-            Reason("registers", message, subjects=(deployment.name,), remedy="Make room for another copy."),
-        )
     return ()
