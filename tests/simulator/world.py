@@ -175,7 +175,8 @@ class World:
         known = situation.state.named(name)
         if known and self.rng.random() < 0.05:
             self.promises.acknowledged.pop(known.id, None)
-            return self.leader.publish(intent.delete(situation, name, "tenant"))
+            self.leader.publish(intent.delete(situation, name, "tenant"))
+            return
         deployment = known.id if known else f"{name}@{self.rng.getrandbits(16):x}"
         if known:
             build = tenants.edited(
@@ -243,7 +244,8 @@ class World:
     def _power_cycle_and_return(self) -> None:
         """A drained switch may be powered off at once, and that is no failure."""
         if self.leader is None:
-            return self.after(0.2, self._power_cycle_and_return)
+            self.after(0.2, self._power_cycle_and_return)
+            return
         situation = self.leader.situation(self.now_s)
         if request := situation.state.maintenance.get("m"):
             for switch in maintenance_progress(situation, request).drained:

@@ -78,8 +78,6 @@ def propose(situation: Situation, deployment: Deployment) -> Generation | Refusa
     staying = _generation(situation, deployment, deployment.serving)
     if isinstance(best, Refusal) or isinstance(staying, Refusal):
         return staying
-    if deployment.serving is None:
-        return staying if situation.is_reprogramming() else best
     return staying if harm(deployment, staying.routing, best.routing, allow_drops=False) else best
 
 

@@ -54,7 +54,8 @@ def waiting_for(situation: Situation, deployment: Deployment) -> str | None:
     if situation.state.pending(deployment.id):
         return "its routes to be installed"
     if deployment.serving != deployment.target:
-        return "earlier routes to close"
+        closing = len(situation.state.generations_of(deployment.id)) > 1
+        return "earlier routes to close" if closing else "a path with room for all its flows"
     return None if deployment.live_version == deployment.version else "every ingress to flip"
 
 
