@@ -162,7 +162,7 @@ async def measure_returns(
     waits = []
     for member in itertools.islice(itertools.cycle(MEMBERS), REPEATS):
         cluster.stop(member)
-        await asyncio.sleep(2)
+        await asyncio.sleep(6)  # etcd refuses a new member until the others have been connected for 5 s
         waits.append(await timed(way(cluster, member)) + await timed(caught_up(cluster, member)))
     show(f"{way.__name__}, until it votes and is current", waits)
 

@@ -1,0 +1,96 @@
+"""`tasuki up` and `tasuki node`, as the contract has them."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from tasuki.cluster import Role, RunningCluster, running_cluster
+from tasuki.errors import TasukiError
+from tasuki.fabric import dump_fabric
+from tasuki.workload import clos
+
+FABRIC = clos(pods=1, racks=1, planes=1, spines=1)
+SWITCH = next(iter(FABRIC.switches))
+TASUKI = (sys.executable, "-m", "tasuki")
+
+pytestmark = pytest.mark.timeout(180)
+
+
+def tasuki(*arguments):
+    return subprocess.run([*TASUKI, *map(str, arguments)], capture_output=True, text=True)
+
+
+def wait_until(condition):
+    while not condition():
+        time.sleep(0.02)
+
+
+def is_alive(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def descendants(pid):
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    children = [int(child) for listed in lists for child in listed.read_text().split()]
+    return children + [descendant for child in children for descendant in descendants(child)]
+
+
+def test_a_dead_process_is_restarted_and_a_stopped_one_is_not(tmp_path):
+    with running_cluster(FABRIC, tmp_path / ("long" * 30)) as cluster:
+        before = cluster.processes()
+        assert {process.role for process in before.values()} == set(Role) - {Role.STORE}
+        cluster.stop("controller-0")
+        cluster.signal(signal.SIGKILL, SWITCH)
+        wait_until(lambda: cluster.processes()[SWITCH].pid != before[SWITCH].pid)
+        assert [name for name, process in cluster.processes().items() if not process.running] == [
+            "controller-0"
+        ]
+
+
+def test_without_restarts_a_process_waits_for_node_start_and_an_old_folder_resumes(tmp_path):
+    with running_cluster(FABRIC, tmp_path, restart=False) as cluster:
+        token, directory, first = cluster.token, cluster.directory(), cluster.processes()[SWITCH].pid
+        assert "already running" in tasuki("up", tmp_path / "fabric.json", "--state", tmp_path).stderr
+        cluster.signal(signal.SIGKILL, SWITCH)
+        misspelt = tasuki("node", "start", f"{SWITCH}x", "--state", tmp_path)
+        assert (misspelt.returncode, f"Did you mean {SWITCH}?" in misspelt.stderr) == (1, True)
+        assert cluster.processes()[SWITCH].pid == first
+        assert tasuki("node", "start", SWITCH, "--state", tmp_path, "--wipe").returncode == 0
+        assert is_alive(cluster.processes()[SWITCH].pid)
+    assert not cluster.state.info_file.exists()
+    with running_cluster(FABRIC, tmp_path) as cluster:
+        assert (cluster.token, cluster.directory()) == (token, directory)
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_nothing_outlives_the_supervisor_even_if_paused(tmp_path, number):
+    (tmp_path / "fabric.json").write_bytes(dump_fabric(FABRIC))
+    with subprocess.Popen([*TASUKI, "up", tmp_path / "fabric.json", "--state", tmp_path]) as supervisor:
+        try:
+            wait_until(lambda: (tmp_path / "cluster.json").exists() or supervisor.poll() is not None)
+            pids = descendants(supervisor.pid)
+            RunningCluster(tmp_path).signal(signal.SIGSTOP, SWITCH, "orchestrator-0")
+        finally:
+            os.kill(supervisor.pid, number)
+    assert supervisor.returncode == (0 if number == signal.SIGINT else -number)
+    wait_until(lambda: not any(map(is_alive, pids)))
+
+
+def test_a_running_fabric_grows_without_restarting_a_node(tmp_path):
+    larger = clos(pods=2, racks=1, planes=1, spines=1)
+    with running_cluster(FABRIC, tmp_path) as cluster:
+        nodes, addresses = cluster.processes(Role.SWITCH, Role.ENDPOINT), cluster.directory().nodes
+        cluster.grow(larger)
+        assert cluster.processes(Role.SWITCH).keys() == larger.switches.keys()
+        assert nodes.items() <= cluster.processes().items()
+        assert addresses.items() <= cluster.directory().nodes.items()
+        with pytest.raises(TasukiError, match="can only grow"):
+            cluster.grow(FABRIC)
