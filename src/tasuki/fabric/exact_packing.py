@@ -27,6 +27,16 @@ class _TableVariables:
 
 
 def pack_exactly(needs: Needs, free: Sequence[StageUse]) -> Layout | None:
+    return _solve(needs, free)[0]
+
+
+def cannot_pack(needs: Needs, free: Sequence[StageUse]) -> bool:
+    """True only where it is proven."""
+    return _solve(needs, free) == (None, True)
+
+
+def _solve(needs: Needs, free: Sequence[StageUse]) -> tuple[Layout | None, bool]:
+    """A layout if one is found, and whether the question is settled."""
     # Importing OR-Tools takes half a second and 100 MB, which a switch must not pay.
     from ortools.sat.python import cp_model
 
@@ -48,19 +58,16 @@ def pack_exactly(needs: Needs, free: Sequence[StageUse]) -> Layout | None:
     solver = cp_model.CpSolver()
     solver.parameters.num_workers = 1
     solver.parameters.max_deterministic_time = _WORK_LIMIT
-    if solver.solve(model) not in (cp_model.OPTIMAL, cp_model.FEASIBLE):
-        return None
+    if (status := solver.solve(model)) not in (cp_model.OPTIMAL, cp_model.FEASIBLE):
+        return None, status == cp_model.INFEASIBLE
     value = solver.value
-    return Layout(
-        {
-            table.name: tuple(
-                (stage, value(t.sram[stage]), value(t.tcam[stage]))
-                for stage in range(value(t.first), value(t.last) + 1)
-            )
-            for table, t in zip(needs.tables, tables, strict=True)
-        },
-        {array.name: [value(choice) for choice in choices].index(1) for array, choices in arrays.items()},
-    )
+    parts = {
+        table.name: tuple(
+            (s, value(t.sram[s]), value(t.tcam[s])) for s in range(value(t.first), value(t.last) + 1)
+        )
+        for table, t in zip(needs.tables, tables, strict=True)
+    }
+    return Layout(parts, {a.name: list(map(value, choices)).index(1) for a, choices in arrays.items()}), True
 
 
 def _shares(model: "CpModel", blocks: int, present: list["IntVar"], free: list[int]) -> list["IntVar"]:

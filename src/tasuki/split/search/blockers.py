@@ -55,7 +55,7 @@ def over_budget(problem: Problem, solution: Solution, limits: Limits, *, needed_
     available, bound = limits.carried_budget_bytes, -(-solution.lower_bound_bits // 8)
     message = (
         f"The best split found carries {needed_bytes} bytes after segment {cut}, and the budget leaves "
-        f'{available}. In the model "{problem.cost_model}" no split carries fewer than {bound}.'
+        f'{available}. In the model "{solution.bound_model}" no split carries fewer than {bound}.'
     )
     remedy = f"Narrow these fields by {8 * (needed_bytes - available)} bits in all, or read them sooner."
     subjects = tuple(f"{value.name} ({value.bits} bits)" for value in values)

@@ -1,10 +1,10 @@
 """The problem's dependency graph, and what any assignment of its units costs and needs."""
 
 import heapq
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 import rustworkx
 
@@ -77,13 +77,20 @@ class Graph:
 
     @cached_property
     def repeatable(self) -> list[bool]:
-        """A unit that nothing reads would vanish if repeated, and one in a group would leave it."""
+        """Of the units that the problem calls repeatable, those that also meet the conditions for it."""
         barred = {block_unit for block in self.blocks if len(block) > 1 for block_unit in block}
+        for index, earlier in enumerate(self.predecessors):
+            barred.update(unit for unit in earlier if index not in self.consumers[unit])
         for value in self.problem.values:
+            barred.update(value.free_until)
             if value.needed_at_end or len(value.writers) > 1:
                 barred.update(value.writers)
         return [
-            unit.repeatable and not unit.arrays and index not in barred and bool(self.consumers[index])
+            unit.repeatable
+            and not unit.arrays
+            and index not in barred
+            and bool(self.consumers[index])
+            and all(index in self.predecessors[reader] for reader in self.consumers[index])
             for index, unit in enumerate(self.units)
         ]
 
@@ -122,34 +129,33 @@ class Graph:
             runs[unit] = _union(runs, self.consumers[unit])
         return runs
 
-    def live_cuts(self, runs: Sequence[int], last_segment: int) -> list[range]:
+    def live_cuts(self, runs: Sequence[int], repeated: Set[int], last_segment: int) -> list[range]:
         """For each value, the cuts that it crosses."""
-        return [_live_cuts(value, runs, last_segment) for value in self.problem.values]
+        return [
+            _live_cuts(value, runs, last_segment) if repeated.isdisjoint(value.writers) else range(0)
+            for value in self.problem.values
+        ]
 
     def cut_bits(self, live_cuts: Sequence[range], cuts: int) -> list[int]:
-        worst = [0] * cuts
-        for number, bits in enumerate(self.problem.overhead_bits):
-            changes = [0] * (cuts + 1)
+        """Of each cut's worst class. Below 0, there is room to park more."""
+        by_class = []
+        for number, overhead_bits in enumerate(self.problem.overhead_bits):
+            steps = [overhead_bits] + [0] * cuts
             for value, live in zip(self.problem.values, live_cuts, strict=True):
                 if live and value.classes >> number & 1:
-                    changes[live.start] += value.bits
-                    changes[live.stop] -= value.bits
-            for cut in range(cuts):
-                bits += changes[cut]
-                worst[cut] = max(worst[cut], bits)
-        return worst
+                    steps[live.start] += value.bits
+                    steps[live.stop] -= value.bits
+            by_class.append(accumulate(steps[:cuts]))
+        return [max(bits) for bits in zip(*by_class, strict=True)]
 
     def solution(self, assignment: Assignment) -> Solution:
         """Segments in which nothing runs are left out."""
         runs = self.runs(assignment)
         occupied = sorted(members(_union(runs, range(len(runs))))) or [0]
         segments = tuple(tuple(u for u, where in enumerate(runs) if where >> s & 1) for s in occupied)
-        live_cuts = self.live_cuts(runs, occupied[-1])
-        for number, value in enumerate(self.problem.values):
-            if assignment.repeated.intersection(value.writers):
-                live_cuts[number] = range(0)
+        live_cuts = self.live_cuts(runs, assignment.repeated, occupied[-1])
         bits = self.cut_bits(live_cuts, occupied[-1])
-        cut_bits = tuple(bits[cut] for cut in occupied[:-1])
+        cut_bits = tuple(max(0, bits[cut]) for cut in occupied[:-1])
         carried = tuple(tuple(v for v, live in enumerate(live_cuts) if cut in live) for cut in occupied[:-1])
         names = tuple(tuple(self.units[unit].name for unit in segment) for segment in segments)
         return Solution(segments, carried, cut_bits, Start(names, max(cut_bits, default=0)))

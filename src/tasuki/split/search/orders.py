@@ -18,13 +18,13 @@ def cut_source_order(graph: Graph, max_segments: int | None) -> Assignment:
     order = _Order(graph)
     runs = graph.runs(order.assignment(list(range(1, len(graph.blocks)))))
     cuts = len(graph.blocks) - 1
-    bits_before = [0, *graph.cut_bits(graph.live_cuts(runs, cuts), cuts)]
+    bits_before = [0, *graph.cut_bits(graph.live_cuts(runs, set(), cuts), cuts)]
 
     def within(limit_bits: int) -> list[int] | None:
         found = order.fewest_cuts([bits <= limit_bits for bits in bits_before])
         return found if found is not None and len(found) < (max_segments or len(found) + 1) else None
 
-    limits = sorted(set(bits_before))
+    limits = sorted({max(0, bits) for bits in bits_before})
     least = bisect_left(limits, True, key=lambda limit_bits: within(limit_bits) is not None)
     found = within(limits[least]) if least < len(limits) else None
     return fill_in_order(graph) if found is None else order.assignment(found)

@@ -78,7 +78,9 @@ class Start:
     """The last version's split, by name. It may name units that are gone, and lack new ones.
 
     `edited` are the units whose code has changed, so that their segments are new in any case.
-    `worst_bits` is what the worst cut cost when the program was last split from scratch.
+    `worst_bits` is the least that the worst cut has cost since the last split from scratch. The search
+    will change a few more segments to get back there, so that bytes do not creep up over many edits.
+    With 0 it looks for any gain that is worth its changes.
     """
 
     segments: tuple[tuple[str, ...], ...]
@@ -91,7 +93,8 @@ class Solution:
     """`segments` lists the units that run in each, in index order. A repeated unit may be in several.
 
     `carried` lists the values live across each cut. No split of the problem has a worst cut below
-    `lower_bound_bits`. `restart` is what the next edit needs, less `edited`, and can be serialised.
+    `lower_bound_bits`, in the model that `bound_model` names. `restart` is what the next edit needs,
+    less `edited`, and can be serialised.
     """
 
     segments: tuple[tuple[int, ...], ...]
@@ -99,6 +102,7 @@ class Solution:
     cut_bits: tuple[int, ...]
     restart: Start
     lower_bound_bits: int = 0
+    bound_model: str = ""
 
     @property
     def worst_bits(self) -> int:

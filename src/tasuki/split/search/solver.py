@@ -1,13 +1,21 @@
-"""Chooses among the solvers, and turns their failures into reasons."""
+"""Chooses among the solvers, adds a lower bound, and turns failures into reasons."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 from tasuki.fabric import Refusal
 from tasuki.split.result import Limits, Solver
+from tasuki.split.search.annealing import Effort, anneal, within
 from tasuki.split.search.blockers import too_many_segments, unsplittable_parts
-from tasuki.split.search.graph import Graph
+from tasuki.split.search.bounds import least_segments, least_worst_bits
+from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.orders import cut_like_hermes, cut_source_order
 from tasuki.split.search.problem import Problem, Solution, Start
+
+_EXACT_WARM_UP_SHARE = 0.1
+_EXACT_SPARE_SEGMENTS = 2
+_LAST_RESORT_MOST_UNITS = 150
+_LAST_RESORT_LEAST_S = 1.5
 
 
 def solve(
@@ -20,17 +28,56 @@ def solve(
     start: Start | None = None,
     solver: Solver = "default",
 ) -> Solution | Refusal:
-    """The best split found whose segments each pack into a switch, even if it is over the budget."""
+    """The best split found whose segments each pack into a switch, even if it is over the budget.
+
+    The default solver returns early when it stops gaining. Only it makes use of `start`.
+    """
+    deadline_s = clock() + time_limit_s
     graph = Graph(problem, limits.model)
+    if graph.fits(range(len(graph.units))):
+        whole = graph.solution(Assignment((0,) * len(graph.units)))
+        return replace(whole, bound_model=problem.cost_model)
     reasons = unsplittable_parts(graph)
     if limits.max_segments and not reasons:
         reasons = too_many_segments(graph, limits.max_segments)
     if reasons:
         return Refusal(tuple(reasons))
-    assignment = (
-        cut_like_hermes(graph) if solver == "hermes" else cut_source_order(graph, limits.max_segments)
-    )
-    solution = graph.solution(assignment)
+
+    effort = Effort(clock, deadline_s, seed, least_worst_bits(graph), least_segments(graph))
+    solution = _search(graph, limits, effort, start, solver)
     if limits.max_segments and len(solution.segments) > limits.max_segments:
         return Refusal(tuple(too_many_segments(graph, limits.max_segments, len(solution.segments))))
-    return solution
+    if solution.lower_bound_bits > effort.least_bits:
+        return solution
+    return replace(solution, lower_bound_bits=effort.least_bits, bound_model=problem.cost_model)
+
+
+def _search(graph: Graph, limits: Limits, effort: Effort, start: Start | None, solver: Solver) -> Solution:
+    match solver:
+        case "hermes":
+            return graph.solution(cut_like_hermes(graph))
+        case "source-order":
+            return graph.solution(cut_source_order(graph, limits.max_segments))
+        case "exact":
+            now_s = effort.clock()
+            warm_up = replace(effort, deadline_s=now_s + _EXACT_WARM_UP_SHARE * (effort.deadline_s - now_s))
+            return _improve_exactly(graph, limits, effort, anneal(graph, limits, warm_up))
+        case "default":
+            solution = anneal(graph, limits, effort, start)
+            # Annealing packs greedily, so it can miss a split that fits to the last block.
+            worth_it = len(graph.units) <= _LAST_RESORT_MOST_UNITS and not within(limits, solution)
+            if worth_it and effort.deadline_s - effort.clock() >= _LAST_RESORT_LEAST_S:
+                return _improve_exactly(graph, limits, effort, solution)
+            return solution
+
+
+def _improve_exactly(graph: Graph, limits: Limits, effort: Effort, known: Solution) -> Solution:
+    # OR-Tools takes half a second to import, and is seldom needed.
+    from tasuki.split.search.exact import solve_exactly
+
+    segments = len(known.segments) + _EXACT_SPARE_SEGMENTS
+    segments = min(segments, limits.max_segments or segments)
+    found = solve_exactly(
+        graph, segments, known, clock=effort.clock, deadline_s=effort.deadline_s, seed=effort.seed
+    )
+    return replace(found, bound_model=f"{graph.problem.cost_model}, in at most {segments} segments")

@@ -1,0 +1,115 @@
+"""Turns the last version's split into a valid one of the edited program, changing as little as it can.
+
+Old segment `i` is at *place* `2i + 1`, and new units go to the places between. A place then becomes
+one slot, or several if it no longer fits a switch.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+from tasuki.split.search.annealing.prices import NO_CUT, Kept, kept_segment
+from tasuki.split.search.graph import Assignment, Graph
+from tasuki.split.search.problem import Start
+
+_Block = tuple[int, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Mended:
+    """`assignment` is to the slots of `kept`. It is `intact` if no unit has come, gone or moved."""
+
+    assignment: Assignment
+    kept: tuple[Kept, ...]
+    intact: bool
+
+
+def mend(graph: Graph, start: Start) -> Mended:
+    index_of = {unit.name: index for index, unit in enumerate(graph.units)}
+    old_runs = [0] * len(graph.units)
+    for number, names in enumerate(start.segments):
+        for name in index_of.keys() & names:
+            old_runs[index_of[name]] |= 1 << number
+    repeated = {u for u, runs in enumerate(old_runs) if runs.bit_count() > 1 and graph.repeatable[u]}
+    if not all(graph.fits(_with_repeats(graph, block, repeated)) for block in _blocks_using(graph, repeated)):
+        repeated = set()
+
+    place_of = _places(graph, old_runs)
+    was = _old_segments(graph, start, old_runs, repeated)
+    slot_of = [0] * len(graph.units)
+    kept: list[Kept] = []
+    for place in range(2 * len(was) + 1):
+        blocks = [b for b in graph.blocks if place_of[b[0]] == place and b[0] not in repeated]
+        for number, part in enumerate(_parts_that_fit(graph, blocks, repeated)):
+            for unit in part:
+                slot_of[unit] = len(kept)
+            kept.append(was[place // 2] if place % 2 and not number else kept_segment())
+    for unit in sorted(repeated, reverse=True):
+        slot_of[unit] = min(slot_of[reader] for reader in graph.consumers[unit])
+
+    assignment = Assignment(tuple(slot_of), frozenset(repeated))
+    now = graph.solution(assignment).restart.segments
+    return Mended(assignment, tuple(kept), list(map(set, now)) == list(map(set, start.segments)))
+
+
+def _places(graph: Graph, old_runs: Sequence[int]) -> list[int]:
+    """Old units stay, unless they must now follow a later one. New ones go just before what needs them."""
+    place_of = [0] * len(graph.units)
+    for block in graph.blocks:
+        old_places = [2 * (old_runs[u] & -old_runs[u]).bit_length() - 1 for u in block]
+        place = max(0, *old_places, *(place_of[a] for unit in block for a in graph.predecessors[unit]))
+        for unit in block:
+            place_of[unit] = place
+    needed_at: dict[int, int] = {}
+    for block in reversed(graph.blocks):
+        place = place_of[block[0]]
+        if not any(old_runs[unit] for unit in block):
+            latest = min((needed_at[unit] for unit in block if unit in needed_at), default=place + 1)
+            place = max(place, latest - latest % 2)
+        for unit in block:
+            place_of[unit] = place
+            for earlier in graph.predecessors[unit]:
+                needed_at[earlier] = min(place, needed_at.get(earlier, place))
+    return place_of
+
+
+def _old_segments(graph: Graph, start: Start, old_runs: Sequence[int], repeated: set[int]) -> list[Kept]:
+    last = len(start.segments) - 1
+    bits = [NO_CUT, *graph.cut_bits(graph.live_cuts(old_runs, repeated, last), last), NO_CUT]
+    segments = []
+    for number, names in enumerate(start.segments):
+        units = tuple(unit for unit, runs in enumerate(old_runs) if runs >> number & 1)
+        if len(units) < len(names) or start.edited.intersection(names):
+            segments.append(Kept())
+        else:
+            stateful = any(graph.units[unit].arrays for unit in units)
+            segments.append(kept_segment(units, bits[number], bits[number + 1], stateful=stateful))
+    return segments
+
+
+def _blocks_using(graph: Graph, repeated: set[int]) -> list[_Block]:
+    readers = {reader for unit in repeated for reader in graph.consumers[unit]} - repeated
+    return [block for block in graph.blocks if readers.intersection(block)]
+
+
+def _with_repeats(graph: Graph, units: Iterable[int], repeated: set[int]) -> set[int]:
+    found = set(units)
+    for unit in sorted(repeated, reverse=True):
+        if found.intersection(graph.consumers[unit]):
+            found.add(unit)
+    return found
+
+
+def _parts_that_fit(graph: Graph, blocks: list[_Block], repeated: set[int]) -> list[list[int]]:
+    """At least one part, which may be empty."""
+
+    def units(count: int) -> list[int]:
+        return [unit for block in blocks[:count] for unit in block]
+
+    def too_many(count: int) -> bool:
+        return count > 1 and not graph.fits(_with_repeats(graph, units(count), repeated))
+
+    if not too_many(len(blocks)):
+        return [units(len(blocks))]
+    count = bisect_left(range(len(blocks)), True, key=too_many) - 1
+    return [units(count), *_parts_that_fit(graph, blocks[count:], repeated)]

@@ -1,0 +1,121 @@
+"""What a split is worth.
+
+Its *rank* decides which split is kept. It counts the worst cut's whole bytes, the segments, and after an
+edit the segments that changed. That is a staircase, on which a walk would be lost. So the walk descends a
+smooth *cost* instead, in which every cut counts, and counts for more the nearer it is to the worst.
+Both are in bits of the worst cut, the cost in fixed point.
+"""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tasuki.split.result import Limits
+from tasuki.split.search.annealing.terrain import MAX_SLOTS
+from tasuki.split.search.graph import Graph
+
+NO_CUT = -(2**31)
+TOTAL_RANK_BITS = 20
+"""Below the rank proper comes the sum of all cuts, to break ties."""
+
+SEGMENT_RANK = 12
+"""A segment costs every packet a hop, and the fabric two switches. One more must save two bytes."""
+_CHANGE_RANK = 3
+_STATEFUL_CHANGE_RANK = 7
+_CREEP_RANK_PER_BYTE = 16
+_OVER_BUDGET_RANK_PER_BYTE = 1 << 12
+_OVER_LENGTH_RANK = 1 << 28
+
+_FIXED_POINT = 1024
+_POWER = 8
+_LEAST_SCALE_BITS = 24
+_SEGMENT_COST = 20
+_SIZE_COST = 40
+_CLOSED_COST = 1 << 11
+_OVER_LENGTH_COST = 1 << 14
+_EXPONENTIAL_QUANTILES = -np.log((np.arange(256) + 0.5) / 256)
+
+Scale = NDArray[np.int64]
+
+
+class Kept(NamedTuple):
+    """What a slot held before an edit, and the price of any change to its units or its cuts."""
+
+    units: tuple[int, ...] = ()
+    bits_in: int = NO_CUT
+    bits_out: int = NO_CUT
+    cost: int = 0
+    rank: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Prices:
+    """Tables by a cut's bits, a segment's units, or the number of segments. Each ends in a plateau.
+
+    A move is taken if it raises the cost by no more than an allowance drawn at random.
+    `kept` has an item for each slot.
+    """
+
+    cut_cost: Scale
+    size_cost: Scale
+    count_cost: Scale
+    worst_rank: Scale
+    count_rank: Scale
+    allowances: Scale
+    kept: tuple[Kept, ...]
+
+
+def kept_segment(
+    units: tuple[int, ...] = (), bits_in: int = NO_CUT, bits_out: int = NO_CUT, *, stateful: bool = False
+) -> Kept:
+    """A slot that a walk may change freely, though the split then ranks worse."""
+    return Kept(units, bits_in, bits_out, rank=_STATEFUL_CHANGE_RANK if stateful else _CHANGE_RANK)
+
+
+def closed(kept: Kept) -> Kept:
+    return kept._replace(cost=_CLOSED_COST * _FIXED_POINT)
+
+
+class Tariff:
+    """Gives the prices for one problem. A worst cut above `usual_bits` is creep, and ranks worse."""
+
+    def __init__(self, graph: Graph, limits: Limits, segments: int, usual_bits: int | None = None) -> None:
+        problem = graph.problem
+        most_bits = sum(value.bits for value in problem.values) + max(0, *problem.overhead_bits)
+        self._bits = np.arange(most_bits + 1)
+        self._parked_bits = max(0, -max(problem.overhead_bits))
+        self._budget_bits = 8 * limits.carried_budget_bytes
+        whole_bytes = -(-self._bits // 8)
+        over_budget = np.maximum(0, whole_bytes - limits.carried_budget_bytes)
+        self._worst_rank = 8 * whole_bytes + _OVER_BUDGET_RANK_PER_BYTE * over_budget
+        if usual_bits is not None:
+            self._worst_rank += _CREEP_RANK_PER_BYTE * np.maximum(0, whole_bytes + usual_bits // -8)
+        counts = np.arange(MAX_SLOTS + 1)
+        self._counts = counts
+        self._over_length = np.maximum(0, counts - (limits.max_segments or MAX_SLOTS))
+        self._count_rank = SEGMENT_RANK * counts + _OVER_LENGTH_RANK * self._over_length
+        # Being concave, this draws units out of a small segment, which a price for its existence cannot.
+        self._relative_size = np.sqrt(np.arange(len(graph.units) + 1) * segments / len(graph.units))
+
+    def prices(self, worst_bits: int, temperature: float, thrift: float, kept: tuple[Kept, ...]) -> Prices:
+        """For a walk whose worst cut is now `worst_bits`. `thrift` scales what it pays for segments."""
+        scale = max(_LEAST_SCALE_BITS, worst_bits + self._parked_bits)
+        relative = (self._bits[: 2 * scale + 1024] + self._parked_bits) / scale
+        steep = np.minimum(relative, 1.5)
+        cut_cost = scale * (steep**_POWER / _POWER + (relative - steep) * 1.5 ** (_POWER - 1))
+        count_cost = thrift * _SEGMENT_COST * self._counts + _OVER_LENGTH_COST * self._over_length
+        return Prices(
+            cut_cost=_fixed(cut_cost - cut_cost[0]),
+            size_cost=_fixed(thrift * _SIZE_COST * self._relative_size),
+            count_cost=_fixed(count_cost),
+            worst_rank=self._worst_rank,
+            count_rank=self._count_rank,
+            allowances=_fixed(temperature * _EXPONENTIAL_QUANTILES),
+            kept=kept,
+        )
+
+
+def _fixed(costs: NDArray[np.floating]) -> Scale:
+    return (costs * _FIXED_POINT).astype(np.int64)

@@ -1,0 +1,92 @@
+"""The graph in the form that a walk needs: few edges, and for each unit those it would rather not leave."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+from tasuki.fabric.cost import without_implied_gaps
+from tasuki.fabric.packing import least_stages
+from tasuki.split.search.graph import Graph
+
+MAX_SLOTS = 63
+MAX_CLASSES = 16
+MAX_STAGES = 64
+
+_LINK_WEIGHT_PER_BIT = 16
+_MOST_LINKS_PER_VALUE = 256
+
+
+@dataclass(frozen=True, slots=True)
+class Terrain:
+    """Each list has an item for each unit.
+
+    `span` is the fewest stages that it takes. `arrays` are the blocks of the arrays of which it is the
+    first user, and `total_sram` includes them. `links` holds (unit, weight) for those with which it
+    shares a value, where wide values with few readers weigh most.
+    """
+
+    graph: Graph
+    span: list[int]
+    arrays: list[list[int]]
+    total_sram: list[int]
+    after: list[list[tuple[int, int]]]
+    predecessors: list[list[int]]
+    successors: list[list[int]]
+    links: list[list[tuple[int, int]]]
+
+
+def terrain_of(graph: Graph) -> Terrain:
+    units = graph.units
+    first_users = {array: index for index, unit in reversed(list(enumerate(units))) for array in unit.arrays}
+    arrays = [[a.sram_blocks for a in unit.arrays if first_users[a] == i] for i, unit in enumerate(units)]
+    predecessors = _few_predecessors(graph)
+    successors: list[list[int]] = [[] for _ in units]
+    for index, earlier_units in enumerate(predecessors):
+        for earlier in earlier_units:
+            successors[earlier].append(index)
+    return Terrain(
+        graph,
+        span=[least_stages(u.sram_blocks, u.tcam_blocks, graph.model) if u.staged else 0 for u in units],
+        arrays=arrays,
+        total_sram=[unit.sram_blocks + sum(own) for unit, own in zip(units, arrays, strict=True)],
+        after=_few_gaps(graph),
+        predecessors=predecessors,
+        successors=successors,
+        links=_links(graph),
+    )
+
+
+def _few_gaps(graph: Graph) -> list[list[tuple[int, int]]]:
+    edges = [{(a, gap if graph.units[a].staged else 0) for a, gap in unit.after} for unit in graph.units]
+    return _reduced(graph, edges)
+
+
+def _few_predecessors(graph: Graph) -> list[list[int]]:
+    backward = [{(a, 0) for a in earlier if a < index} for index, earlier in enumerate(graph.predecessors)]
+    return [
+        [a for a, _ in edges] + sorted(a for a in graph.predecessors[index] if a > index)
+        for index, edges in enumerate(_reduced(graph, backward))
+    ]
+
+
+def _reduced(graph: Graph, edges: list[set[tuple[int, int]]]) -> list[list[tuple[int, int]]]:
+    """An edge from a repeatable unit always stays: its copy may be where the rest of a chain is not."""
+    waits = {
+        index: (sum(1 << a for a, gap in own if gap), sum(1 << a for a, gap in own if not gap))
+        for index, own in enumerate(edges)
+    }
+    return [
+        sorted({*needed, *(edge for edge in edges[index] if graph.repeatable[edge[0]])})
+        for index, needed in without_implied_gaps(waits).items()
+    ]
+
+
+def _links(graph: Graph) -> list[list[tuple[int, int]]]:
+    weights: list[Counter[int]] = [Counter() for _ in graph.units]
+    for value in graph.problem.values:
+        pairs = len(value.writers) * len(value.readers)
+        if 0 < pairs <= _MOST_LINKS_PER_VALUE and (weight := _LINK_WEIGHT_PER_BIT * value.bits // pairs):
+            for writer in value.writers:
+                for reader in set(value.readers) - {writer}:
+                    weights[writer][reader] += weight
+                    weights[reader][writer] += weight
+    return [sorted(own.items()) for own in weights]

@@ -1,0 +1,244 @@
+"""One stretch of annealing at a fixed temperature. This is the specification of `_walk.c`.
+
+Units sit in a row of *slots*, and the slots in which something runs are the segments. Moving units to
+an empty slot adds a segment, and emptying one removes it. No move breaks the order of dependent units,
+and a slot that gains units must pack, so every state on the way is a valid split.
+
+A move takes one unit to another slot, with all that must follow it, and with a random part of those that
+share values with it. How readily they come along is drawn anew each time, so moves range from one table
+to a whole feature. If that overfills the slot, a second and third such group may leave it. The other
+kind of move starts or stops repeating a unit. A repeated unit keeps a slot, only to uphold the order.
+
+This twin works everything out afresh after each move, and the C code only what changed.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from tasuki.fabric.cost import members
+from tasuki.split.search.annealing.prices import NO_CUT, TOTAL_RANK_BITS, Prices, Scale
+from tasuki.split.search.annealing.terrain import Terrain
+from tasuki.split.search.graph import Assignment
+
+_RELUCTANCE = 32
+_RELUCTANCE_LEVELS = 6
+_EJECTIONS = 2
+
+
+class Walked(NamedTuple):
+    """Where the walk ended and what its worst cut was there, and the best state on the way."""
+
+    last: Assignment
+    last_worst_bits: int
+    best: Assignment
+    best_rank: int
+
+
+class _Score(NamedTuple):
+    cost: int
+    rank: int
+    worst_bits: int
+
+
+def walk(terrain: Terrain, prices: Prices, start: Assignment, moves: int, seed: int) -> Walked:
+    dice = _Dice(seed)
+    state = best = _State(terrain, len(prices.kept), start)
+    score = state.score(prices)
+    best_rank = score.rank
+    for _ in range(moves):
+        moved = _State(terrain, len(prices.kept), state.assignment())
+        if not moved.move(dice):
+            continue
+        gained = {s for now, old in zip(moved.runs, state.runs, strict=True) for s in members(now & ~old)}
+        if any(map(moved.overfull, gained)):
+            continue
+        next_score = moved.score(prices)
+        if next_score.cost - score.cost > prices.allowances[dice.draw(len(prices.allowances))]:
+            continue
+        if all(_packs(terrain, moved.units_in(slot)) for slot in gained):
+            state, score = moved, next_score
+            if score.rank < best_rank:
+                best, best_rank = state, score.rank
+    return Walked(state.assignment(), score.worst_bits, best.assignment(), best_rank)
+
+
+class _Dice:
+    """Knuth's linear congruential generator, which is short enough to write twice."""
+
+    def __init__(self, seed: int) -> None:
+        self._state = seed
+
+    def draw(self, below: int) -> int:
+        self._state = (self._state * 6364136223846793005 + 1442695040888963407) % 2**64
+        return (self._state >> 32) * below >> 32
+
+
+class _State:
+    def __init__(self, terrain: Terrain, slots: int, assignment: Assignment) -> None:
+        self._terrain = terrain
+        self._graph = terrain.graph
+        self._slots = slots
+        self._slot_of = list(assignment.segment_of)
+        self._repeated = set(assignment.repeated)
+        self.runs = self._graph.runs(assignment)
+
+    def assignment(self) -> Assignment:
+        return Assignment(tuple(self._slot_of), frozenset(self._repeated))
+
+    def units_in(self, slot: int) -> tuple[int, ...]:
+        return tuple(unit for unit, runs in enumerate(self.runs) if runs >> slot & 1)
+
+    def overfull(self, slot: int) -> bool:
+        model, units = self._graph.model, self.units_in(slot)
+        return (
+            sum(self._terrain.total_sram[unit] for unit in units) > model.stages * model.sram_blocks_per_stage
+            or sum(self._graph.units[u].tcam_blocks for u in units)
+            > model.stages * model.tcam_blocks_per_stage
+        )
+
+    def score(self, prices: Prices) -> _Score:
+        bits = self._graph.cut_bits(
+            self._graph.live_cuts(self.runs, self._repeated, self._slots), self._slots
+        )
+        last = max(self.runs).bit_length() - 1
+        cost = rank = 0
+        cuts = [NO_CUT]
+        for slot, kept in enumerate(prices.kept):
+            units = self.units_in(slot)
+            bits_out = NO_CUT if slot == last else bits[slot]
+            if units != kept.units or (units and (cuts[-1], bits_out) != (kept.bits_in, kept.bits_out)):
+                cost, rank = cost + kept.cost, rank + kept.rank
+            if units:
+                cost += _read(prices.size_cost, len(units)) + _read(prices.cut_cost, bits_out)
+                cuts.append(bits_out)
+        segments, carried = len(cuts) - 1, [max(0, cut) for cut in cuts]
+        cost += _read(prices.count_cost, segments)
+        rank += _read(prices.worst_rank, max(carried)) + _read(prices.count_rank, segments)
+        return _Score(cost, (rank << TOTAL_RANK_BITS) + sum(carried), max(carried))
+
+    def move(self, dice: _Dice) -> bool:
+        """Makes one random move. If that fails, this state is to be thrown away."""
+        unit = dice.draw(len(self._slot_of))
+        source = self._slot_of[unit]
+        if unit in self._repeated or (self._graph.repeatable[unit] and not dice.draw(8)):
+            self._toggle_with_inputs(unit, dice)
+            return True
+        if not self._shift(unit, self._choose_target(unit, dice), dice):
+            return False
+        for _ in range(_EJECTIONS):
+            if not self.overfull(crowded := self._slot_of[unit]):
+                break
+            while self._slot_of[unit := dice.draw(len(self._slot_of))] != crowded:
+                pass
+            if not self._shift(unit, source if dice.draw(2) else self._choose_target(unit, dice), dice):
+                return False
+        return True
+
+    def _choose_target(self, unit: int, dice: _Dice) -> int:
+        """The slot of a linked unit, any slot, or the segment before or behind."""
+        kind, links = dice.draw(6), self._terrain.links[unit]
+        if kind < 3 and links:
+            return self._slot_of[links[dice.draw(len(links))][0]]
+        if kind < 4:
+            return dice.draw(self._slots)
+        step = -1 if kind == 4 else 1
+        slots = range(self._slot_of[unit] + step, -1 if step < 0 else self._slots, step)
+        return next((slot for slot in slots if self.units_in(slot)), slots.start)
+
+    def _shift(self, seed: int, target: int, dice: _Dice) -> bool:
+        terrain, slot_of = self._terrain, self._slot_of
+        reluctance = _RELUCTANCE << dice.draw(_RELUCTANCE_LEVELS)
+        source = slot_of[seed]
+        if target == source or not 0 <= target < self._slots:
+            return False
+        direction = 1 if target > source else -1
+        sram_left = self._graph.model.stages * self._graph.model.sram_blocks_per_stage
+        group, slot_of[seed] = [seed], target
+        for unit in group:
+            if (sram_left := sram_left - terrain.total_sram[unit]) < 0:
+                return False
+            for other in (terrain.successors if direction > 0 else terrain.predecessors)[unit]:
+                if (target - slot_of[other]) * direction > 0:
+                    group.append(other)
+                    slot_of[other] = target
+            for other, weight in terrain.links[unit] if unit not in self._repeated else ():
+                on_the_way = slot_of[other] in range(source, target, direction)
+                if on_the_way and other not in self._repeated and dice.draw(reluctance) < weight:
+                    group.append(other)
+                    slot_of[other] = target
+        self.runs = self._graph.runs(self.assignment())
+        return True
+
+    def _toggle_with_inputs(self, unit: int, dice: _Dice) -> None:
+        """Repeating a unit may only pay once what it reads is repeated too."""
+        if unit in self._repeated:
+            self._slot_of[unit] = min(self._slot_of[later] for later in self._terrain.successors[unit])
+        self._repeated ^= {unit}
+        while unit in self._repeated and (inputs := self._terrain.predecessors[unit]) and dice.draw(2):
+            unit = inputs[dice.draw(len(inputs))]
+            if self._graph.repeatable[unit]:
+                self._repeated.add(unit)
+        self.runs = self._graph.runs(self.assignment())
+
+
+def _read(scale: Scale, index: int) -> int:
+    return int(scale[max(0, min(index, len(scale) - 1))])
+
+
+def _packs(terrain: Terrain, units: Sequence[int]) -> bool:
+    """One forward pass, longest chain first. `fabric.pack` starts the same way, and then tries harder."""
+    model = terrain.graph.model
+    chain = dict.fromkeys(units, 0)
+    for unit in reversed(units):
+        chain[unit] += max(0, terrain.span[unit] - 1)
+        for earlier, gap in terrain.after[unit]:
+            if earlier in chain:
+                chain[earlier] = max(chain[earlier], chain[unit] + gap)
+    room = _Room(terrain)
+    if max(chain.values()) > model.stages or not all(
+        room.take_array(a) for u in units for a in terrain.arrays[u]
+    ):
+        return False
+    last_stage: dict[int, int] = {}
+    for unit in sorted(units, key=lambda unit: -chain[unit]):
+        earliest = max((last_stage[a] + gap for a, gap in terrain.after[unit] if a in chain), default=0)
+        table = terrain.graph.units[unit]
+        last = room.take_table(earliest, table.sram_blocks, table.tcam_blocks) if table.staged else earliest
+        if last is None:
+            return False
+        last_stage[unit] = last
+    return True
+
+
+class _Room:
+    def __init__(self, terrain: Terrain) -> None:
+        model = terrain.graph.model
+        self._tables = [model.tables_per_stage] * model.stages
+        self._sram = [model.sram_blocks_per_stage] * model.stages
+        self._tcam = [model.tcam_blocks_per_stage] * model.stages
+        self._arrays = [model.registers_per_stage] * model.stages
+
+    def take_array(self, sram: int) -> bool:
+        for stage in reversed(range(len(self._arrays))):
+            if self._arrays[stage] and self._sram[stage] >= sram:
+                self._arrays[stage] -= 1
+                self._sram[stage] -= sram
+                return True
+        return False
+
+    def take_table(self, earliest: int, sram: int, tcam: int) -> int | None:
+        """The table's last stage, if it fits."""
+        started = False
+        for stage in range(earliest, len(self._tables)):
+            sram_here, tcam_here = min(sram, self._sram[stage]), min(tcam, self._tcam[stage])
+            if started and not self._tables[stage]:
+                return None
+            if started or (self._tables[stage] and (sram_here or tcam_here or not (sram or tcam))):
+                started = True
+                self._tables[stage] -= 1
+                self._sram[stage] -= sram_here
+                self._tcam[stage] -= tcam_here
+                sram, tcam = sram - sram_here, tcam - tcam_here
+                if not (sram or tcam):
+                    return stage
+        return None
