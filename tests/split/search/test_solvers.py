@@ -1,0 +1,129 @@
+from dataclasses import replace
+
+import pytest
+
+from tasuki.fabric import ArrayNeed, Refusal
+from tasuki.split.result import Limits
+from tasuki.split.search import Problem, Unit, Value, over_budget
+from tests.split.search.problems import SMALL, TINY, brute_force, check, random_problem, search, ticks
+
+
+def chain(length, bits=8):
+    units = [Unit(f"t{i}", 1, after=((i - 1, 1),) if i else ()) for i in range(length)]
+    return Problem(tuple(units), tuple(Value(f"v{i}", bits, (i,), (i + 1,)) for i in range(length - 1)))
+
+
+@pytest.mark.parametrize("solver", ["default", "hermes", "source-order"])
+@pytest.mark.parametrize("seed", range(8))
+def test_every_solver_gives_a_valid_split_and_its_true_cost(solver, seed):
+    problem = random_problem(seed, 50)
+    check(problem, search(problem, solver=solver, time_limit_s=0.3))
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_bounds_hold_and_the_exact_solver_agrees_with_brute_force(seed):
+    problem = random_problem(seed, 7, passes=seed % 3 > 0)
+    least_bits = brute_force(problem, TINY, 3)
+    exact = search(problem, TINY, max_segments=3, solver="exact")
+    if least_bits is None:
+        assert isinstance(exact, Refusal)
+        return
+    check(problem, exact, TINY)
+    assert exact.worst_bytes == -(-least_bits // 8) == -(-exact.lower_bound_bits // 8)
+    assert exact.lower_bound_bits <= least_bits
+    assert search(problem, TINY, solver="source-order").lower_bound_bits <= least_bits
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_default_solver_is_within_a_byte_of_the_optimum_for_its_number_of_segments(seed):
+    problem = random_problem(seed, 28, passes=seed % 2)
+    ours = search(problem)
+    assert (
+        ours.worst_bytes <= search(problem, max_segments=len(ours.segments), solver="exact").worst_bytes + 1
+    )
+
+
+def test_a_seed_gives_the_same_split_each_time():
+    problem = random_problem(1, 60)
+    assert search(problem, seed=7) == search(problem, seed=7)
+
+
+def test_the_search_returns_at_its_deadline_with_a_valid_split():
+    problem, clock = random_problem(2, 80), ticks(per_second=10)
+    check(problem, search(problem, clock=clock, time_limit_s=1))
+    assert clock() < 1.5
+    check(problem, search(problem, time_limit_s=0))
+
+
+def test_a_chain_has_a_bound_that_meets_its_cut():
+    solution = search(chain(10, bits=12))
+    assert (solution.worst_bits, solution.lower_bound_bits, len(solution.segments)) == (12, 12, 3)
+    assert solution.bound_model == "whole fields"
+
+
+def test_a_table_is_repeated_where_that_is_cheaper_than_carrying_its_result():
+    classify = Unit("classify", 1, repeatable=True)
+    readers = [Unit(f"reader{i}", 40, after=((0, 1),)) for i in range(3)]
+    solution = search(Problem((classify, *readers), (Value("class", 32, (0,), (1, 2, 3)),)))
+    assert solution.worst_bits == 0
+    assert all(0 in units for units in solution.segments)
+
+
+def test_values_of_exclusive_classes_overlay():
+    values = (Value("v4", 32, (0,), (1,), classes=0b01), Value("v6", 24, (0,), (1,), classes=0b10))
+    units = (Unit("a", 60), Unit("b", 60, after=((0, 1),)))
+    assert search(Problem(units, values, overhead_bits=(0, 2))).cut_bits == (32,)
+
+
+def test_units_that_must_stay_together_do():
+    problem = replace(chain(8), together=((2, 4),))
+    check(problem, search(problem))
+
+
+def test_a_program_of_more_segments_than_annealing_handles_is_still_split():
+    problem = chain(140)
+    check(problem, search(problem, TINY), TINY)
+
+
+def test_segments_that_fit_to_the_last_block_are_found():
+    units = tuple(Unit(f"t{i}", blocks) for i, blocks in enumerate([33, 33, 20, 20, 11, 11]))
+    assert len(search(Problem(units, ()), max_segments=2).segments) == 2
+
+
+def test_a_table_too_large_for_any_switch_is_refused_with_proof():
+    refusal = search(Problem((Unit("small", 1), Unit("huge", 65, 40)), ()))
+    assert [(r.code, r.needed, r.available, r.proven, r.subjects) for r in refusal.reasons] == [
+        ("sram", 65, 64, True, ("huge",)),
+        ("tcam", 40, 32, True, ("huge",)),
+    ]
+
+
+def test_an_array_too_large_for_a_stage_is_refused_with_proof():
+    (reason,) = search(Problem((Unit("count", arrays=(ArrayNeed("flows", 17),)),), ())).reasons
+    assert (reason.code, reason.proven, reason.subjects) == ("sram", True, ("flows",))
+
+
+def test_a_chain_between_the_users_of_an_array_is_named():
+    units = list(chain(6).units)
+    for user in (0, 5):
+        units[user] = replace(units[user], arrays=(ArrayNeed("flows", 1),))
+    (reason,) = search(Problem(tuple(units), ())).reasons
+    assert (reason.code, reason.needed, reason.available, reason.proven) == ("stages", 6, 4, False)
+    assert reason.subjects == ("t0", "t1", "t2", "t3", "t4", "t5")
+
+
+def test_a_chain_too_long_for_the_route_is_refused():
+    (reason,) = search(chain(9), max_segments=2).reasons
+    assert (reason.code, reason.needed, reason.available) == ("stages", 9, 8)
+
+
+def test_tables_that_cannot_share_switches_are_refused_without_a_claim_of_proof():
+    (reason,) = search(Problem(tuple(Unit(f"t{i}", 40) for i in range(3)), ()), max_segments=2).reasons
+    assert (reason.code, reason.needed, reason.available, reason.proven) == ("max_hops", 3, 2, False)
+
+
+def test_a_split_over_the_budget_names_the_fields_on_its_worst_cut():
+    problem = chain(8, bits=48)
+    reason = over_budget(problem, search(problem, budget=4), Limits(SMALL, 4), needed_bytes=6)
+    assert (reason.code, reason.needed, reason.available) == ("metadata_budget", 6, 4)
+    assert reason.subjects == ("v3 (48 bits)",)
