@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from tasuki.cli import cluster
+from tasuki.cli import cluster, traffic
 from tasuki.cli.exits import ExitCode
 from tasuki.errors import TasukiError
 
@@ -15,6 +15,7 @@ app = typer.Typer(
     context_settings={"help_option_names": ["-h", "--help"]},
 )
 app.add_typer(cluster.app)
+app.add_typer(traffic.app)
 app.add_typer(cluster.node_app, name="node", rich_help_panel=cluster.PANEL)
 app.add_typer(cluster.fabric_app, name="fabric", rich_help_panel=cluster.PANEL)
 app.add_typer(cluster.cluster_app, name="cluster", rich_help_panel=cluster.PANEL)

@@ -8,8 +8,8 @@ from tasuki.emulator.engine.datagrams import (
     connected_socket,
     listening_socket,
     overflow_count,
-    record_starts,
     receive_datagrams,
+    record_starts,
     send_datagrams,
 )
 from tasuki.emulator.engine.loop import NativeLoop

@@ -1,0 +1,155 @@
+"""A whole cluster under checked traffic, through edits and a drain. It exits 1 unless no packet suffered.
+
+python benchmarks/line_rate.py WORKLOAD --pps 1000000 --seconds 300 --edits 100 --drain random
+python benchmarks/line_rate.py WORKLOAD --ramp 500000 1000000 1500000
+"""
+
+import argparse
+import json
+import math
+import os
+import sys
+import tempfile
+import time
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tasuki.cluster import RunningCluster, running_cluster
+from tasuki.cluster.exercise import Account, EditOutcome, Exercise
+from tasuki.emulator.traffic import Traffic, Version, processes_for
+
+PROGRESS_S = 5
+RAMP_STEP_S = 15
+
+
+class Meter:
+    """The cores that each role has used since the last reading."""
+
+    def __init__(self, cluster: RunningCluster, traffic: Traffic) -> None:
+        self._roles = {process.pid: str(process.role) for process in cluster.processes().values()}
+        self._roles |= dict.fromkeys(traffic.pids, "generator")
+        self._earlier = self._read()
+
+    def cores(self) -> str:
+        (then, before), self._earlier = self._earlier, self._read()
+        now, used = self._earlier
+        return " ".join(f"{role} {(used[role] - before[role]) / (now - then):.1f}" for role in sorted(used))
+
+    def _read(self) -> tuple[float, Counter[str]]:
+        ticks: Counter[str] = Counter()
+        for pid, role in self._roles.items():
+            if (stat := Path(f"/proc/{pid}/stat")).exists():
+                ticks[role] += sum(map(int, stat.read_text().rpartition(")")[2].split()[11:13]))
+        user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+        ticks["(machine)"] = user + nice + system + irq + softirq
+        return time.monotonic() * os.sysconf("SC_CLK_TCK"), ticks
+
+
+def watch(traffic: Traffic, meter: Meter, seconds: float) -> None:
+    end, earlier = time.monotonic() + seconds, traffic.report()
+    while (left_s := end - time.monotonic()) > 1:
+        time.sleep(min(PROGRESS_S, left_s))
+        report = traffic.report()
+        print(report.progress_since(earlier), "|", meter.cores(), flush=True)
+        earlier = report
+
+
+def edit_on_time(exercise: Exercise, traffic: Traffic, timed: list[tuple[float, Version]]) -> list[EditOutcome]:
+    """One deployment's edits. Other deployments' do not wait for them."""
+    outcomes = []
+    for due, version in timed:
+        time.sleep(max(0, due - time.monotonic()))
+        outcomes.append(exercise.edit(traffic, version))
+    return outcomes
+
+
+def drain(exercise: Exercise, case: Path, after_s: float, hold_s: float) -> str:
+    time.sleep(after_s)
+    started = time.monotonic()
+    answer = exercise.ask("PUT", "maintenance/line-rate", case.read_bytes()).json()
+    while answer["state"] == "draining":
+        time.sleep(0.25)
+        answer = exercise.ask("GET", "maintenance/line-rate").json()
+    outcome = f"{answer['state']}, {len(answer['drained'])} switches out after {time.monotonic() - started:.1f} s"
+    print("drain:", outcome, flush=True)
+    time.sleep(hold_s)
+    exercise.ask("DELETE", "maintenance/line-rate")
+    return outcome
+
+
+def hold(options: argparse.Namespace, exercise: Exercise, traffic: Traffic, meter: Meter) -> list[str]:
+    by_deployment, edits, start = defaultdict(list), exercise.edits[: options.edits], time.monotonic()
+    for number, version in enumerate(edits):
+        by_deployment[version.name].append((start + options.seconds * (number + 1) / (len(edits) + 2), version))
+    with ThreadPoolExecutor(len(by_deployment) + 1) as pool:
+        editing = [pool.submit(edit_on_time, exercise, traffic, timed) for timed in by_deployment.values()]
+        case = options.workload / "maintenance" / f"{options.drain}.json"
+        draining = options.drain and pool.submit(drain, exercise, case, options.seconds / 3, options.seconds / 5)
+        watch(traffic, meter, options.seconds)
+    outcomes = [outcome for future in editing for outcome in future.result()]
+    return [*describe_edits(exercise, outcomes), *([f"drain: {draining.result()}"] if draining else [])]
+
+
+def describe_edits(exercise: Exercise, outcomes: list[EditOutcome]) -> list[str]:
+    live = sorted((o for o in outcomes if o.live_s is not None), key=lambda o: o.live_s)
+    refused = [o.file for o in outcomes if o.live_s is None and o.file not in exercise.refused_edits]
+    if not live:
+        return []
+    p50, p99 = (live[math.ceil(share * len(live)) - 1].live_s for share in (0.5, 0.99))
+    slowest = ", ".join(f"{o.file} {o.live_s:.1f} s (ack {o.acknowledged_s:.1f})" for o in live[-4:])
+    return [f"edits: {len(live)} live, p50 {p50:.2f} s, p99 {p99:.2f} s; wrongly refused {refused}; {slowest}"]
+
+
+def describe(account: Account) -> list[str]:
+    report, total = account.report, account.report.total
+    return [
+        *report.examples[:4],
+        f"offered {report.offered_pps:,.0f} pps, sent {report.achieved_pps:,.0f} pps for {report.seconds:.0f} s,"
+        f" mean {total.sent_bytes / total.sent:.0f} bytes, delay p50 {report.latency_ms(0.5):.0f} ms"
+        f" p99 {report.latency_ms(0.99):.0f} ms, generator overflows {report.overflowed}",
+        f"sent {total.sent:,}, right {total.right:,}, drops {json.dumps(account.drops_by_reason)}",
+        f"wrong {total.wrong}, register slips {total.miscounted}, lost {account.lost},"
+        f" unexplained {account.unexplained}",
+    ]
+
+
+def run(options: argparse.Namespace, cluster: RunningCluster) -> bool:
+    exercise, started = Exercise(options.workload, cluster.state.path), time.monotonic()
+    refused = exercise.deploy()
+    print(f"{len(exercise.firsts)} live after {time.monotonic() - started:.0f} s, refused {refused}", flush=True)
+    rates = options.ramp or [options.pps or exercise.demand_pps]
+    with exercise.traffic(rates[0], processes=options.processes or processes_for(max(rates))) as traffic:
+        meter, whole_run, lines = Meter(cluster, traffic), Meter(cluster, traffic), []
+        for pps in options.ramp:
+            traffic.set_scale(pps / exercise.demand_pps)
+            watch(traffic, meter, RAMP_STEP_S)
+        if not options.ramp:
+            lines = hold(options, exercise, traffic, meter)
+        lines.append(f"cores: {whole_run.cores()}")
+        account = exercise.finish(traffic)
+    print(*lines, *describe(account), sep="\n")
+    total = account.report.total
+    return not (refused or total.wrong or total.miscounted or account.lost or account.unexplained)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("workload", type=Path)
+    parser.add_argument("--pps", type=float, help="default: the workload's demand")
+    parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument("--edits", type=int, default=100, help="how many, evenly spread")
+    parser.add_argument("--drain", help="a case in the workload's maintenance folder")
+    parser.add_argument("--ramp", type=float, nargs="+", default=[], help="only hold each of these rates in turn")
+    parser.add_argument("--processes", type=int, help="of the generator")
+    parser.add_argument("--state", type=Path, help="keep the cluster's folder and logs here")
+    options = parser.parse_args()
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        running_cluster(options.workload / "fabric.json", options.state or Path(scratch)) as cluster,
+    ):
+        sys.exit(0 if run(options, cluster) else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,183 @@
+"""The generator as its user sees it: a few worker processes behind one object."""
+
+import math
+import multiprocessing
+import os
+import socket
+import threading
+import time
+from collections.abc import Callable, Collection, Mapping, Sequence
+from multiprocessing.connection import Connection
+from operator import methodcaller
+from typing import Any, Self
+
+from tasuki.emulator.traffic.flows import make_flows
+from tasuki.emulator.traffic.tally import Report
+from tasuki.emulator.traffic.tenants import Tenant, Vectors, Version
+from tasuki.emulator.traffic.worker import Share, Worker, work
+from tasuki.errors import InputError, UnavailableError
+
+_PPS_PER_PROCESS = 300_000
+_QUIET_S = 1.0
+
+
+class Traffic:
+    """Listens from the start of its `with` block, and sends once `set_scale` says so. Threads may share it.
+
+    `vxlan` gives every endpoint's address. With `hosts`, it drives only the endpoints on those hosts and
+    listens only on them, so that each machine can run one with the same tenants, and their reports add up.
+    """
+
+    def __init__(
+        self,
+        tenants: Sequence[Tenant],
+        vxlan: Mapping[str, str],
+        *,
+        hosts: Collection[str] | None = None,
+        processes: int = 1,
+    ) -> None:
+        driven = {name: at for name, at in vxlan.items() if hosts is None or host_and_port(at)[0] in hosts}
+        flows = make_flows(tenants)
+        self._shares = []
+        for group in _divide(tenants, processes):
+            names = {tenant.name for tenant in group}
+            sinks = {host_and_port(at) for tenant in group for at in _sinks_of(tenant)}
+            local = tuple(sink for sink in sinks if hosts is None or sink[0] in hosts)
+            self._shares.append(
+                Share(tuple(group), tuple(f for f in flows if f.tenant in names), driven, local)
+            )
+        self._workers: list[tuple[multiprocessing.process.BaseProcess, Connection]] = []
+        self._lock = threading.Lock()
+
+    def __enter__(self) -> Self:
+        context = multiprocessing.get_context("spawn")
+        for share in self._shares:
+            ours, theirs = context.Pipe()
+            process = context.Process(target=work, args=(share, theirs), name="traffic", daemon=True)
+            process.start()
+            theirs.close()
+            self._workers.append((process, ours))
+        if errors := [error for _, pipe in self._workers if (error := pipe.recv())]:
+            self.__exit__()
+            raise InputError(f"The generator cannot use its addresses: {errors[0]}.")
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for process, pipe in self._workers:
+            pipe.close()
+            process.terminate()
+            process.join()
+
+    @property
+    def pids(self) -> list[int]:
+        return [process.pid for process, _ in self._workers if process.pid]
+
+    def set_scale(self, scale: float) -> None:
+        """Offers this multiple of every demand from now on."""
+        self._ask(methodcaller("set_scale", scale))
+
+    def allow(self, tenant: str, version: int, vectors: Vectors) -> None:
+        """Call this before submitting an edit: packets may meet it before its acknowledgement is read."""
+        self._ask(methodcaller("allow", tenant, version, vectors), tenant)
+
+    def withdraw(self, tenant: str, version: int) -> None:
+        """The edit was refused, so any packet that it processed is wrong."""
+        self._ask(methodcaller("withdraw", tenant, version), tenant)
+
+    def require(self, tenant: str, version: int) -> None:
+        """The version is live, so no packet sent from now on may get an older one."""
+        self._ask(methodcaller("require", tenant, version), tenant)
+
+    def report(self) -> Report:
+        """Totals so far. Packets on their way count as sent, and not yet as anything else."""
+        return sum(self._ask(Worker.report), Report())
+
+    def finish(self) -> Report:
+        """Stops sending, and waits until nothing more comes back."""
+        self.set_scale(0)
+        report = self.report()
+        while True:
+            time.sleep(_QUIET_S)
+            earlier, report = report, self.report()
+            if report.total == earlier.total:
+                return report
+
+    def _ask(self, command: Callable[[Worker], object], tenant: str | None = None) -> list[Any]:
+        pipes = [
+            pipe
+            for share, (_, pipe) in zip(self._shares, self._workers, strict=True)
+            if tenant is None or any(held.name == tenant for held in share.tenants)
+        ]
+        try:
+            with self._lock:
+                for pipe in pipes:
+                    pipe.send(command)
+                return [pipe.recv() for pipe in pipes]
+        except (EOFError, ConnectionError) as error:
+            raise UnavailableError("A process of the traffic generator has died.") from error
+
+
+def processes_for(pps: float) -> int:
+    return max(1, min(math.ceil(pps / _PPS_PER_PROCESS), len(os.sched_getaffinity(0))))
+
+
+def host_and_port(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
+def with_sinks(
+    versions: Sequence[Version], vxlan: Mapping[str, str], first_port: int | None = None
+) -> list[Version]:
+    """Has each port deliver to its own endpoint's machine, at a UDP port for its deployment.
+
+    The ports count up from `first_port`, so that several machines agree on them, or else are free ones.
+    """
+    names = sorted({version.name for version in versions})
+    numbers = _free_ports(len(names)) if first_port is None else range(first_port, first_port + len(names))
+    sink = dict(zip(names, numbers, strict=True))
+    return [
+        version.delivered_to(
+            {
+                p.port: f"{vxlan[p.endpoint].rpartition(':')[0]}:{sink[version.name]}"
+                for p in version.service.ports
+            }
+        )
+        for version in versions
+    ]
+
+
+def _free_ports(count: int) -> list[int]:
+    held = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(count)]
+    for sock in held:
+        sock.bind(("127.0.0.1", 0))
+    numbers = [sock.getsockname()[1] for sock in held]
+    for sock in held:
+        sock.close()
+    return numbers
+
+
+def _sinks_of(tenant: Tenant) -> set[str]:
+    for port in tenant.service.ports:
+        if port.deliver_to is None:
+            raise InputError(
+                f"Port {port.port} of {tenant.name} has no deliver_to, so nothing could be checked."
+            )
+    return {port.deliver_to for port in tenant.service.ports if port.deliver_to}
+
+
+def _divide(tenants: Sequence[Tenant], processes: int) -> list[list[Tenant]]:
+    """Evenly by demand. Tenants that deliver to one address stay together, as one socket gets them all."""
+    units: list[list[Tenant]] = []
+    for tenant in tenants:
+        joined = [unit for unit in units if any(_sinks_of(tenant) & _sinks_of(other) for other in unit)]
+        units = [unit for unit in units if unit not in joined]
+        units.append([tenant, *(other for unit in joined for other in unit)])
+    groups: list[list[Tenant]] = [[] for _ in range(min(processes, len(units)))]
+    for unit in sorted(units, key=_pps, reverse=True):
+        min(groups, key=_pps).extend(unit)
+    return [group for group in groups if group]
+
+
+def _pps(tenants: Sequence[Tenant]) -> float:
+    return sum(demand.pps for tenant in tenants for demand in tenant.service.demand)

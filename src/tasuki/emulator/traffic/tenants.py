@@ -1,0 +1,141 @@
+"""Whose traffic to send, and what should come of it, read from a workload folder."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from tasuki import p4
+from tasuki.emulator.engine import Cells, Segment
+from tasuki.errors import InputError
+from tasuki.fabric import Fabric, Service, dump_service, load_service, parse_document
+
+MARK_BYTES = 16
+"""A sample's last bytes are payload that its program neither reads nor sums, so the sender may use them."""
+
+_PADDING = bytes(range(256)) * 256
+_PROBE_PADDING_BYTES = 777
+
+
+@dataclass(frozen=True, slots=True)
+class Sample:
+    """One flow's packet, and what the unsplit program makes of it. `out` is None where it is dropped."""
+
+    port: int
+    frame: bytes
+    out_port: int | None
+    out: bytes | None
+
+
+@dataclass(frozen=True, slots=True)
+class Vectors:
+    """At `counter_at` the program writes how many packets of the flow it has seen, in four bytes."""
+
+    samples: tuple[Sample, ...]
+    counter_at: int | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Tenant:
+    """`vectors` are those of version 1. Frames are padded to other sizes only if it is `paddable`."""
+
+    name: str
+    service: Service
+    vectors: Vectors
+    paddable: bool = True
+
+
+def padded(frame: bytes, padding_bytes: int) -> bytes:
+    return frame[:-MARK_BYTES] + _PADDING[:padding_bytes] + frame[-MARK_BYTES:]
+
+
+class _Packet(msgspec.Struct):
+    port: int
+    frame: str = msgspec.field(name="in")
+    out_port: int | None = None
+    out: str | None = None
+
+
+class _VectorsFile(msgspec.Struct):
+    packets: list[_Packet]
+    counter_at: int | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Version:
+    """One file of a workload's `deployments` or `edits`."""
+
+    name: str
+    path: Path
+    service: Service
+
+    def delivered_to(self, addresses: Mapping[int, str]) -> "Version":
+        """With another `deliver_to` for these ports."""
+        ports = (
+            replace(port, deliver_to=addresses.get(port.port, port.deliver_to)) for port in self.service.ports
+        )
+        return replace(self, service=replace(self.service, ports=tuple(ports)))
+
+    def request(self) -> bytes:
+        """The body that submits it."""
+        parts = {key: msgspec.Raw(text) for key, text in self._parts().items()}
+        return msgspec.json.encode({"name": self.name, **dump_service(self.service), **parts})
+
+    def vectors(self) -> Vectors:
+        path = self.path.parent.parent / "vectors" / self.path.name
+        try:
+            read = msgspec.json.decode(path.read_bytes(), type=_VectorsFile)
+            samples = tuple(
+                Sample(
+                    p.port,
+                    bytes.fromhex(p.frame),
+                    p.out_port,
+                    None if p.out is None else bytes.fromhex(p.out),
+                )
+                for p in read.packets
+            )
+        except (msgspec.DecodeError, ValueError) as error:
+            raise InputError(f"{path} is not a vectors file: {error}.") from error
+        return Vectors(samples, read.counter_at)
+
+    def tenant(self) -> Tenant:
+        """Runs the unsplit program once, to learn whether a frame's length matters to it."""
+        vectors, parts = self.vectors(), self._parts()
+        program = p4.load_program(parts["program"])
+        entries = p4.load_entries(parts.get("entries"), program)
+        return Tenant(self.name, self.service, vectors, _ignores_padding(program, entries, vectors))
+
+    def _parts(self) -> dict[str, bytes]:
+        document = parse_document(self.path.read_bytes(), str(self.path))
+        return {key: self._part(document[key]) for key in ("program", "entries") if document.get(key)}
+
+    def _part(self, given: Any) -> bytes:
+        return (
+            (self.path.parent / given).read_bytes() if isinstance(given, str) else msgspec.json.encode(given)
+        )
+
+
+def read_versions(folder: Path, fabric: Fabric) -> list[Version]:
+    """A workload's `deployments` or `edits`, in the order in which they are to be submitted."""
+    versions = []
+    for path in sorted(folder.glob("*.json")):
+        document = parse_document(path.read_bytes(), str(path))
+        versions.append(Version(document.get("name", path.stem), path, load_service(document, fabric)))
+    return versions
+
+
+def _ignores_padding(program: p4.Program, entries: p4.Entries, vectors: Vectors) -> bool:
+    segment = Segment(program)
+    bank = segment.load_bank(entries)
+    registers = [array for array in program.arrays.values() if array.kind == "register"]
+    plain, longer = (segment.bind(bank, {a.name: Cells(a.bits, a.size) for a in registers}) for _ in range(2))
+    for sample in vectors.samples:
+        expected = plain.process(sample.port, sample.frame, 0)
+        found = longer.process(sample.port, padded(sample.frame, _PROBE_PADDING_BYTES), 0)
+        if found.port != expected.port or (
+            found.frame and found.frame != padded(expected.frame, _PROBE_PADDING_BYTES)
+        ):
+            return False
+    return True

@@ -1,0 +1,134 @@
+"""One process of the generator: it sends and checks for some of the tenants, and obeys its parent."""
+
+import select
+import signal
+import time
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+
+from tasuki.emulator.engine import listening_socket, overflow_count, receive_datagrams
+from tasuki.emulator.traffic.checker import Checker
+from tasuki.emulator.traffic.flows import Flow
+from tasuki.emulator.traffic.sender import Sender
+from tasuki.emulator.traffic.tally import Report, Tally
+from tasuki.emulator.traffic.tenants import Tenant, Vectors
+
+TICK_S = 0.01
+# Few enough that a batch stays in the processor's cache while it is checked.
+_DATAGRAMS_PER_CHECK = 2048
+
+
+@dataclass(frozen=True, slots=True)
+class Share:
+    """`vxlan` holds the addresses of the endpoints to drive, and `sinks` those at which to listen."""
+
+    tenants: tuple[Tenant, ...]
+    flows: tuple[Flow, ...]
+    vxlan: Mapping[str, str]
+    sinks: tuple[tuple[str, int], ...]
+
+
+class Worker:
+    def __init__(self, share: Share) -> None:
+        self._sender = Sender(
+            [flow for flow in share.flows if flow.port.endpoint in share.vxlan], share.vxlan
+        )
+        self._checker = Checker(share.tenants, share.flows)
+        self._share = share
+        self._sinks = {sock.fileno(): sock for sock in (listening_socket(*sink) for sink in share.sinks)}
+        self._readable = select.poll()
+        for number in self._sinks:
+            self._readable.register(number, select.POLLIN)
+        self._scale = self._seconds = self._scaled_seconds = 0.0
+        self._ticked_at = time.monotonic()
+
+    def set_scale(self, scale: float) -> None:
+        self._send()
+        self._scale = scale
+
+    def allow(self, tenant: str, version: int, vectors: Vectors) -> None:
+        self._checker.allow(tenant, version, vectors)
+
+    def withdraw(self, tenant: str, version: int) -> None:
+        self._checker.withdraw(tenant, version)
+
+    def require(self, tenant: str, version: int) -> None:
+        self._sender.require(tenant, version)
+
+    def serve(self, parent: Connection) -> None:
+        """A command is a function of this worker, and is answered with its result."""
+        while True:
+            self._send()
+            next_tick = self._ticked_at + TICK_S
+            while self._receive() and time.monotonic() < next_tick + TICK_S:
+                pass
+            while parent.poll(max(0, next_tick - time.monotonic())):
+                command: Callable[[Worker], object] = parent.recv()
+                parent.send(command(self))
+
+    def report(self) -> Report:
+        counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        for tenant in self._share.tenants:
+            driven = {port.port for port in tenant.service.ports if port.endpoint in self._share.vxlan}
+            pps = sum(demand.pps for demand in tenant.service.demand if demand.from_port in driven)
+            counts[tenant.name]["offered"] = round(pps * self._scaled_seconds)
+        sender, checker = self._sender, self._checker
+        for flow, sent, sent_bytes in zip(
+            sender.flows, sender.sent.tolist(), sender.sent_bytes.tolist(), strict=True
+        ):
+            counts[flow.tenant]["sent"] += sent
+            counts[flow.tenant]["sent_bytes"] += sent_bytes
+            if any(
+                vectors.samples[flow.sample].out is None for vectors in checker.versions[flow.tenant].values()
+            ):
+                counts[flow.tenant]["droppable"] += sent
+        for flow in checker.flows.values():
+            counts[flow.tenant]["right"] += int(checker.right[flow.number])
+        for (name, kind), count in checker.faults.items():
+            counts[name][kind] += count
+        return Report(
+            self._seconds,
+            {name: Tally(**counted) for name, counted in counts.items()},
+            sender.failed + sum(map(overflow_count, self._sinks.values())),
+            {bucket: count for bucket, count in enumerate(checker.latency.tolist()) if count},
+            tuple(checker.examples),
+        )
+
+    def _send(self) -> None:
+        now = time.monotonic()
+        elapsed_s, self._ticked_at = now - self._ticked_at, now
+        if self._scale:
+            self._seconds += elapsed_s
+            self._scaled_seconds += elapsed_s * self._scale
+            self._sender.send(elapsed_s, self._scale)
+
+    def _receive(self) -> bool:
+        """Says whether more may be waiting."""
+        batch, count, more = [], 0, False
+        ready = self._readable.poll(0)
+        for position, (number, _) in enumerate(ready, 1):
+            records, received = receive_datagrams(self._sinks[number], _DATAGRAMS_PER_CHECK)
+            batch.append(records)
+            count += received
+            more |= received >= _DATAGRAMS_PER_CHECK
+            if count >= _DATAGRAMS_PER_CHECK or (count and position == len(ready)):
+                self._checker.check(b"".join(batch))
+                batch, count = [], 0
+        return more
+
+
+def work(share: Share, parent: Connection) -> None:
+    """Answers first with None once it listens, or with the error that stopped it."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    try:
+        worker = Worker(share)
+    except OSError as error:
+        parent.send(error)
+        return
+    parent.send(None)
+    try:
+        worker.serve(parent)
+    except (EOFError, ConnectionError):
+        return

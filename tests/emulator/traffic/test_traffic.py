@@ -1,0 +1,175 @@
+"""The generator must see each fault that a fabric could commit, and none that it did not."""
+
+import select
+import threading
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from tasuki.emulator.engine import connected_socket, listening_socket, receive_datagrams, send_datagrams
+from tasuki.emulator.traffic import Sample, Tally, Tenant, Traffic, Vectors
+from tasuki.emulator.traffic.checker import NOBODY, Checker
+from tasuki.emulator.traffic.flows import make_flows, vxlan_header
+from tasuki.emulator.traffic.sender import Sender
+from tasuki.fabric import Demand, Port, Service
+from tasuki.forwarding.packets import record, split_records
+
+FLOWS, DROPPED_FLOW, COUNTER_AT, MEAN_BYTES = 6, 5, 20, 300
+
+
+def vectors(version):
+    """The program writes its version in byte 1 and a count at `COUNTER_AT`, and drops one flow."""
+
+    def sample(flow):
+        frame = bytes([flow]) + bytes(59)
+        out = bytes([flow, version]) + bytes(COUNTER_AT + 1) + b"\1" + bytes(36)
+        return Sample(1, frame, None, None) if flow == DROPPED_FLOW else Sample(1, frame, 2, out)
+
+    return Vectors(tuple(map(sample, range(FLOWS))), COUNTER_AT)
+
+
+def tenant(deliver_to="127.0.0.1:9", pps=1000):
+    ports = (Port(1, "west", 71, deliver_to), Port(2, "east", 72, deliver_to))
+    return Tenant("t", Service(ports, (Demand(1, 2, pps, MEAN_BYTES),)), vectors(1))
+
+
+class Fabric:
+    """That program, behind a real socket."""
+
+    def __init__(self):
+        self.socket = listening_socket("127.0.0.1", 0)
+        self.vxlan = {"west": f"127.0.0.1:{self.socket.getsockname()[1]}", "east": "192.0.2.1:9"}
+        self.version, self.counts = 1, [0] * FLOWS
+
+    def run(self, timeout_s=0):
+        select.select([self.socket], [], [], timeout_s)
+        outputs = []
+        for _, datagram in split_records(receive_datagrams(self.socket, 1 << 20)[0]):
+            frame = bytearray(datagram[8:])
+            self.counts[frame[0]] += 1
+            frame[1], frame[COUNTER_AT : COUNTER_AT + 4] = self.version, self.counts[frame[0]].to_bytes(4)
+            outputs += [] if frame[0] == DROPPED_FLOW else [vxlan_header(72) + frame]
+        return outputs
+
+
+class Bench:
+    def __init__(self):
+        self.fabric, flows = Fabric(), make_flows([tenant()])
+        self.sender, self.checker = Sender(flows, self.fabric.vxlan), Checker([tenant()], flows)
+
+    def outputs(self):
+        self.sender.send(0.05, 1)
+        return self.fabric.run(30)
+
+    def check(self, outputs):
+        self.checker.check(b"".join(record(0, output) for output in outputs))
+        return {kind: count for (_, kind), count in self.checker.faults.items()}
+
+
+@pytest.fixture
+def bench():
+    bench = Bench()
+    for _ in range(30):
+        assert bench.check(bench.outputs()) == {}
+    with bench.fabric.socket:
+        yield bench
+
+
+def test_flows_are_uneven_and_sizes_come_to_the_demands_mean(bench):
+    sizes = {len(output) for _ in range(2000) for output in bench.outputs()}
+    sent = bench.sender.sent
+    assert len(sizes) == 3
+    assert sent.sum() == pytest.approx(1000 * 0.05 * 2030, abs=FLOWS)
+    assert sent.max() > 5 * sent.min()
+    assert bench.sender.sent_bytes.sum() / sent.sum() == pytest.approx(MEAN_BYTES, rel=0.1)
+
+
+def test_any_changed_byte_before_the_mark_is_seen(bench):
+    for place in [*range(8 + COUNTER_AT), *range(12 + COUNTER_AT, 52), -17]:
+        outputs = bench.outputs()
+        outputs[3] = bytearray(outputs[3])
+        outputs[3][place] ^= 0x80
+        assert bench.check(outputs) == {"mangled": 1}
+        bench.checker.faults.clear()
+
+
+def test_a_packet_with_no_mark_is_nobodys(bench):
+    bench.check([b"", b"short", b"\xff" * 99])
+    assert bench.checker.faults == {(NOBODY, "mangled"): 3}
+
+
+def test_duplicates_are_seen_within_a_batch_and_across_batches(bench):
+    outputs = bench.outputs()
+    assert bench.check([*outputs, outputs[0]]) == {"duplicated": 1}
+    assert bench.check(outputs[:2]) == {"duplicated": 3}
+
+
+def test_a_version_is_right_only_between_being_allowed_and_being_superseded(bench):
+    bench.fabric.version = 2
+    assert bench.check(early := bench.outputs()) == {"mangled": len(early)}
+    bench.checker.faults.clear()
+    bench.checker.allow("t", 2, vectors(2))
+    for bench.fabric.version in (2, 1, 2, 1):
+        assert bench.check(bench.outputs()) == {}
+    on_its_way = bench.outputs()
+    bench.sender.require("t", 2)
+    assert bench.check(on_its_way) == {}
+    assert bench.check(late := bench.outputs()) == {"stale": len(late)}
+
+
+def test_the_output_of_a_refused_edit_becomes_wrong(bench):
+    bench.checker.allow("t", 2, vectors(2))
+    bench.fabric.version = 2
+    assert bench.check(bench.outputs()) == {}
+    bench.checker.withdraw("t", 2)
+    assert bench.check([])["mangled"] > 0
+
+
+def test_a_lost_write_to_a_register_is_seen_once(bench):
+    bench.fabric.counts[0] -= 1
+    for _ in range(3):
+        assert bench.check(bench.outputs()) == {"miscounted": 1}
+
+
+def test_the_programs_verdict_explains_only_packets_that_it_may_drop():
+    tally = Tally(sent=100, droppable=10, right=80)
+    assert (tally.lost({"program": 20}), tally.unexplained({"program": 20})) == (10, 0)
+    assert (tally.lost({"program": 10, "no_path": 4}), tally.unexplained({"program": 10, "no_path": 4})) == (
+        10,
+        6,
+    )
+
+
+@contextmanager
+def forwarding(fabric, deliver_to):
+    stop = threading.Event()
+
+    def forward():
+        with connected_socket(deliver_to) as sock:
+            while not stop.is_set():
+                send_datagrams(sock, b"", b"".join(record(0, output) for output in fabric.run(0.01)))
+
+    thread = threading.Thread(target=forward)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+        fabric.socket.close()
+
+
+def test_the_reports_of_a_sending_and_a_receiving_machine_add_up():
+    fabric = Fabric()
+    with listening_socket("127.0.0.2", 0) as free:
+        sink = f"127.0.0.2:{free.getsockname()[1]}"
+    west, east = (Traffic([tenant(sink, 300)], fabric.vxlan, hosts={h}) for h in ("127.0.0.1", "127.0.0.2"))
+    with west, east, forwarding(fabric, sink):
+        west.set_scale(1)
+        while east.report().total.right < 200:
+            time.sleep(0.05)
+        total = (west.finish() + east.finish()).total
+    assert total.droppable == fabric.counts[DROPPED_FLOW] > 0
+    assert (total.sent, total.wrong, total.miscounted) == (sum(fabric.counts), 0, 0)
+    assert total.lost({"program": total.droppable}) == 0
