@@ -55,7 +55,9 @@ def watch(traffic: Traffic, meter: Meter, seconds: float) -> None:
         earlier = report
 
 
-def edit_on_time(exercise: Exercise, traffic: Traffic, timed: list[tuple[float, Version]]) -> list[EditOutcome]:
+def edit_on_time(
+    exercise: Exercise, traffic: Traffic, timed: list[tuple[float, Version]]
+) -> list[EditOutcome]:
     """One deployment's edits. Other deployments' do not wait for them."""
     outcomes = []
     for due, version in timed:
@@ -71,7 +73,9 @@ def drain(exercise: Exercise, case: Path, after_s: float, hold_s: float) -> str:
     while answer["state"] == "draining":
         time.sleep(0.25)
         answer = exercise.ask("GET", "maintenance/line-rate").json()
-    outcome = f"{answer['state']}, {len(answer['drained'])} switches out after {time.monotonic() - started:.1f} s"
+    outcome = (
+        f"{answer['state']}, {len(answer['drained'])} switches out after {time.monotonic() - started:.1f} s"
+    )
     print("drain:", outcome, flush=True)
     time.sleep(hold_s)
     exercise.ask("DELETE", "maintenance/line-rate")
@@ -81,11 +85,15 @@ def drain(exercise: Exercise, case: Path, after_s: float, hold_s: float) -> str:
 def hold(options: argparse.Namespace, exercise: Exercise, traffic: Traffic, meter: Meter) -> list[str]:
     by_deployment, edits, start = defaultdict(list), exercise.edits[: options.edits], time.monotonic()
     for number, version in enumerate(edits):
-        by_deployment[version.name].append((start + options.seconds * (number + 1) / (len(edits) + 2), version))
+        by_deployment[version.name].append(
+            (start + options.seconds * (number + 1) / (len(edits) + 2), version)
+        )
     with ThreadPoolExecutor(len(by_deployment) + 1) as pool:
         editing = [pool.submit(edit_on_time, exercise, traffic, timed) for timed in by_deployment.values()]
         case = options.workload / "maintenance" / f"{options.drain}.json"
-        draining = options.drain and pool.submit(drain, exercise, case, options.seconds / 3, options.seconds / 5)
+        draining = options.drain and pool.submit(
+            drain, exercise, case, options.seconds / 3, options.seconds / 5
+        )
         watch(traffic, meter, options.seconds)
     outcomes = [outcome for future in editing for outcome in future.result()]
     return [*describe_edits(exercise, outcomes), *([f"drain: {draining.result()}"] if draining else [])]
@@ -98,7 +106,10 @@ def describe_edits(exercise: Exercise, outcomes: list[EditOutcome]) -> list[str]
         return []
     p50, p99 = (live[math.ceil(share * len(live)) - 1].live_s for share in (0.5, 0.99))
     slowest = ", ".join(f"{o.file} {o.live_s:.1f} s (ack {o.acknowledged_s:.1f})" for o in live[-4:])
-    return [f"edits: {len(live)} live, p50 {p50:.2f} s, p99 {p99:.2f} s; wrongly refused {refused}; {slowest}"]
+    return [
+        f"slowest: {slowest}",
+        f"edits: {len(live)} live, p50 {p50:.2f} s, p99 {p99:.2f} s, wrongly refused {refused}",
+    ]
 
 
 def describe(account: Account) -> list[str]:
@@ -114,10 +125,12 @@ def describe(account: Account) -> list[str]:
     ]
 
 
-def run(options: argparse.Namespace, cluster: RunningCluster) -> bool:
-    exercise, started = Exercise(options.workload, cluster.state.path), time.monotonic()
+def run(options: argparse.Namespace, cluster: RunningCluster, exercise: Exercise) -> bool:
+    started = time.monotonic()
     refused = exercise.deploy()
-    print(f"{len(exercise.firsts)} live after {time.monotonic() - started:.0f} s, refused {refused}", flush=True)
+    print(
+        f"{len(exercise.firsts)} live after {time.monotonic() - started:.0f} s, refused {refused}", flush=True
+    )
     rates = options.ramp or [options.pps or exercise.demand_pps]
     with exercise.traffic(rates[0], processes=options.processes or processes_for(max(rates))) as traffic:
         meter, whole_run, lines = Meter(cluster, traffic), Meter(cluster, traffic), []
@@ -134,21 +147,26 @@ def run(options: argparse.Namespace, cluster: RunningCluster) -> bool:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("workload", type=Path)
     parser.add_argument("--pps", type=float, help="default: the workload's demand")
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--edits", type=int, default=100, help="how many, evenly spread")
     parser.add_argument("--drain", help="a case in the workload's maintenance folder")
-    parser.add_argument("--ramp", type=float, nargs="+", default=[], help="only hold each of these rates in turn")
+    parser.add_argument(
+        "--ramp", type=float, nargs="+", default=[], help="only hold each of these rates in turn"
+    )
     parser.add_argument("--processes", type=int, help="of the generator")
     parser.add_argument("--state", type=Path, help="keep the cluster's folder and logs here")
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as scratch,
         running_cluster(options.workload / "fabric.json", options.state or Path(scratch)) as cluster,
+        Exercise(options.workload, cluster.state.path) as exercise,
     ):
-        sys.exit(0 if run(options, cluster) else 1)
+        sys.exit(0 if run(options, cluster, exercise) else 1)
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ from tasuki.cli.exits import ExitCode
 
 if TYPE_CHECKING:
     from tasuki.cluster.exercise import Account, Exercise
-    from tasuki.emulator.traffic import Report, Traffic, Version
+    from tasuki.emulator.traffic import Traffic, Version
 
 _PROGRESS_S = 1.0
 _SEVERAL = "On several machines"
@@ -22,16 +22,29 @@ app = typer.Typer()
 
 @app.command(rich_help_panel=PANEL)
 def traffic(
-    workload: Annotated[Path, typer.Argument(help="A workload folder with vectors.", exists=True, file_okay=False)],
+    context: typer.Context,
+    workload: Annotated[
+        Path, typer.Argument(help="A workload folder with vectors.", exists=True, file_okay=False)
+    ],
     state: State,
-    pps: Annotated[float | None, typer.Option(min=1, help="Packets a second in all.", show_default="the demand")] = None,
+    pps: Annotated[
+        float | None, typer.Option(min=1, help="Packets a second in all.", show_default="the demand")
+    ] = None,
     seconds: Annotated[float, typer.Option(min=0, help="How long to send, at least.")] = 10,
-    edits: Annotated[int, typer.Option(min=0, help="Submit so many of its edits meanwhile, evenly spread.")] = 0,
+    edits: Annotated[
+        int, typer.Option(min=0, help="Submit so many of its edits meanwhile, evenly spread.")
+    ] = 0,
     processes: Annotated[int | None, typer.Option(min=1, show_default="by the rate")] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the account as JSON.")] = False,
-    host: Annotated[list[str] | None, typer.Option(help="Drive only this address's endpoints.", rich_help_panel=_SEVERAL)] = None,
-    first_port: Annotated[int | None, typer.Option(help="Where deliveries go; the same on all.", rich_help_panel=_SEVERAL)] = None,
-    follow: Annotated[bool, typer.Option("--follow", help="Submit nothing: another machine does.", rich_help_panel=_SEVERAL)] = False,
+    host: Annotated[
+        list[str] | None, typer.Option(help="Drive only this address's endpoints.", rich_help_panel=_SEVERAL)
+    ] = None,
+    first_port: Annotated[
+        int | None, typer.Option(help="Where deliveries go; the same on all.", rich_help_panel=_SEVERAL)
+    ] = None,
+    follow: Annotated[
+        bool, typer.Option("--follow", help="Submit nothing: another machine does.", rich_help_panel=_SEVERAL)
+    ] = False,
 ) -> None:
     """Deploy a workload so that it delivers here, send its demand, and check every packet that comes back.
 
@@ -48,7 +61,7 @@ def traffic(
 
     if follow and (edits or first_port is None):
         raise typer.BadParameter("--follow needs --first-port, and cannot go with --edits")
-    exercise = Exercise(workload, state, first_port=first_port)
+    exercise = context.with_resource(Exercise(workload, state, first_port=first_port))
     if not follow:
         typer.echo(f"Deploying {len(exercise.firsts)} programs...", err=True)
         if refused := exercise.deploy():
@@ -67,13 +80,15 @@ def traffic(
         raise typer.Exit(ExitCode.ERROR)
 
 
-def _run(exercise: "Exercise", generator: "Traffic", seconds: float, edits: "list[Version]", *, follow: bool) -> None:
-    from concurrent.futures import ThreadPoolExecutor
+def _run(
+    exercise: "Exercise", generator: "Traffic", seconds: float, edits: "list[Version]", *, follow: bool
+) -> None:
+    from concurrent.futures import Future, ThreadPoolExecutor
 
     started, earlier = time.monotonic(), generator.report()
     due = [(started + seconds * number / len(edits), edit) for number, edit in enumerate(edits)]
     with ThreadPoolExecutor(1) as editor:
-        submitted = []
+        submitted: list[Future[None]] = []
         while due or time.monotonic() < started + seconds or not all(edit.done() for edit in submitted):
             while due and due[0][0] <= time.monotonic():
                 submitted.append(editor.submit(_edit, exercise, generator, due.pop(0)[1]))
@@ -99,7 +114,7 @@ def _describe(account: "Account", *, whole: bool) -> str:
     lines = {
         "offered": f"{total.offered:>14,}  ({report.offered_pps:,.0f} pps)",
         "sent": f"{total.sent:>14,}  ({report.achieved_pps:,.0f} pps)",
-        "delivered right": f"{total.right:>14,}  (median {report.latency_ms(0.5):.0f} ms, p99 {report.latency_ms(0.99):.0f} ms)",
+        "delivered right": f"{total.right:>14,}  (p99 of delay {report.latency_ms(0.99):.0f} ms)",
         "delivered wrong": f"{total.wrong:>14,}",
         "register slips": f"{total.miscounted:>14,}",
     }

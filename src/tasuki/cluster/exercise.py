@@ -1,5 +1,6 @@
-"""Runs a workload folder against a cluster's API, under checked traffic: for `tasuki traffic` and benchmarks."""
+"""Runs a workload folder against a cluster's API, under checked traffic."""
 
+import itertools
 import ssl
 import time
 import uuid
@@ -9,10 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import httpx
 
+from tasuki.cluster.layout.ports import PortClaims
 from tasuki.cluster.state import StateFolder
 from tasuki.emulator.traffic import Report, Traffic, Version, processes_for, read_versions, with_sinks
 from tasuki.errors import TasukiError, UnavailableError
@@ -46,7 +48,9 @@ class Account:
 
     @property
     def unexplained(self) -> int:
-        return sum(abs(tally.unexplained(self.drops.get(name, {}))) for name, tally in self.report.tallies.items())
+        return sum(
+            abs(tally.unexplained(self.drops.get(name, {}))) for name, tally in self.report.tallies.items()
+        )
 
     @property
     def drops_by_reason(self) -> dict[str, int]:
@@ -54,7 +58,10 @@ class Account:
 
 
 class Exercise:
-    """Threads may share it, so long as each deployment's edits are submitted one after another."""
+    """Threads may share it, so long as each deployment's edits are submitted one after another.
+
+    Deliveries go to free ports, or to ports from `first_port` up, on which several machines can agree.
+    """
 
     def __init__(self, workload: Path, state: Path, *, first_port: int | None = None) -> None:
         info = StateFolder(state).read_info()
@@ -68,23 +75,40 @@ class Exercise:
         fabric = load_fabric((workload / "fabric.json").read_bytes())
         firsts, edits = (read_versions(workload / folder, fabric) for folder in ("deployments", "edits"))
         endpoints = {port.endpoint for version in firsts + edits for port in version.service.ports}
-        self.vxlan = {name: self.ask("GET", f"endpoints/{name}").json()["vxlan"] for name in sorted(endpoints)}
-        versions = with_sinks(firsts + edits, self.vxlan, first_port)
+        self.vxlan = {
+            name: self.ask("GET", f"endpoints/{name}").json()["vxlan"] for name in sorted(endpoints)
+        }
+        self._claims = PortClaims()
+        take_port = self._claims.take if first_port is None else itertools.count(first_port).__next__
+        versions = with_sinks(firsts + edits, self.vxlan, take_port)
         self.firsts, self.edits = versions[: len(firsts)], versions[len(firsts) :]
         expect = workload / "expect.json"
-        self.refused_edits = parse_document(expect.read_bytes(), "expect.json").get("refused_edits", {}) if expect.exists() else {}
+        self.refused_edits = (
+            parse_document(expect.read_bytes(), "expect.json").get("refused_edits", {})
+            if expect.exists()
+            else {}
+        )
         # The generator numbers versions from 1, wherever the cluster's count stands.
         self._versions_before: dict[str, int] = {}
         self._drops_before: dict[str, Counter[str]] = {}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._http.close()
+        self._claims.close()
 
     @property
     def demand_pps(self) -> float:
         return sum(demand.pps for version in self.firsts for demand in version.service.demand)
 
     def deploy(self) -> list[str]:
-        """Submits the first versions, and waits until they are live. Gives the refused, which are left out."""
+        """Waits until the first versions are live. Gives those refused, which are then left out."""
         with ThreadPoolExecutor(_DEPLOYMENTS_AT_ONCE) as pool:
-            numbers = dict(zip((v.name for v in self.firsts), pool.map(self._submit, self.firsts), strict=True))
+            numbers = dict(
+                zip((v.name for v in self.firsts), pool.map(self._submit, self.firsts), strict=True)
+            )
         for name, number in numbers.items():
             if number is not None:
                 self._wait_until_live(name, number)
@@ -94,7 +118,9 @@ class Exercise:
         return [name for name, number in numbers.items() if number is None]
 
     @contextmanager
-    def traffic(self, pps: float, *, hosts: Collection[str] | None = None, processes: int | None = None) -> Iterator[Traffic]:
+    def traffic(
+        self, pps: float, *, hosts: Collection[str] | None = None, processes: int | None = None
+    ) -> Iterator[Traffic]:
         """`pps` is for all machines together."""
         tenants = [version.tenant() for version in self.firsts]
         with Traffic(tenants, self.vxlan, hosts=hosts, processes=processes or processes_for(pps)) as traffic:
@@ -148,10 +174,16 @@ class Exercise:
     def ask(self, method: str, path: str, body: bytes | None = None) -> httpx.Response:
         """Tries each orchestrator until one answers. A refusal is returned, and other errors are raised."""
         headers = {"Idempotency-Key": uuid.uuid4().hex, "Content-Type": "application/json"}
-        attempts = (self._try(url, method, path, body, headers) for _ in _patiently(f"{method} {path}") for url in tuple(self._urls))
+        attempts = (
+            self._try(url, method, path, body, headers)
+            for _ in _patiently(f"{method} {path}")
+            for url in tuple(self._urls)
+        )
         return next(response for response in attempts if response is not None)
 
-    def _try(self, url: str, method: str, path: str, body: bytes | None, headers: Mapping[str, str]) -> httpx.Response | None:
+    def _try(
+        self, url: str, method: str, path: str, body: bytes | None, headers: Mapping[str, str]
+    ) -> httpx.Response | None:
         try:
             response = self._http.request(method, f"{url}/v1/{path}", content=body, headers=headers)
         except httpx.TransportError:

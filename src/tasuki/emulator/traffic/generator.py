@@ -3,7 +3,6 @@
 import math
 import multiprocessing
 import os
-import socket
 import threading
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
@@ -126,35 +125,14 @@ def host_and_port(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
-def with_sinks(
-    versions: Sequence[Version], vxlan: Mapping[str, str], first_port: int | None = None
-) -> list[Version]:
-    """Has each port deliver to its own endpoint's machine, at a UDP port for its deployment.
-
-    The ports count up from `first_port`, so that several machines agree on them, or else are free ones.
-    """
-    names = sorted({version.name for version in versions})
-    numbers = _free_ports(len(names)) if first_port is None else range(first_port, first_port + len(names))
-    sink = dict(zip(names, numbers, strict=True))
+def with_sinks(versions: Sequence[Version], vxlan: Mapping[str, str], take_port: Callable[[], int]) -> list[Version]:
+    """Has each port deliver to its own endpoint's machine, at a UDP port taken for its deployment."""
+    sinks = {name: take_port() for name in sorted({version.name for version in versions})}
+    hosts = {endpoint: address.rpartition(":")[0] for endpoint, address in vxlan.items()}
     return [
-        version.delivered_to(
-            {
-                p.port: f"{vxlan[p.endpoint].rpartition(':')[0]}:{sink[version.name]}"
-                for p in version.service.ports
-            }
-        )
+        version.delivered_to({p.port: f"{hosts[p.endpoint]}:{sinks[version.name]}" for p in version.service.ports})
         for version in versions
     ]
-
-
-def _free_ports(count: int) -> list[int]:
-    held = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(count)]
-    for sock in held:
-        sock.bind(("127.0.0.1", 0))
-    numbers = [sock.getsockname()[1] for sock in held]
-    for sock in held:
-        sock.close()
-    return numbers
 
 
 def _sinks_of(tenant: Tenant) -> set[str]:

@@ -100,6 +100,7 @@ class Report:
         latency = Report(latency=Counter(self.latency) - Counter(earlier.latency))
         return (
             f"{self.seconds:5.0f} s  offered {(now.offered - then.offered) / elapsed_s:>9,.0f} pps"
-            f"  sent {(now.sent - then.sent) / elapsed_s:>9,.0f}  right {(now.right - then.right) / elapsed_s:>9,.0f}"
+            f"  sent {(now.sent - then.sent) / elapsed_s:>9,.0f}"
+            f"  right {(now.right - then.right) / elapsed_s:>9,.0f}"
             f"  median {latency.latency_ms(0.5):4.0f} ms  wrong so far {now.wrong:,}"
         )
