@@ -125,12 +125,16 @@ def host_and_port(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
-def with_sinks(versions: Sequence[Version], vxlan: Mapping[str, str], take_port: Callable[[], int]) -> list[Version]:
+def with_sinks(
+    versions: Sequence[Version], vxlan: Mapping[str, str], take_port: Callable[[], int]
+) -> list[Version]:
     """Has each port deliver to its own endpoint's machine, at a UDP port taken for its deployment."""
     sinks = {name: take_port() for name in sorted({version.name for version in versions})}
     hosts = {endpoint: address.rpartition(":")[0] for endpoint, address in vxlan.items()}
     return [
-        version.delivered_to({p.port: f"{hosts[p.endpoint]}:{sinks[version.name]}" for p in version.service.ports})
+        version.delivered_to(
+            {p.port: f"{hosts[p.endpoint]}:{sinks[version.name]}" for p in version.service.ports}
+        )
         for version in versions
     ]
 
