@@ -170,7 +170,7 @@ class World:
 
     def _edit(self) -> None:
         if self.leader is None:
-            return None
+            return
         situation, name = self.leader.situation(self.now_s), self.rng.choice("abc")
         known = situation.state.named(name)
         if known and self.rng.random() < 0.05:

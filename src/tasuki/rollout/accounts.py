@@ -81,11 +81,23 @@ def book_lost_packets(situation: Situation, closed: Generation) -> None:
         situation.record("packets_lost", message, deployment=closed.deployment)
 
 
-def book_lost_writes(situation: Situation, closed: Generation) -> None:
-    progress = [p for node in closed.routing.entries if (p := situation.progress(node, closed))]
-    _book_registers(
-        situation, closed, {register for p in progress for register in p.took_over | p.incomplete}
-    )
+def book_lost_writes(situation: Situation, generation: Generation) -> None:
+    """Books what the holders have seen, at once: they may be reprogrammed before the generation closes."""
+    holders = {node for nodes in generation.routing.holders.values() for node in nodes}
+    progress = [p for node in holders if (p := situation.progress(node, generation))]
+    _book_registers(situation, generation, {r for p in progress for r in p.took_over | p.incomplete})
+
+
+def book_unheard_holders(situation: Situation, closed: Generation) -> None:
+    """A holder out of reach cannot say what it saw. A standby can have run only if the owner was cut off."""
+    cut = {n for node in closed.routing.entries if (p := situation.progress(node, closed)) for n in p.cut}
+    doubtful = {
+        register
+        for register, nodes in closed.routing.holders.items()
+        if not situation.up(nodes[0])
+        or (nodes[0] in cut and not all(situation.holds(n, closed) for n in nodes))
+    }
+    _book_registers(situation, closed, doubtful)
 
 
 def book_abandoned_cells(situation: Situation, old: Generation, new: Generation) -> None:
@@ -111,9 +123,13 @@ def _passes_on(new: Generation, owner: str, register: str) -> bool:
 
 
 def _book_registers(situation: Situation, generation: Generation, registers: set[str]) -> None:
-    if registers:
+    generation = situation.state.generations[generation.number]
+    if news := registers - generation.doubtful:
+        situation.state.generations[generation.number] = replace(
+            generation, doubtful=generation.doubtful | news
+        )
         _add(situation.state, generation.deployment, register_losses=1)
-        message = f"Writes may have been lost from {', '.join(sorted(registers))}."
+        message = f"Writes may have been lost from {', '.join(sorted(news))}."
         situation.record("register_writes_lost", message, deployment=generation.deployment)
 
 

@@ -12,11 +12,11 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
     routes: dict[str, list[NodeRoutes]] = {name: [] for name in nodes if state.node(name).boot}
     commits: dict[str, tuple[int, ...]] = dict.fromkeys(state.deployments, ())
     for generation in state.generations.values():
-        if generation.stage is Stage.COMMITTED:
+        if generation.stage is not Stage.PENDING:
             commits[generation.deployment] += (generation.number,)
         release = state.release(generation.release)
-        if release and generation.stage is not Stage.CLOSED:
-            for name in routes.keys() & generation.routing.entries.keys():
+        for name in routes.keys() & generation.routing.entries.keys():
+            if release and (generation.stage is not Stage.CLOSED or name in fabric.endpoints):
                 routes[name].append(_share(fabric, release, generation, name))
     return {
         name: NodeConfig(

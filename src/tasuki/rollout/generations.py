@@ -20,6 +20,8 @@ SETTLE_S = 2.0
 def advance(situation: Situation, deployment: Deployment) -> None:
     """Takes the steps that the nodes' reports have made safe."""
     state = situation.state
+    for generation in state.generations_of(deployment.id):
+        accounts.book_lost_writes(situation, generation)
     if pending := state.pending(deployment.id):
         if _is_void(situation, deployment, pending):
             del state.generations[pending.number]
@@ -98,16 +100,16 @@ def mark_live(situation: Situation, deployment: Deployment, number: int) -> None
 
 
 def _retire(situation: Situation, old: Generation) -> None:
-    """A closed generation leaves the nodes at once, but the books only when its endpoints have been heard."""
+    """A closed generation leaves the switches at once. It stays until its endpoints' counts are final."""
     state = situation.state
     if old.stage is Stage.COMMITTED:
         if not all(situation.reached(n, old, Phase.CLOSED) for n in old.routing.entries if situation.up(n)):
             return
-        accounts.book_lost_writes(situation, old)
-        old = state.generations[old.number] = replace(old, stage=Stage.CLOSED)
+        accounts.book_unheard_holders(situation, old)
+        old = state.generations[old.number] = replace(state.generations[old.number], stage=Stage.CLOSED)
     if (lost := accounts.unaccounted(state, old)) > old.lost:
         old = state.generations[old.number] = replace(old, lost=lost)
-    if all(situation.reached(endpoint, old, Phase.SUPERSEDED) for endpoint in _endpoints(situation, old)):
+    if all(situation.reached(endpoint, old, Phase.CLOSED) for endpoint in _endpoints(situation, old)):
         accounts.book_lost_packets(situation, old)
         del state.generations[old.number]
 

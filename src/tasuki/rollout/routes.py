@@ -156,8 +156,7 @@ def _allocate_tags(
 ) -> Mapping[str, int] | Refusal:
     taken: dict[str, list[tuple[int, int]]] = {node: [] for node in routing.entries}
     for other in situation.state.generations.values():
-        replaced = other.stage is Stage.PENDING and other.deployment == deployment.id
-        if other.stage is not Stage.CLOSED and not replaced:
+        if other.stage is not Stage.PENDING or other.deployment != deployment.id:
             for node in taken.keys() & other.first_tags.keys():
                 taken[node].append((other.first_tags[node], len(other.routing.entries[node])))
     first_tags, reasons = {}, []

@@ -93,7 +93,8 @@ class Generation:
     """One release on one set of routes. With no release it has no routes, and ends a deployment.
 
     `hosts` are the copies that it could choose from. It is worth replacing once one of the nodes or
-    links in `missing` is back. `lost` is the packets that it is known to have lost to failures.
+    links in `missing` is back. `lost` is the packets that it is known to have lost to failures, and
+    `doubtful` the registers that may have lost writes.
     """
 
     number: int
@@ -106,6 +107,7 @@ class Generation:
     created_s: float
     stage: Stage = Stage.PENDING
     lost: int = 0
+    doubtful: frozenset[str] = frozenset()
 
 
 class Duty(enum.Enum):
