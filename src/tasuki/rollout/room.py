@@ -61,7 +61,7 @@ def link_occupancy(state: State, *, besides: str | None) -> Occupancy:
         routings = [g.routing for g in state.generations_of(deployment.id) if g.stage is not Stage.CLOSED]
         for link, mbps in _largest([p.load for p in homes] + [r.load for r in routings]).items():
             load[link] += mbps
-        for link, mbps in _largest([each.spare_load for each in (*homes, *routings)]).items():
+        for link, mbps in _largest([p.spare_load for p in homes] + [r.spare_load for r in routings]).items():
             spare_load[link] += mbps
         for home in homes[-1:]:
             entries.update(home.route_entries)
