@@ -1,5 +1,6 @@
 """Hosts, routes and backups for segments, and the gate that rechecks any plan."""
 
+from tasuki.place.bookings import Bookings
 from tasuki.place.gate import gate
 from tasuki.place.limits import split_limits
 from tasuki.place.model import (
@@ -15,11 +16,11 @@ from tasuki.place.model import (
     Routing,
 )
 from tasuki.place.network import Network
-from tasuki.place.occupying import occupy
 from tasuki.place.placing import place
 from tasuki.place.routes import route
 
 __all__ = [
+    "Bookings",
     "Chain",
     "ChainSegment",
     "Copy",
@@ -32,7 +33,6 @@ __all__ = [
     "Route",
     "Routing",
     "gate",
-    "occupy",
     "place",
     "route",
     "split_limits",

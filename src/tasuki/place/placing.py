@@ -154,7 +154,9 @@ class _Search:
         if "max_hops" in codes and not tactics.hops_bind:
             return replace(tactics, hops_bind=True)
         if "link_capacity" in codes and tactics.chains <= self._links_filled > 1:
-            return replace(tactics, chains=max(tactics.chains + 1, min(self._links_filled, _MOST_CHAINS)))
+            # Lanes that found no short way with room may have been stopped by the hop limit.
+            chains = max(tactics.chains + 1, min(self._links_filled, _MOST_CHAINS))
+            return replace(tactics, chains=chains, hops_bind=self._chain.service.max_hops is not None)
         # The switches at fault get dearer, and if none of them is a host, so do the hosts.
         blamed = self._network.mask(
             name for f in faults for name in f.subjects if name in self._network.index

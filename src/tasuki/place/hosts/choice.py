@@ -16,14 +16,15 @@ from tasuki.place.model import Chain, Copy
 from tasuki.place.network import FAR, Vector, View
 from tasuki.place.routes import Traffic
 
-_TIGHT_FIT = 1.0
+_TIGHT_FIT = 0.5
 _EVICTION = 30.0
 _SECOND_WAVE = 1.5
 _SAME_DOMAIN = 1.5
 _SPARE_HOP = 0.25
 _SPARE_ON_HUB = 4.0
 _LOOK_AHEAD = 2
-_PRICE_WHEN_HOPS_BIND = 0.01
+_AFTER_A_MISS = 0.8
+_PRICE_WHEN_HOPS_BIND = 0.05
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,6 +83,7 @@ class Chooser:
         self._prices = prices
         self._kept = kept
         self._tactics = tactics
+        self._scale = _PRICE_WHEN_HOPS_BIND if tactics.hops_bind else 1.0
         self._traffic = Traffic(chain)
         self._copies: list[list[Copy]] = [[] for _ in chain.segments]
         self._second_wave = np.zeros(len(self._network.switches))
@@ -167,16 +169,14 @@ class Chooser:
         beside, instead = self._room.fullness(needs), self._room.fullness(needs, evicting=True)
         tightness = self._room.in_use() * np.minimum(beside, 1) ** 4
         price = self._prices.base + self._second_wave + _TIGHT_FIT * tightness + _EVICTION * (beside > 1)
-        price = np.where(
-            instead <= 1, price * (_PRICE_WHEN_HOPS_BIND if self._tactics.hops_bind else 1), np.inf
-        )
+        price = np.where(instead <= 1, self._scale * price, np.inf)
         price[self._room.serving_hosts(needs)] = 0
         return np.where(self._reachable, price + self._tactics.bias[segment], np.inf)
 
     def _spare_price(self, segment: int) -> Vector:
         taken = self._network.mask(copy.switch for copy in self._copies[segment])
         same_domain = np.isin(self._network.domain, self._network.domain[taken])
-        return np.where(taken, np.inf, self._new_price(segment) + _SAME_DOMAIN * same_domain)
+        return np.where(taken, np.inf, self._new_price(segment) + self._scale * _SAME_DOMAIN * same_domain)
 
     def _add_spare(self, segment: int) -> bool:
         """Near the hosts before and after, so that an escape is short."""
@@ -185,20 +185,23 @@ class Chooser:
             arrival = self._view.hops_from_all(self._copies[segment - 1][0].switch)
         if segment + 1 < len(self._copies):
             departure = self._view.hops_from_all(self._copies[segment + 1][0].switch)
-        costs = (
-            self._spare_price(segment) + _SPARE_ON_HUB * self._prices.hub + _SPARE_HOP * (arrival + departure)
-        )
+        nearness = _SPARE_ON_HUB * self._prices.hub + _SPARE_HOP * (arrival + departure)
+        costs = self._spare_price(segment) + self._scale * nearness
         return self._take_best(segment, costs) is not None
 
     def _take_best(self, segment: int, costs: Vector) -> str | None:
+        """Packing is slow when it fails. So after a miss, switches as full as that one wait till last."""
         needs, may_be_late = self._chain.segments[segment], bool(self._copies[segment])
-        ranked: list[str] = [
-            self._network.switches[i] for i in np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()]
-        ]
-        for may_evict in (False, True):
-            for switch in ranked:
+        ranked = np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()].tolist()
+        fullness = self._room.fullness(needs) * (self._room.in_use() & ~self._room.serving_hosts(needs))
+        too_full = np.inf
+        for hasty, may_evict in ((True, False), (False, False), (False, True)):
+            for number in ranked:
+                switch: str = self._network.switches[number]
                 copy = self._room.resident(needs, switch)
-                copy = copy or self._room.offer(needs, switch, may_be_late=may_be_late, may_evict=may_evict)
+                if copy is None and not (hasty and fullness[number] > too_full):
+                    copy = self._room.offer(needs, switch, may_be_late=may_be_late, may_evict=may_evict)
+                    too_full = min(too_full, _AFTER_A_MISS * fullness[number])
                 if copy and (may_be_late or not copy.late):
                     self._take(segment, copy)
                     return switch

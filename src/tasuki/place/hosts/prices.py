@@ -12,7 +12,8 @@ from tasuki.place.routes import Traffic
 
 _HUB = 0.4
 _IDLE = 0.3
-_LAST_IDLE = 1.5
+_LAST_IDLE_IN_DOMAIN = 1.5
+_LAST_IDLE = 10.0
 _CROSSING_AT_FIRST = 0.1
 _CROSSING_IN_AN_EDIT = 1.5
 _ONLY_UPLINK = 8.0
@@ -56,11 +57,14 @@ def switch_prices(site: Site, chain: Chain, serving: Placed | None) -> Prices:
 
 
 def _idleness(site: Site) -> Vector:
-    """Sharing a switch is free. An idle one costs more as its domain runs out of them."""
+    """Sharing a switch is free. An idle one costs more as its domain, and the fabric, run out of them."""
     idle = site.programmable & (site.free == site.capacity).all(axis=1)
     domain = site.network.domain
     taken = 1 - np.bincount(domain, idle) / np.maximum(1, np.bincount(domain, site.programmable))
-    return np.asarray(idle * (_IDLE + _LAST_IDLE * taken[domain] ** 2))
+    taken_in_all = 1 - idle.sum() / max(1, site.programmable.sum())
+    return np.asarray(
+        idle * (_IDLE + _LAST_IDLE_IN_DOMAIN * taken[domain] ** 2 + _LAST_IDLE * taken_in_all**4)
+    )
 
 
 def _congestion(site: Site, chain: Chain) -> Vector:
