@@ -1,0 +1,108 @@
+"""`tasuki place`: a whole workload at once, with no cluster."""
+
+import enum
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tasuki.cli.exits import ExitCode
+
+if TYPE_CHECKING:
+    from tasuki.offline import Plan
+
+DEFAULT_TIME_LIMIT_S = 30.0
+START_AND_EXIT_S = 0.9
+"""What the interpreter takes before this command's clock starts, and to print and exit."""
+
+WRITING_S_PER_DEPLOYMENT = 0.006
+
+app = typer.Typer()
+
+
+class SolverName(enum.StrEnum):
+    DEFAULT = "default"
+    EXACT = "exact"
+    HERMES = "hermes"
+    SOURCE_ORDER = "source-order"
+
+
+@app.command(rich_help_panel="Plan offline")
+def place(
+    workload: Annotated[Path, typer.Argument(help="A folder with fabric.json and deployments/.")],
+    out: Annotated[Path, typer.Option(metavar="DIR", help="Where plan.json and the segments go.")],
+    time_limit: Annotated[
+        float | None,
+        typer.Option(min=0, max=1e6, metavar="SECONDS", help="For the whole command.", show_default="30"),
+    ] = None,
+    down: Annotated[Path | None, typer.Option(metavar="CASE.json", help="Switches to do without.")] = None,
+    solver: Annotated[
+        SolverName, typer.Option(help="hermes is our re-implementation of that baseline.")
+    ] = SolverName.DEFAULT,
+    cores: Annotated[
+        int | None, typer.Option(min=1, help="Processes that split.", show_default="all")
+    ] = None,
+    seed: Annotated[int, typer.Option(min=0, help="For the search.")] = 0,
+) -> None:
+    """Split and place every deployment of a workload on its empty fabric. Starts nothing.
+
+    Whatever has no place when a given --time-limit is up is refused. Without that option the search
+    ends after 30 s, but every deployment gets its turn, however long that takes.
+
+    Examples:
+      tasuki place workload --out plan
+      tasuki place workload --out plan --time-limit 10 --down workload/maintenance/spines.json
+    """
+    started_s = time.monotonic()
+    from tasuki.offline import place_workload, read_switch_set, read_workload, write_plan
+
+    given = read_workload(workload)
+    if down:
+        given = given.without(read_switch_set(down))
+    out.mkdir(parents=True, exist_ok=True)
+    kept_s = (
+        time.monotonic() - started_s + START_AND_EXIT_S + WRITING_S_PER_DEPLOYMENT * len(given.deployments)
+    )
+    plan = place_workload(
+        given,
+        time_limit_s=(DEFAULT_TIME_LIMIT_S if time_limit is None else time_limit) - kept_s,
+        solver=solver.value,
+        cores=cores,
+        seed=seed,
+        overrun=time_limit is None,
+    )
+    file = write_plan(plan, out)
+    _report(plan, len(given.fabric.switches))
+    typer.echo(f"Wrote {file} after {time.monotonic() - started_s:.1f} s.")
+    if plan.refused:
+        raise typer.Exit(ExitCode.REFUSED)
+
+
+def _report(plan: "Plan", switches: int) -> None:
+    from rich.console import Console
+    from rich.table import Column, Table
+
+    numbers = (Column(title, justify="right") for title in ("segments", "bytes added", "lower bound"))
+    table = Table("deployment", *numbers, box=None)
+    for deployment in plan.deployments:
+        chain = deployment.chain
+        table.add_row(
+            chain.name, *map(str, (len(chain.segments), chain.metadata_bytes, deployment.lower_bound_bytes))
+        )
+    if plan.deployments:
+        Console(markup=False).print(table)
+    for deployment in plan.deployments:
+        for warning in deployment.placement.warnings:
+            typer.echo(f"{typer.style('warning:', fg='yellow')} {deployment.chain.name}: {warning.message}")
+    for name, refusal in plan.refused.items():
+        typer.echo(f"{typer.style('refused:', fg='red', bold=True)} {name}")
+        for reason in refusal.reasons:
+            proof = "proven" if reason.proven else "not proven"
+            typer.echo(f"  {reason.code} ({proof}): {reason.message} {reason.remedy or ''}".rstrip())
+    worst_bytes = max((deployment.chain.metadata_bytes for deployment in plan.deployments), default=0)
+    typer.echo(
+        f"Placed {len(plan.deployments)} and refused {len(plan.refused)},"
+        f" on {len(plan.hosts())} of {switches}"
+        f" switches. At most {worst_bytes} bytes added, and {plan.hops_by_traffic():.1f} hops by traffic."
+    )

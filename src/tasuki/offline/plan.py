@@ -1,0 +1,86 @@
+"""The result of placing a workload, and its files."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from tasuki.fabric import TAG_BYTES, Refusal
+from tasuki.offline.jobs import Compiled
+from tasuki.place import Chain, Placement
+
+
+@dataclass(frozen=True, slots=True)
+class PlannedDeployment:
+    chain: Chain
+    placement: Placement
+    compiled: Compiled
+
+    @property
+    def lower_bound_bytes(self) -> int:
+        return TAG_BYTES + self.compiled.split.lower_bound_bytes
+
+    def pps_and_hops(self) -> list[tuple[float, int]]:
+        """The packets a second that take each route, and its length."""
+        return [
+            (route.share * demand.pps, len(route.path))
+            for demand in self.chain.service.demand
+            for route in self.placement.routes
+            if (route.from_port, route.to_port) == (demand.from_port, demand.to_port)
+        ]
+
+
+@dataclass(frozen=True, slots=True)
+class Plan:
+    deployments: tuple[PlannedDeployment, ...]
+    refused: Mapping[str, Refusal]
+
+    def hosts(self) -> set[str]:
+        return {copy.switch for d in self.deployments for copies in d.placement.copies for copy in copies}
+
+    def hops_by_traffic(self) -> float:
+        routes = [route for deployment in self.deployments for route in deployment.pps_and_hops()]
+        return sum(pps * hops for pps, hops in routes) / (sum(pps for pps, _ in routes) or 1)
+
+
+def write_plan(plan: Plan, folder: Path) -> Path:
+    """Writes each segment's program and entries, and last the `plan.json` that names them."""
+    folder.mkdir(parents=True, exist_ok=True)
+    document = {
+        "deployments": [_write_deployment(deployment, folder) for deployment in plan.deployments],
+        "refused": [{"name": name, "reasons": refusal.reasons} for name, refusal in plan.refused.items()],
+    }
+    (file := folder / "plan.json").write_bytes(msgspec.json.encode(document))
+    return file
+
+
+def _write_deployment(deployment: PlannedDeployment, folder: Path) -> dict[str, Any]:
+    name, split, placement = deployment.chain.name, deployment.compiled.split, deployment.placement
+    (folder / name).mkdir(exist_ok=True)
+    segments = []
+    for index, segment in enumerate(split.segments):
+        program, entries = f"{name}/{index}.json", f"{name}/{index}.entries.json"
+        (folder / program).write_bytes(segment.program)
+        (folder / entries).write_bytes(deployment.compiled.entries[index])
+        hosts = [
+            {"switch": copy.switch, "tables": copy.layout.tables, "arrays": copy.layout.arrays}
+            for copy in placement.copies[index]
+        ]
+        segments.append(
+            {"program": program, "entries": entries, "hosts": hosts, "carried_bytes": segment.carried_bytes}
+        )
+    return {
+        "name": name,
+        "tag_bytes": TAG_BYTES,
+        "metadata_bytes": deployment.chain.metadata_bytes,
+        "lower_bound_bytes": deployment.lower_bound_bytes,
+        "bound_model": split.bound_model,
+        "segments": segments,
+        "routes": [
+            {"from": r.from_port, "to": r.to_port, "share": r.share, "path": r.path, "runs": r.runs}
+            for r in placement.routes
+        ],
+        "warnings": placement.warnings,
+    }

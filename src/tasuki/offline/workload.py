@@ -1,0 +1,117 @@
+"""Reads a workload folder. Programs are left on disk for the processes that split them."""
+
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from tasuki.errors import InputError, UnsupportedError
+from tasuki.fabric import Fabric, Service, load_fabric, load_service, parse_document
+
+_SUFFIXES = (".json", ".yaml", ".yml")
+
+
+@dataclass(frozen=True, slots=True)
+class Deployment:
+    """`program` and `entries` are files, or the JSON that the deployment's own `file` has inline."""
+
+    name: str
+    file: Path
+    service: Service
+    program: Path | bytes
+    entries: Path | bytes | None
+
+
+@dataclass(frozen=True, slots=True)
+class Workload:
+    fabric: Fabric
+    deployments: tuple[Deployment, ...]
+
+    def without(self, down: frozenset[str]) -> "Workload":
+        """As if those switches had never been there. An endpoint may be left with none."""
+        fabric = self.fabric
+        if unknown := sorted(down - fabric.switches.keys()):
+            raise InputError(f"The fabric has no switch {unknown[0]!r} to take down.")
+        if down == fabric.switches.keys():
+            raise InputError("Every switch of the fabric would be down.")
+        left = replace(
+            fabric,
+            switches={name: switch for name, switch in fabric.switches.items() if name not in down},
+            links=tuple(link for link in fabric.links if link.a not in down and link.b not in down),
+            endpoints={
+                name: replace(endpoint, switches=tuple(s for s in endpoint.switches if s not in down))
+                for name, endpoint in fabric.endpoints.items()
+            },
+        )
+        return replace(self, fabric=left)
+
+
+@contextmanager
+def naming(file: Path) -> Iterator[None]:
+    """Puts the file in front of any error in it."""
+    try:
+        yield
+    except UnsupportedError:
+        raise
+    except (InputError, OSError) as error:
+        raise InputError(f"{file}: {error}") from error
+
+
+def read_workload(folder: Path) -> Workload:
+    """The fabric, and the files in `deployments/` in name order."""
+    fabrics = [file for suffix in _SUFFIXES if (file := folder / f"fabric{suffix}").is_file()]
+    if not fabrics or not (folder / "deployments").is_dir():
+        raise InputError(f"{folder} is not a workload: it needs a fabric.json and a folder deployments/.")
+    with naming(fabrics[0]):
+        fabric = load_fabric(fabrics[0].read_bytes())
+    deployments: list[Deployment] = []
+    users: dict[str, Path] = {}
+    for file in sorted((folder / "deployments").iterdir(), key=lambda file: file.stem):
+        if file.suffix in _SUFFIXES:
+            with naming(file):
+                deployments.append(deployment := _read_deployment(file, fabric))
+                vnis = (f"VNI {port.vni}" for port in deployment.service.ports)
+                for key in (f"the name {deployment.name}", *vnis):
+                    if (user := users.setdefault(key, file)) != file:
+                        raise InputError(f"{key} is in use by {user.name}.")
+    return Workload(fabric, tuple(deployments))
+
+
+def read_switch_set(file: Path) -> frozenset[str]:
+    """A file of `maintenance/`."""
+    with naming(file):
+        switches = parse_document(file.read_bytes(), "it").get("switches")
+        if not isinstance(switches, list) or not all(isinstance(name, str) for name in switches):
+            raise InputError("`switches` must be a list of names.")
+    return frozenset(switches)
+
+
+def _read_deployment(file: Path, fabric: Fabric) -> Deployment:
+    document = parse_document(file.read_bytes(), "it")
+    service = load_service(document, fabric)
+    name = document.get("name", file.stem)
+    if (
+        not isinstance(name, str)
+        or name in ("", "..", "plan.json")
+        or Path(name).name != name
+        or "\0" in name
+    ):
+        raise InputError(f"deployment.name: {name!r} cannot name a folder of the plan.")
+    if (program := _source(document, "program", file.parent)) is None:
+        raise InputError("deployment.program is missing.")
+    return Deployment(name, file, service, program, _source(document, "entries", file.parent))
+
+
+def _source(document: Mapping[str, Any], key: str, folder: Path) -> Path | bytes | None:
+    match document.get(key):
+        case None:
+            return None
+        case dict(inline):
+            return msgspec.json.encode(inline)
+        case str(path) if "\0" not in path and (folder / path).is_file():
+            return folder / path
+        case other:
+            raise InputError(f"deployment.{key}: {other!r} is neither a file nor an object.")
