@@ -19,8 +19,7 @@ _PULSE = struct.Struct("!QQ")
 
 class _PulseSocket:
     def __init__(self, address: Address, on_readable: Callable[[], None]) -> None:
-        family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
-        self._socket = socket.socket(family, socket.SOCK_DGRAM)
+        self._socket = socket.socket(address.family, socket.SOCK_DGRAM)
         self._socket.setblocking(False)
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._socket.fileno(), on_readable)

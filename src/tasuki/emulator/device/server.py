@@ -5,6 +5,7 @@ import contextlib
 import functools
 import hmac
 import itertools
+import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
 
@@ -50,7 +51,9 @@ class P4RuntimeServer:
     async def listening(self) -> AsyncIterator[None]:
         address, tls = self._addresses.p4runtime, self._directory.tls
         with contextlib.ExitStack() as sockets:
-            await self._server.start(address.host, address.port, ssl=server_context(tls), reuse_address=True)
+            # Given a host, even a numeric one, uvloop starts four threads to look it up, and keeps them.
+            listener = socket.create_server((address.host, address.port), family=address.family)
+            await self._server.start(sock=listener, ssl=server_context(tls))
             sockets.callback(self._server.close)
             if tls is None:
                 sockets.callback(PulseEcho(address, self._arbiter.primary_id).close)

@@ -23,13 +23,9 @@ def _local_name(address: Address) -> str:
     return f"\0tasuki-link-{address}"
 
 
-def _family(address: Address) -> socket.AddressFamily:
-    return socket.AF_INET6 if ":" in address.host else socket.AF_INET
-
-
 def listen(address: Address) -> list[socket.socket]:
     listeners = [
-        socket.create_server((address.host, address.port), family=_family(address)),
+        socket.create_server((address.host, address.port), family=address.family),
         socket.create_server(_local_name(address), family=socket.AF_UNIX),
     ]
     for listener in listeners:
@@ -59,7 +55,7 @@ class Handshake:
         here, there = self._directory.nodes[self._name], self._directory.nodes[neighbour]
         loop, local = asyncio.get_running_loop(), here.link.host == there.link.host
         with contextlib.ExitStack() as on_failure:
-            connection = socket.socket(socket.AF_UNIX if local else _family(there.link))
+            connection = socket.socket(socket.AF_UNIX if local else there.link.family)
             on_failure.enter_context(connection).setblocking(False)
             if local:
                 connection.connect(_local_name(there.link))
