@@ -1,6 +1,9 @@
 """Differential fuzzing. $TASUKI_FUZZ multiplies the number of programs."""
 
 import os
+import time
+from dataclasses import replace
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -8,10 +11,14 @@ import pytest
 from tasuki import p4
 from tasuki.emulator.engine import Cells, Segment
 from tasuki.fabric import CARRIED_HEADER_PREFIX
-from tests.support.drawing import draw_entries
+from tasuki.split import Limits, Split, segment_entries, split
+from tasuki.workload import RMT
+from tests.support import samples
+from tests.support.drawing import draw, draw_entries
 from tests.support.strange_programs import strange_program
 
 EFFORT = int(os.environ.get("TASUKI_FUZZ", "1"))
+CORPUS = os.environ.get("TASUKI_CORPUS")
 PORTS = (1, 2, 3)
 NOW_US = 0x1234_5678_9ABC_DE
 
@@ -61,3 +68,50 @@ def test_strange_programs_mean_the_same(batch):
         check_agreement(
             program, draw_entries(program, packets[:12], random, ports=PORTS, groups=True), packets
         )
+
+
+@pytest.mark.parametrize("seed", range(3 * EFFORT))
+def test_every_construct_means_the_same(seed):
+    program = samples.everything()
+    assert check_agreement(program, *draw(program, seed))
+
+
+def check_whole_and_split(program, seed):
+    entries, packets = draw(program, seed, ports=PORTS)
+    check_agreement(program, entries, packets)
+    for stages in (3, 6, 12):
+        limits = Limits(replace(RMT, stages=stages), carried_budget_bytes=999)
+        if isinstance(chain := split(program, limits, time_limit_s=0.2, clock=time.monotonic), Split):
+            for segment, document in zip(
+                chain.segments, segment_entries(program, chain, entries), strict=True
+            ):
+                part = p4.load_program(segment.program)
+                packets = check_agreement(part, p4.load_entries(document, part), packets)
+            return
+
+
+def test_the_segments_of_a_split_program_mean_the_same():
+    check_whole_and_split(samples.everything(), 0)
+
+
+@pytest.mark.skipif(not CORPUS, reason="needs the corpus of real programs, as a workload at $TASUKI_CORPUS")
+@pytest.mark.parametrize("seed", range(EFFORT))
+def test_real_programs_and_their_segments_mean_the_same(seed):
+    paths = [path for path in Path(CORPUS).glob("programs/*.json") if ".entries" not in path.name]
+    assert paths
+    for path in sorted(paths):
+        check_whole_and_split(p4.load_program(path.read_bytes()), seed)
+
+
+def test_a_parser_that_never_ends_times_out():
+    program = samples.running(p4.Assign(samples.OUT, samples.PARSER_ERROR))
+    spin = p4.ParserState("spin", (p4.Assign(samples.A, p4.op("+", samples.A, 1)),), default="spin")
+    start = p4.ParserState("start", (p4.Extract("h"),), default="spin")
+    program = replace(program, parser=p4.Parser("start", {"start": start, "spin": spin}))
+    assert check_agreement(program, p4.Entries(), [(1, samples.frame())])
+
+
+def test_a_draw_stays_in_its_range_and_covers_it():
+    segment = Segment(samples.running(p4.Random(samples.OUT, p4.Const(5), p4.Const(9))))
+    runner = segment.bind(segment.load_bank(p4.Entries()))
+    assert {samples.out_of(runner.process(1, samples.frame())) for _ in range(999)} == {5, 6, 7, 8, 9}

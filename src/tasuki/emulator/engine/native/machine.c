@@ -9,7 +9,7 @@ enum {
     OP_CRC, OP_SUM16, OP_XOR32, OP_IDENTITY, OP_RANDOM, OP_ESCAPE,
 };
 
-/* Bounds a run whatever the code is. The compiler ends parser loops long before. */
+/* Bounds a loop whatever the code is. The compiler ends parser loops long before. */
 enum { MAX_JUMPS = 1 << 24 };
 enum { MARKS_WRITES, MARKS_CHANGED, MARKS_WORDS };
 
