@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 NATIVE := $(shell find src -name '*.[ch]')
 
-.PHONY: install etcd test lint demo lock
+.PHONY: install etcd test lint sanitize demo lock
 
 install: .venv/installed .venv/etcd-sought
 
@@ -38,6 +38,18 @@ lint: install
 
 test: lint
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8
+
+# Fuzzes the packet engine under AddressSanitizer and UndefinedBehaviorSanitizer, in a copy of the package.
+FUZZ ?= 10
+SANITIZED := build/sanitized
+sanitize: install
+	rm -rf $(SANITIZED) && mkdir -p $(SANITIZED) && cp -r src/tasuki $(SANITIZED)
+	$(CC) -shared -fPIC -g -O1 -Wall -Wextra -Werror -fsanitize=address,undefined -fno-sanitize-recover=all \
+		-I"$$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("include"))')" \
+		src/tasuki/emulator/engine/native/*.c -o $(SANITIZED)/tasuki/emulator/engine/_native.*.so
+	LD_PRELOAD="$$($(CC) -print-file-name=libasan.so) $$($(CC) -print-file-name=libstdc++.so)" \
+		ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc PYTHONPATH=$(SANITIZED) TASUKI_FUZZ=$(FUZZ) \
+		$(BIN)/pytest --capture=sys --numprocesses auto --maxprocesses 4 tests/emulator/engine
 
 demo: install
 	$(BIN)/tasuki demo

@@ -14,7 +14,6 @@ import os
 import resource
 import statistics
 import struct
-import subprocess
 import tempfile
 import time
 from dataclasses import dataclass, replace
@@ -22,7 +21,13 @@ from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
 from tasuki import p4
-from tasuki.emulator.engine import Segment, connected_socket, listening_socket, receive_datagrams, send_datagrams
+from tasuki.emulator.engine import (
+    Segment,
+    connected_socket,
+    listening_socket,
+    receive_datagrams,
+    send_datagrams,
+)
 from tasuki.emulator.node import Node
 from tasuki.emulator.traffic.flows import vxlan_header
 from tasuki.forwarding import Deliver, Forward, Ingress, Phase, Run
@@ -83,7 +88,9 @@ def simple_switch_s(case: Case, count: int) -> float:
     capture = b"".join(struct.pack("=IIII", 1, 0, len(frame), len(frame)) + frame for frame in frames)
     with tempfile.TemporaryDirectory() as name:
         folder, before = Path(name), resource.getrusage(resource.RUSAGE_CHILDREN)
-        (folder / "program.json").write_bytes(p4.dump_program(simple_switch.with_const_entries(case.program, case.entries)))
+        (folder / "program.json").write_bytes(
+            p4.dump_program(simple_switch.with_const_entries(case.program, case.entries))
+        )
         for port in ports:
             (folder / f"{port}_in.pcap").write_bytes(head + capture * (port == case.port))
         everywhere = os.sched_getaffinity(0)
@@ -166,17 +173,22 @@ def spread(figures: list[float]) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("workload", type=Path)
     parser.add_argument("deployments", nargs="+")
     options = parser.parse_args()
     configure_logging("benchmark")
     for name in options.deployments:
         case = largest_segment(options.workload, name)
-        ours, theirs = zip(*((Line(case).switch_us(), simple_switch_us(case)) for _ in range(ROUNDS)), strict=True)
+        ours, theirs = zip(
+            *((Line(case).switch_us(), simple_switch_us(case)) for _ in range(ROUNDS)), strict=True
+        )
         print(
             f"{name}: {len(case.program.tables())} tables, {len(case.frames)} flows;"
-            f" interpreter {interpreter_us(case):.0f} us, simple_switch {spread(theirs)}, ours {spread(ours)}:"
+            f" interpreter {interpreter_us(case):.0f} us,"
+            f" simple_switch {spread(theirs)}, ours {spread(ours)}:"
             f" {statistics.median(theirs) / statistics.median(ours):.0f} times as fast",
             flush=True,
         )

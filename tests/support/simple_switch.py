@@ -84,7 +84,7 @@ def run_document(document: bytes, packets: Packets, ports: Iterable[int]) -> Pac
         (folder / "program.json").write_text(json.dumps(_with_cleared_headers(json.loads(document))))
         for port, capture in inputs.items():
             (folder / f"{port}_in.pcap").write_bytes(capture)
-        _run_until_quiet(folder, [f"--interface={port}@{port}" for port in inputs])
+        run_until_quiet(folder, [f"--interface={port}@{port}" for port in inputs])
         return [(port, frame) for port in inputs for frame in _frames(folder / f"{port}_out.pcap")]
 
 
@@ -109,7 +109,7 @@ def _with_cleared_headers(document: dict) -> dict:
     return document
 
 
-def _run_until_quiet(folder: Path, interfaces: list[str]) -> None:
+def run_until_quiet(folder: Path, interfaces: list[str]) -> None:
     """It does not exit at the end of its input. It is done when its workers are up and all stay asleep."""
     command = [*_ISOLATED, BINARY, "--use-files=0", *interfaces, "program.json"]
     log = folder / "log"

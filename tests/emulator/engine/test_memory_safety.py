@@ -23,7 +23,10 @@ def edgy_word(random):
 
 
 def hostile_machine(random):
-    """Jumps are left out of most code, and counts in the bank are small, so that runs end soon."""
+    """Jumps are left out, and counts in the bank are small, so that runs end soon.
+
+    The buffers are on the heap, because the sanitizer does not guard mapped memory.
+    """
     opcodes = [op for op in Opcode if op and not op.name.startswith("JUMP")]
     slots_used = [*range(12), SLOT_COUNT - 1]
 
@@ -31,10 +34,9 @@ def hostile_machine(random):
         d, a, b = random.choices(slots_used, k=3)
         return random.choice(opcodes) | random.getrandbits(8) << 8 | d << 16 | a << 32 | b << 48
 
-    slots = zeroed(SLOT_COUNT)
-    slots.write(array("Q", [edgy_word(random) for _ in range(12)]))
-    code = wrapping(array("Q", [instruction() for _ in range(random.randrange(1, 6))]))
-    bank = wrapping(array("Q", [random.randrange(40) | random.getrandbits(1) << 63 for _ in range(63)]))
+    slots = array("Q", [edgy_word(random) for _ in range(16)]) * (SLOT_COUNT // 16)
+    code = array("Q", ([instruction() for _ in range(random.randrange(1, 6))] + [Opcode.END] * 8)[:8])
+    bank = array("Q", [random.randrange(40) | random.getrandbits(1) << 63 for _ in range(64)])
     regions = tuple(bytearray(random.choice([8, 16, 24, 100])) for _ in range(9))
     return _native.Machine(code, slots, random.choice([0, 0, 0xFFFF]), bank, regions, (len,) * 9, 0)
 
