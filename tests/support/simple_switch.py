@@ -42,9 +42,12 @@ class SwitchExitedError(Exception):
     """simple_switch rejected the program, or aborted on a packet."""
 
 
-def run_program(program: Program, entries: Entries, packets: Packets, ports: Iterable[int]) -> Packets:
+def run_program(
+    program: Program, entries: Entries, packets: Packets, ports: Iterable[int], *, clear_headers: bool = True
+) -> Packets:
     """What leaves a fresh switch that has `ports`: by port, and within a port in order."""
-    return run_document(dump_program(with_const_entries(program, entries)), packets, ports)
+    document = dump_program(with_const_entries(program, entries))
+    return run_document(document, packets, ports, clear_headers=clear_headers)
 
 
 def interpret(program: Program, entries: Entries, packets: Packets) -> Packets:
@@ -73,7 +76,9 @@ def with_const_entries(program: Program, entries: Entries) -> Program:
     return replace(program, ingress=filled(program.ingress), egress=filled(program.egress))
 
 
-def run_document(document: bytes, packets: Packets, ports: Iterable[int]) -> Packets:
+def run_document(
+    document: bytes, packets: Packets, ports: Iterable[int], *, clear_headers: bool = True
+) -> Packets:
     if len(packets) > MOST_PACKETS:
         raise ValueError(f"one run takes at most {MOST_PACKETS} packets")
     inputs = dict.fromkeys(sorted({*ports, *(port for port, _ in packets)}), _FILE_HEADER)
@@ -81,7 +86,10 @@ def run_document(document: bytes, packets: Packets, ports: Iterable[int]) -> Pac
         inputs[port] += _RECORD.pack(1, number, len(frame), len(frame)) + frame
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        (folder / "program.json").write_text(json.dumps(_with_cleared_headers(json.loads(document))))
+        written = (
+            json.dumps(_with_cleared_headers(json.loads(document))).encode() if clear_headers else document
+        )
+        (folder / "program.json").write_bytes(written)
         for port, capture in inputs.items():
             (folder / f"{port}_in.pcap").write_bytes(capture)
         run_until_quiet(folder, [f"--interface={port}@{port}" for port in inputs])

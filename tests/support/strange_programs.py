@@ -1,6 +1,7 @@
 """Draws programs that use everything the model can say, at the widths where word arithmetic breaks."""
 
 import typing
+from dataclasses import replace
 from random import Random
 
 from tasuki import p4
@@ -213,3 +214,18 @@ class _Draw:
         self._leaves = [p4.Param(index) for index in range(len(widths))]
         body, self._leaves = self._body(6), []
         return p4.Action(name, tuple(p4.Parameter(f"p{i}", bits) for i, bits in enumerate(widths)), body)
+
+
+def strange_tenant_program(seed: int) -> p4.Program:
+    """One that a tenant could send: it loads, and has no header that passes for carried values."""
+    program = strange_program(seed)
+
+    def loadable(pipeline: p4.Pipeline) -> p4.Pipeline:
+        nodes = dict(pipeline.nodes)
+        for table in (node for node in pipeline.nodes.values() if isinstance(node, p4.Table)):
+            others = (replace(key, kind="ternary") if key.kind == "lpm" else key for key in table.keys[1:])
+            nodes[table.name] = replace(table, keys=(*table.keys[:1], *others))
+        return p4.Pipeline(pipeline.start, nodes)
+
+    program = replace(program, ingress=loadable(program.ingress), egress=loadable(program.egress))
+    return p4.load_program(p4.dump_program(program).replace(CARRIED_HEADER_PREFIX.encode(), b"twin"))

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from tasuki import p4
 from tasuki.split.carry.coding import Coding
 from tasuki.split.dataflow import Dataflow, Term, all_bits
+from tasuki.split.parsing import checksum_fields
 
 
 @dataclass(frozen=True, slots=True)
@@ -27,9 +28,10 @@ def overwritable_fields(flow: Dataflow, *, verifies: bool) -> list[p4.Field]:
     read = set(flow.parser_facts.read)
     for checksum in flow.program.checksums if verifies else ():
         if checksum.verify:
-            read |= {checksum.target, *p4.fields_in(checksum.condition)}
-            read |= p4.calculation_reads(checksum.calculation, flow.program)
-    return [field for field in flow.rewritten if field not in read and _is_plain(field, flow)]
+            read |= checksum_fields(checksum, flow.program)
+    in_place = (flow.program.headers[name] for name in flow.wire.order if name in flow.program.headers)
+    fields = (field for header in in_place for field in header.all_fields() if _is_plain(field, flow))
+    return [field for field in fields if field not in read and field not in flow.departure.kept]
 
 
 def dead_slots(flow: Dataflow, fields: Iterable[p4.Field], still_read: Mapping[p4.Field, int]) -> list[Slot]:
@@ -58,4 +60,5 @@ def free_bits(slots: Iterable[Slot]) -> int:
 
 def _is_plain(field: p4.Field, flow: Dataflow) -> bool:
     kind = flow.program.type_of(field)
-    return field.name != p4.VALID and not (kind.varbit or kind.signed or kind.saturating)
+    odd = kind.varbit or kind.signed or kind.saturating or field.name == p4.VALID
+    return not odd and field not in flow.parser_facts.peeked

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from tasuki import p4
 from tasuki.errors import UnsupportedError
 from tasuki.split.dataflow.model import Digest, HashInput, Step
+from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.terms import UNBOUNDED, Facts, Term, Terms, all_bits, assuming
 
 Changes = MutableMapping[p4.Field, Term]
@@ -17,10 +18,10 @@ _TEST = p4.Field("$control", "test")
 
 @dataclass(slots=True)
 class Ledger:
-    """Statements whose effects add up at the end, each with the pseudo-field that says whether it ran.
+    """Statements whose effects add up at the end. Each leaves its mark in a pseudo-field of its own.
 
-    `resized` gives the bytes by which each changes egress's packet_length, and is None where nothing
-    reads that. `truncated` gives the pseudo-field that holds each one's length.
+    One in `resized` holds bytes, by which egress's packet_length grows (1) or shrinks (-1). It is None
+    where nothing reads that. One in `truncated` says whether it ran, and maps to that of its length.
     """
 
     resized: dict[p4.Field, int] | None
@@ -59,7 +60,7 @@ class Fields:
         self,
         program: p4.Program,
         terms: Terms,
-        parsed: Mapping[p4.Field, Term],
+        parsed: Parsed,
         written: Mapping[p4.Field, Term],
         facts: Facts,
     ) -> None:
@@ -70,14 +71,17 @@ class Fields:
         """For any packet."""
         if (term := self._written.get(of)) is not None:
             return term
-        return self.terms.false if of.header.startswith("$") else self._parsed[of]
+        return self.terms.false if of.header.startswith("$") else self._parsed.initial(of)
 
     def read(self, of: p4.Field) -> Term:
         return assuming(self.before(of), self.facts)
 
+    def content(self, of: p4.Field) -> Term:
+        return self._parsed.content(self.read(of)) if self.program.type_of(of).varbit else self.read(of)
+
     def evaluate(self, expression: p4.Expression, arguments: Sequence[Term] = ()) -> Term:
         if isinstance(expression, p4.Field):
-            term, kind = self.read(expression), self.program.type_of(expression)
+            term, kind = self.content(expression), self.program.type_of(expression)
             return (
                 self.terms.apply("two_comp_mod", term, self.terms.const(kind.bits)) if kind.signed else term
             )
@@ -95,18 +99,13 @@ class Fields:
         if key.field.name == p4.VALID:
             return self.read(key.field)
         value = self.terms.select(
-            self.read(p4.valid(key.field.header)), self.read(key.field), self.terms.false
+            self.read(p4.valid(key.field.header)), self.content(key.field), self.terms.false
         )
         return assuming(value, self.facts)
 
     def digest(self, calculation: p4.Calculation) -> Digest:
         fields = [part for part in calculation.inputs if isinstance(part, p4.Field)]
         inputs = tuple(HashInput(f, self.read(f), self.read(p4.valid(f.header))) for f in fields)
-        for of, value, valid in inputs:
-            if self.program.type_of(of).varbit and (value.source, valid.source) != (of, p4.valid(of.header)):
-                raise UnsupportedError(
-                    f"A program that changes the varbit {of} and hashes it cannot be split"
-                )
         return Digest(calculation, inputs)
 
 
@@ -129,6 +128,8 @@ class ActionRun(Fields):
     def run(self, body: Iterable[p4.Statement]) -> None:
         for statement in body:
             match statement:
+                case p4.Assign(target, p4.Field() as source) if self.program.type_of(target).varbit:
+                    self.changes[target] = self.read(source)
                 case p4.Assign(target, value):
                     self.changes[target] = self._settle(target, self._stored(target, self._value(value)))
                 case p4.Drop():
@@ -206,12 +207,23 @@ class ActionRun(Fields):
         """Adds a step that yields `ones` for its statement's target, unless it leaves it as `kept`."""
         (target,) = p4.writes(step.statement, self.program)
         kind = self.program.type_of(target)
-        ones = (ones if kind.saturating else ones & all_bits(kind.bits)) | (kept.ones if kept else 0)
-        result = self._result(target, ones)
-        if kept is not None and kept is not self.terms.false:
-            self.steps.append(Step(p4.Assign(target, p4.Const(0)), (kept,), result))
+        terms, fits = self.terms, ones < 1 << kind.bits - kind.signed
+        if not kind.saturating or fits:
+            result = self._preset(target, ones & all_bits(kind.bits), kept or terms.false)
+            value = terms.mask(result, all_bits(kind.bits))
+        else:  # what is drawn must saturate and what is kept must not, so one more bit tells them apart
+            untouched = terms.const(ones + 1 if kept else 0)
+            result = self._preset(target, ones, untouched)
+            value = self._stored(target, result)
+            value = terms.select(terms.among(result, [untouched.value]), kept, value) if kept else value
         self.steps.append(Step(step.statement, step.operands, result, step.digest))
-        self.changes[target] = self._settle(target, self._stored(target, result))
+        self.changes[target] = self._settle(target, value)
+
+    def _preset(self, target: p4.Field, ones: int, value: Term) -> Term:
+        result = self._result(target, ones | value.ones)
+        if value is not self.terms.false:
+            self.steps.append(Step(p4.Assign(target, p4.Const(0)), (value,), result))
+        return result
 
     def _branch(self, statement: p4.If) -> None:
         fact = self._settle(_TEST, self.terms.truth(self._value(statement.condition)))
@@ -245,7 +257,9 @@ class ActionRun(Fields):
                 *fields, valid = self.program.headers[name].all_fields()
                 was_valid = self.read(valid)
                 self._resize(terms.negate(was_valid), name, 1)
-                self.changes.update({f: terms.select(was_valid, self.read(f), terms.false) for f in fields})
+                self.changes.update(
+                    {f: terms.select(was_valid, self.read(f), self._zeroed(f)) for f in fields}
+                )
                 self.changes[valid] = terms.true
             case p4.SetInvalid(name) if not self.program.headers[name].metadata:
                 self._resize(self.read(p4.valid(name)), name, -1)
@@ -258,17 +272,19 @@ class ActionRun(Fields):
             case p4.ShiftStack(stack, count):
                 self._shift(stacks[stack][::-1] if count > 0 else stacks[stack], abs(count))
 
+    def _zeroed(self, of: p4.Field) -> Term:
+        if not self.program.type_of(of).varbit or self.read(of) is self.terms.false:
+            return self.terms.false
+        return self.terms.apply("|", self.read(of), self.terms.true)
+
     def _resize(self, happens: Term, name: str, sign: int) -> None:
         if (resized := self._ledger.resized) is None:
             return
         header = self.program.headers[name]
-        if sign < 0 and any(kind.varbit for kind in header.fields.values()):
-            raise UnsupportedError(
-                f"A program that removes {name}, which has a varbit, and reads packet_length in egress "
-                "cannot be split"
-            )
-        ran = p4.Field("$resized", str(len(resized)))
-        resized[ran], self.changes[ran] = sign * header.fixed_bits // 8, happens
+        varbits = (self.read(f) for f in header.all_fields() if self.program.type_of(f).varbit)
+        for size in (self.terms.const(header.fixed_bits // 8), *map(self._parsed.length_bytes, varbits)):
+            change = p4.Field("$resized", str(len(resized)))
+            resized[change], self.changes[change] = sign, self.terms.select(happens, size, self.terms.false)
 
     def _copy(self, target: str, source: str) -> None:
         valid = self.read(p4.valid(source))

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from tasuki import p4
 from tasuki.split.dataflow.actions import EXITED, Fields, Ledger
 from tasuki.split.dataflow.model import Unit
+from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.tables import apply_table
 from tasuki.split.dataflow.terms import Facts, Term, Terms, assuming
 
@@ -19,7 +20,7 @@ class Lowering:
 
     program: p4.Program
     terms: Terms
-    parsed: Mapping[p4.Field, Term]
+    parsed: Parsed
     ledger: Ledger
     units: list[Unit]
 

@@ -11,7 +11,15 @@ from tasuki.split.dataflow.model import Dataflow, Departure, Step, Unit, Use
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.pruning import prune
 from tasuki.split.dataflow.terms import NO_FACTS, Term, Terms, all_bits, assuming
-from tasuki.split.parsing import PREFIX, WireFormat, parser_facts, wire_format
+from tasuki.split.parsing import (
+    GROWN_BYTES,
+    PREFIX,
+    WireFormat,
+    noting_lengths,
+    parser_facts,
+    wire_format,
+    without_stacks,
+)
 
 PRIORITY = "intrinsic_metadata.priority"
 _EGRESS_TIME = "intrinsic_metadata.egress_global_timestamp"
@@ -20,13 +28,14 @@ _QUEUE_FIELDS = ("enq_timestamp", "enq_qdepth", "deq_timedelta", "deq_qdepth")
 
 def lower(program: p4.Program) -> Dataflow:
     """Raises `UnsupportedError` for the few things that can run on one switch but not on several."""
+    egress = program.egress.nodes.values()
+    read_in_egress = set().union(*(p4.reads(n, program) | p4.implicit_reads(n, program) for n in egress))
+    measures = p4.PACKET_LENGTH in read_in_egress
+    program = noting_lengths(without_stacks(program)) if measures else without_stacks(program)
     wire, terms = wire_format(program), Terms()
     facts = parser_facts(program, wire)
     parsed = Parsed(program, wire, facts, terms)
-    egress = program.egress.nodes.values()
-    read_in_egress = set().union(*(p4.reads(n, program) | p4.implicit_reads(n, program) for n in egress))
-    ledger = Ledger({} if p4.PACKET_LENGTH in read_in_egress else None)
-    lowering = Lowering(program, terms, parsed, ledger, [])
+    lowering = Lowering(program, terms, parsed, Ledger({} if measures else None), [])
 
     written = walk(program.ingress, {}, lowering, in_egress=False)
     after_ingress = lowering.fields(written, NO_FACTS)
@@ -35,9 +44,9 @@ def lower(program: p4.Program) -> Dataflow:
     at_end = lowering.fields(walk(program.egress, written, lowering, in_egress=True), NO_FACTS)
     _truncate(lowering, at_end)
 
-    departure, rewritten = _departure(at_end, parsed, wire, port)
+    departure = _departure(at_end, parsed, wire, port)
     units = prune(_skipping_dropped(lowering.units, port, terms), departure, terms)
-    return Dataflow(program, wire, facts, terms, parsed, units, departure, rewritten)
+    return Dataflow(program, wire, facts, terms, parsed, units, departure)
 
 
 def _port(at: Fields) -> Term:
@@ -75,11 +84,11 @@ def _queued(lowering: Lowering, at: Fields, read: set[p4.Field]) -> Written:
         local.source, local.portable = field, False
         written[field] = _computed(lowering, field, local)
     if (resized := lowering.ledger.resized) is not None:
-        ones = all_bits(program.bits(p4.PACKET_LENGTH))
-        changes = [
-            terms.select(at.read(f), terms.const(size & ones), terms.false) for f, size in resized.items()
-        ]
-        length = terms.mask(_sum([lowering.parsed[p4.PACKET_LENGTH], *changes], terms), ones)
+        grown = [lowering.parsed[f] for f in (p4.PACKET_LENGTH, GROWN_BYTES)]
+        grown += [at.read(change) for change, sign in resized.items() if sign > 0]
+        shrunk = [terms.false, *(at.read(change) for change, sign in resized.items() if sign < 0)]
+        length = terms.apply("-", _sum(grown, terms), _sum(shrunk, terms))
+        length = terms.mask(length, all_bits(program.bits(p4.PACKET_LENGTH)))
         written[p4.PACKET_LENGTH] = (
             length if length.portable else _computed(lowering, p4.PACKET_LENGTH, length)
         )
@@ -119,41 +128,31 @@ def _add_unit(lowering: Lowering, name: str, steps: Iterable[Step], results: tup
     lowering.units.append(unit)
 
 
-def _departure(
-    at: Fields, parsed: Parsed, wire: WireFormat, port: Term
-) -> tuple[Departure, tuple[p4.Field, ...]]:
-    program, terms = at.program, at.terms
+def _departure(at: Fields, parsed: Parsed, wire: WireFormat, port: Term) -> Departure:
+    program = at.program
     updates = [checksum for checksum in program.checksums if checksum.update]
     tested = {field for checksum in updates for field in p4.fields_in(checksum.condition)}
     summed = {field for checksum in updates for field in p4.calculation_reads(checksum.calculation, program)}
-    shown = dict.fromkeys([*program.deparser, *sorted(field.header for field in tested | summed)])
-    recomputed = {c.target: terms.truth(at.evaluate(c.condition)) for c in updates}
+    recomputed = {c.target: at.terms.truth(at.evaluate(c.condition)) for c in updates}
     valid, fields, kept = {}, {}, set()
-    for name in shown:
-        *own_fields, valid_bit = program.headers[name].all_fields()
+    for name in dict.fromkeys([*program.deparser, *sorted(field.header for field in tested | summed)]):
+        header = program.headers[name]
+        *own_fields, valid_bit = header.all_fields()
         present = at.read(valid_bit)
         if present is not parsed[valid_bit]:
             valid[name] = present
+        stays_as_parsed = not header.metadata and not (name in valid and name in wire.edited)
         for field in own_fields:
+            value = assuming(at.read(field), present.support)
             if field in tested:
                 fields[field] = Use(at.read(field))
-            elif present is not terms.false and (field in summed or name in program.deparser):
-                value = at.read(field)
-                if field in recomputed and field not in summed and _whenever(present, recomputed[field]):
-                    value = terms.false
-                value = assuming(value, present.support)
-                if value is parsed[field] and (name not in valid or name not in wire.edited):
-                    kept.add(field)
-                else:
-                    fields[field] = Use(value, care=present.support)
-    for field in (f for f in fields if program.type_of(f).varbit):
-        raise UnsupportedError(f"A program that changes the varbit {field} cannot be split")
-    on_wire = (
-        f for name in wire.order if name in program.headers for f in program.headers[name].all_fields()[:-1]
-    )
-    dropped = terms.among(at.read(p4.EGRESS_SPEC), [p4.DROP_PORT])
-    return Departure(port, dropped, valid, fields), tuple(field for field in on_wire if field not in kept)
-
-
-def _whenever(fact: Term, consequence: Term) -> bool:
-    return (consequence.kind == "const" and bool(consequence.value)) or consequence in fact.support
+            elif present is at.terms.false or not (field in summed or name in program.deparser):
+                continue
+            elif field not in summed and recomputed.get(field) in (at.terms.true, *present.support):
+                fields[field] = Use(at.terms.false, care=present.support)
+            elif stays_as_parsed and value is parsed.initial(field):
+                kept.add(field)
+            else:
+                fields[field] = Use(value, care=present.support)
+    dropped = at.terms.among(at.read(p4.EGRESS_SPEC), [p4.DROP_PORT])
+    return Departure(port, dropped, valid, fields, frozenset(kept))

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from tasuki import p4
+from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.terms import NO_FACTS, UNBOUNDED, Facts, Term, Terms
 from tasuki.split.parsing import ParserFacts, WireFormat
 
@@ -105,13 +106,15 @@ class Unit:
 class Departure:
     """What the last segment must do to the packet as it arrived.
 
-    `port` is the drop port where ingress drops it. `valid` and `fields` hold only what has changed.
+    `port` is the drop port where ingress drops it. `valid` and `fields` hold only what has changed,
+    and the fields in `kept` leave as they came.
     """
 
     port: Term
     dropped_in_egress: Term
     valid: Mapping[str, Term]
     fields: Mapping[p4.Field, Use]
+    kept: frozenset[p4.Field]
 
     def uses(self) -> list[Use]:
         verdicts = (self.port, self.dropped_in_egress, *self.valid.values())
@@ -120,17 +123,12 @@ class Departure:
 
 @dataclass(frozen=True, slots=True)
 class Dataflow:
-    """Units are in source order, and `units[n].number` rises with `n`.
-
-    `parsed` holds the leaves by field. `rewritten` are the fields on the wire whose parsed value does
-    not leave with the packet, unless some term of `departure` says so.
-    """
+    """Units are in source order. `program` is the source, with a parser that has no stacks."""
 
     program: p4.Program
     wire: WireFormat
     parser_facts: ParserFacts
     terms: Terms
-    parsed: Mapping[p4.Field, Term]
+    parsed: Parsed
     units: tuple[Unit, ...]
     departure: Departure
-    rewritten: tuple[p4.Field, ...]

@@ -9,12 +9,13 @@ from dataclasses import replace
 
 from tasuki import p4
 from tasuki.split.carry import Layout, Part
-from tasuki.split.dataflow import PRIORITY, Dataflow, Term
+from tasuki.split.dataflow import PRIORITY, Dataflow
 from tasuki.split.emit.control import Chain, Group, Item, When
+from tasuki.split.emit.departure import depart
 from tasuki.split.emit.link import INCOMING, OUTGOING, Receiver, carried_header, pack
 from tasuki.split.emit.units import UnitWriter
 from tasuki.split.emit.values import LOCALS, ZERO, Scratch, Values
-from tasuki.split.parsing import CHECKSUM_ERROR, PREFIX
+from tasuki.split.parsing import CHECKSUM_ERROR, PREFIX, checksum_fields
 
 _START = f"{PREFIX}start"
 _SWITCH_HEADERS = (p4.STANDARD_METADATA, "intrinsic_metadata", "queueing_metadata")
@@ -58,7 +59,9 @@ class _Writer:
         part, values = self._part, self._values
         tables = [UnitWriter(unit, self._flow, values, self._scratch).apply() for unit in part.units]
         port = ZERO if part.outgoing else values.expression(self._flow.departure.port)
-        ending = Group(self._handing_on(part.outgoing) if part.outgoing else self._departing())
+        ending = Group(
+            self._handing_on(part.outgoing) if part.outgoing else depart(self._flow, values, self._scratch)
+        )
         glue = values.glue_after()
         ingress: list[Item] = [Group(list(self._receiver.unpack())), *glue[-1]]
         egress: list[Item] = []
@@ -79,36 +82,14 @@ class _Writer:
         items: list[Item] = [*pack(layout, self._restored, self._source, self._values, self._scratch)]
         return items + [When(*step) for log in self._flow.wire.logs for step in log.write_out()]
 
-    def _departing(self) -> list[Item]:
-        """Everything is read before any header is written."""
-        departure = self._flow.departure
-        reading: list[Item] = []
-        writing: list[Item] = []
-
-        def settled(term: Term) -> p4.Expression:
-            value = self._values.expression(term)
-            if all(field.header == LOCALS for field in p4.fields_in(value)):
-                return value
-            field = self._scratch.field(term.label, term.ones.bit_length())
-            reading.append(p4.Assign(field, value))
-            return field
-
-        if (dropped := settled(departure.dropped_in_egress)) != ZERO:
-            writing.append(When(dropped, (p4.Drop(),)))
-        for name, valid in departure.valid.items():
-            writing.append(When(settled(valid), (p4.SetValid(name),), (p4.SetInvalid(name),)))
-        for field, use in departure.fields.items():
-            value, kind = settled(use.term), self._source.type_of(field)
-            writing.append(
-                p4.Assign(field, p4.op("two_comp_mod", value, kind.bits) if kind.signed else value)
-            )
-        return reading + writing
-
     def _parser(self) -> p4.Parser:
         wire, incoming = self._flow.wire, self._part.incoming
         steps = self._receiver.first_steps()
         steps += (p4.Assign(kept, field) for field, kept in self._restored.items())
-        if incoming.bytes and self._reads(p4.PACKET_LENGTH):
+        checked = (checksum_fields(checksum, self._source) for checksum in self._checksums())
+        if incoming.bytes and (
+            self._reads(p4.PACKET_LENGTH) or any(p4.PACKET_LENGTH in some for some in checked)
+        ):
             steps.append(p4.Assign(p4.PACKET_LENGTH, p4.op("-", p4.PACKET_LENGTH, incoming.bytes)))
         for name in sorted(name for name in wire.edited if not wire.headers[name].metadata):
             steps += [p4.SetValid(name), p4.SetInvalid(name)]  # clears what an earlier packet left
@@ -136,8 +117,7 @@ class _Writer:
         flow, part = self._flow, self._part
         used = {*flow.parser_facts.read, *flow.parser_facts.written, *self._source.aliases.values()}
         for checksum in checksums:
-            used |= {checksum.target, *p4.fields_in(checksum.condition)}
-            used |= p4.calculation_reads(checksum.calculation, self._source)
+            used |= checksum_fields(checksum, self._source)
         names = {*_SWITCH_HEADERS, *deparser, *flow.wire.order, *(field.header for field in used)}
         if not part.outgoing:
             names |= {*flow.departure.valid, *(field.header for field in flow.departure.fields)}

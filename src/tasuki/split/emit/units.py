@@ -5,9 +5,11 @@ from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
 from tasuki import p4
-from tasuki.split.dataflow import Dataflow, Digest, HashInput, Step, Term, Unit
+from tasuki.split.dataflow import Dataflow, Digest, HashInput, Step, Unit
 from tasuki.split.emit.control import Apply, Item, When
-from tasuki.split.emit.values import ONE, ZERO, Scratch, Values
+from tasuki.split.emit.values import ONE, Scratch, Values
+
+_Preparation = list[p4.Statement | When]
 
 
 class UnitWriter:
@@ -74,31 +76,40 @@ class UnitWriter:
             case _:
                 yield p4.Assign(target, *operands)
 
-    def _calculation(self, digest: Digest) -> tuple[p4.Calculation, list[p4.Statement | When]]:
+    def _calculation(self, digest: Digest) -> tuple[p4.Calculation, _Preparation]:
         """An input that may be left out is put in a header of its own, which is valid as the source's is."""
+        flow, values = self._flow, self._values
         fields: dict[p4.Field, p4.Field] = {}
-        preparation: list[p4.Statement | When] = []
-        by_validity: dict[Term, list[HashInput]] = defaultdict(list)
+        preparation: _Preparation = []
+        in_headers: dict[str, list[HashInput]] = defaultdict(list)
         for given in dict.fromkeys(digest.inputs):
             field, value, valid = given
-            bits = self._flow.program.bits(field)
-            if (value.source, valid.source) == (field, p4.valid(field.header)):
+            kind = flow.program.type_of(field)
+            if valid.source == p4.valid(field.header) and value is flow.parsed.initial(field):
                 fields[field] = field
-            elif valid is not self._flow.terms.true and valid not in self._unit.guard.support:
-                by_validity[valid].append(given)
-            elif self._values.is_ready(value, inside=self._own):
-                fields[field] = self._values.field(value, bits)
+            elif kind.varbit or (valid is not flow.terms.true and valid not in self._unit.guard.support):
+                in_headers[field.header].append(given)
+            elif values.is_ready(value, inside=self._own):
+                fields[field] = values.field(value, kind.bits)
             else:
-                fields[field] = self._scratch.field(field.name, bits)
-                preparation.append(p4.Assign(fields[field], self._values.expression(value, inside=self._own)))
-        for valid, inputs in by_validity.items():
-            if (condition := self._values.expression(valid, inside=self._own)) != ZERO:
-                header = self._scratch.header(self._flow.program.bits(given.field) for given in inputs)
-                fields |= {given.field: to for given, to in zip(inputs, header.all_fields(), strict=False)}
-                fill = (
-                    p4.Assign(fields[f], self._values.expression(v, inside=self._own)) for f, v, _ in inputs
-                )
-                preparation.append(When(condition, (p4.SetValid(header.name), *fill)))
+                fields[field] = self._scratch.field(field.name, kind.bits)
+                preparation.append(p4.Assign(fields[field], values.expression(value, inside=self._own)))
+        for inputs in in_headers.values():
+            fields |= self._in_header(inputs, preparation)
         kept = [p for p in digest.calculation.inputs if isinstance(p, p4.Literal) or p in fields]
         inputs_now = tuple(fields[part] if isinstance(part, p4.Field) else part for part in kept)
         return replace(digest.calculation, inputs=inputs_now), preparation
+
+    def _in_header(self, inputs: list[HashInput], preparation: _Preparation) -> dict[p4.Field, p4.Field]:
+        """Where each input of one header is copied to. Adds what copies them to `preparation`."""
+        kinds = [replace(self._flow.program.type_of(i.field), signed=False, saturating=False) for i in inputs]
+        header = self._scratch.header(kinds)
+        fill: list[p4.Statement] = [p4.SetValid(header.name)]
+        for given, kind, copy in zip(inputs, kinds, header.all_fields(), strict=False):
+            value = self._values.expression(given.value, inside=self._own)
+            if kind.varbit:
+                value, filling = self._values.varbit(value, kind)
+                preparation += filling
+            fill.append(p4.Assign(copy, value))
+        preparation.append(When(self._values.expression(inputs[0].valid, inside=self._own), tuple(fill)))
+        return dict(zip((given.field for given in inputs), header.all_fields(), strict=False))

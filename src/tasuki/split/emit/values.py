@@ -39,9 +39,9 @@ class Scratch:
         self.fields[name] = p4.FieldType(bits)
         return p4.Field(LOCALS, name)
 
-    def header(self, widths: Iterable[int]) -> p4.Header:
-        name = f"{PREFIX}hashed_{len(self.headers)}"
-        self.headers[name] = p4.Header(name, {f"input_{i}": p4.FieldType(b) for i, b in enumerate(widths)})
+    def header(self, kinds: Iterable[p4.FieldType]) -> p4.Header:
+        name = f"{PREFIX}copy_{len(self.headers)}"
+        self.headers[name] = p4.Header(name, {f"field_{i}": kind for i, kind in enumerate(kinds)})
         return self.headers[name]
 
 
@@ -107,6 +107,16 @@ class Values:
                 needs_table = not term.portable and term not in self._held
                 self._groups[self._waits_for[term]].append(Arithmetic(assign) if needs_table else assign)
         return self._sized[term, bits]
+
+    def varbit(self, code: p4.Expression, kind: p4.FieldType) -> tuple[p4.Field, list[When]]:
+        """A field, and the glue that fills it with the varbit for which `Parsed` has this code."""
+        copy = self._scratch.header([kind]).all_fields()[0]
+        filling = [
+            When(p4.op("==", p4.op(">>", code, 1), number), (p4.Assign(copy, source),))
+            for number, source in enumerate(self._flow.parsed.varbits, start=1)
+        ]
+        zeroing = When(p4.op("&", code, 1), (p4.SetValid(copy.header),))  # which keeps the length
+        return copy, [*filling, zeroing]
 
     def is_ready(self, term: Term, *, inside: int) -> bool:
         """Whether glue can compute the term before that unit runs."""

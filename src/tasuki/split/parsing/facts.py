@@ -1,10 +1,10 @@
 """What the parser reads and writes, and what it proves about the headers that it extracts."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki import p4
-from tasuki.split.parsing.steps import step_reads, step_writes
+from tasuki.split.parsing.steps import checksum_fields, following, step_expressions, step_reads, step_writes
 from tasuki.split.parsing.wire import WireFormat
 
 PARSER_ERROR = "standard_metadata.parser_error"
@@ -30,7 +30,8 @@ class Context:
 
 @dataclass(frozen=True, slots=True)
 class ParserFacts:
-    """`contexts` says what holds of a packet that has a header.
+    """`contexts` says what holds of a packet that has a header. `peeked` are the fields that a lookahead
+    may see before they are extracted.
 
     `restored` are the fields that differ from switch to switch and steer the parser, so that every cut
     must carry them. `first_only` are those that differ and do not, with what the parser makes of them.
@@ -38,6 +39,7 @@ class ParserFacts:
 
     contexts: Mapping[str, Context]
     read: frozenset[p4.Field]
+    peeked: frozenset[p4.Field]
     written: frozenset[p4.Field]
     restored: tuple[p4.Field, ...]
     first_only: frozenset[p4.Field]
@@ -49,10 +51,14 @@ def parser_facts(program: p4.Program, wire: WireFormat) -> ParserFacts:
     steering = {key for state in states for key in state.keys if isinstance(key, p4.Field)}
     flows = [(step_reads(s, program), step_writes(s, program)) for state in states for s in state.steps]
     steering.update(*(reads for reads, writes in flows if not writes))
+    error = set(filter(None, [program.intrinsic(CHECKSUM_ERROR)]))
+    checks = [
+        (checksum_fields(checksum, program), error) for checksum in program.checksums if checksum.verify
+    ]
     restored, first_only = [], set()
     for field in filter(None, [p4.INGRESS_PORT, program.intrinsic(ARRIVAL_TIME)]):
         derived = {field}
-        while more := {f for reads, writes in flows if reads & derived for f in writes} - derived:
+        while more := {f for reads, writes in flows + checks if reads & derived for f in writes} - derived:
             derived |= more
         if derived & steering or any(not program.headers[f.header].metadata for f in derived):
             restored.append(field)
@@ -60,7 +66,32 @@ def parser_facts(program: p4.Program, wire: WireFormat) -> ParserFacts:
             first_only |= derived
     read = frozenset(steering.union(*(reads for reads, _ in flows)))
     written = frozenset(field for _, writes in flows for field in writes)
-    return ParserFacts(_contexts(wire), read, written, tuple(restored), frozenset(first_only))
+    return ParserFacts(_contexts(wire), read, _peeked(wire), written, tuple(restored), frozenset(first_only))
+
+
+def _peeked(wire: WireFormat) -> frozenset[p4.Field]:
+    peeked: set[p4.Field] = set()
+    entering, pending = {wire.parser.start: 0}, [wire.parser.start]
+    while pending:
+        state = wire.parser.states[pending.pop(0)]
+        ahead_bits = entering[state.name]
+        for step in state.steps:
+            ahead_bits = max(ahead_bits, _reach_bits(step_expressions(step)))
+            if isinstance(step, p4.Extract):
+                for name, kind in wire.headers[step.header].fields.items():
+                    peeked.update([p4.Field(step.header, name)] if ahead_bits > 0 else [])
+                    ahead_bits -= 0 if kind.varbit else kind.bits
+        ahead_bits = max(ahead_bits, _reach_bits(state.keys))
+        for later in following(state):
+            if ahead_bits > entering.get(later, -1):
+                entering[later] = ahead_bits
+                pending.append(later)
+    return frozenset(peeked)
+
+
+def _reach_bits(expressions: Iterable[p4.Expression]) -> int:
+    parts = (part for expression in expressions for part in p4.walk(expression))
+    return max((part.offset_bits + part.bits for part in parts if isinstance(part, p4.Lookahead)), default=0)
 
 
 def _contexts(wire: WireFormat) -> dict[str, Context]:

@@ -14,7 +14,6 @@ import rustworkx
 
 from tasuki import p4
 from tasuki.split.parsing.loops import MOST_LOG_BYTES, Log, logged
-from tasuki.split.parsing.stacks import without_stacks
 from tasuki.split.parsing.steps import PREFIX, following, step_writes
 
 
@@ -35,8 +34,8 @@ class WireFormat:
 
 
 def wire_format(program: p4.Program) -> WireFormat:
-    states = _in_reverse_postorder(without_stacks(program))
-    start, headers = next(iter(states)), dict(program.headers)
+    """The program's parser must be without stacks."""
+    states, headers = _in_reverse_postorder(program.parser), dict(program.headers)
     steps = [step for state in states.values() for step in state.steps]
     extracted = frozenset(_extracts(states.values()))
     edited = frozenset(field.header for step in steps for field in step_writes(step, program))
@@ -57,16 +56,16 @@ def wire_format(program: p4.Program) -> WireFormat:
             logs.append(log)
             rounds |= dict.fromkeys(shadows, (*(piece.name for piece in log.pieces), *shadows))
     order = _emitted(precedence, rounds)
-    return WireFormat(p4.Parser(start, states), headers, order, tuple(logs), extracted, edited)
+    return WireFormat(p4.Parser(program.parser.start, states), headers, order, tuple(logs), extracted, edited)
 
 
 def _extracts(states: Iterable[p4.ParserState]) -> list[str]:
     return [step.header for state in states for step in state.steps if isinstance(step, p4.Extract)]
 
 
-def _in_reverse_postorder(states: Mapping[str, p4.ParserState]) -> dict[str, p4.ParserState]:
+def _in_reverse_postorder(parser: p4.Parser) -> dict[str, p4.ParserState]:
     """Each state comes before those that follow it, except where a loop goes back."""
-    path, finished = [next(iter(states))], []
+    states, path, finished = parser.states, [parser.start], []
     seen = set(path)
     while path:
         if unseen := [name for name in following(states[path[-1]]) if name not in seen]:

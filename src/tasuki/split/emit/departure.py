@@ -1,0 +1,32 @@
+"""The end of the last segment, where all that the program did to the headers is done at once."""
+
+from tasuki import p4
+from tasuki.split.dataflow import Dataflow, Term
+from tasuki.split.emit.control import Item, When
+from tasuki.split.emit.values import LOCALS, ZERO, Scratch, Values
+
+
+def depart(flow: Dataflow, values: Values, scratch: Scratch) -> list[Item]:
+    """Everything is read before any header is written."""
+    reading: list[Item] = []
+    writing: list[Item] = []
+
+    def settled(term: Term) -> p4.Expression:
+        value = values.expression(term)
+        if all(field.header == LOCALS for field in p4.fields_in(value)):
+            return value
+        field = scratch.field(term.label, term.ones.bit_length())
+        reading.append(p4.Assign(field, value))
+        return field
+
+    if (dropped := settled(flow.departure.dropped_in_egress)) != ZERO:
+        writing.append(When(dropped, (p4.Drop(),)))
+    for name, valid in flow.departure.valid.items():
+        writing.append(When(settled(valid), (p4.SetValid(name),), (p4.SetInvalid(name),)))
+    for field, use in flow.departure.fields.items():
+        value, kind = settled(use.term), flow.program.type_of(field)
+        if kind.varbit:
+            value, filling = values.varbit(value, kind)
+            reading += filling
+        writing.append(p4.Assign(field, p4.op("two_comp_mod", value, kind.bits) if kind.signed else value))
+    return reading + writing

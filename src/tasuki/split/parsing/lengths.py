@@ -1,0 +1,50 @@
+"""Makes a parser without stacks note the sizes from which egress's packet_length is worked out."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+from tasuki import p4
+from tasuki.split.parsing.steps import PREFIX
+
+_NOTES = f"{PREFIX}lengths"
+GROWN_BYTES = p4.Field(_NOTES, "grown_bytes")
+"""What the parser itself has added to the length, by making headers valid or invalid."""
+_ASKED_BITS = p4.Field(_NOTES, "asked_bits")
+
+
+def varbit_bits(header: str) -> p4.Field:
+    return p4.Field(_NOTES, f"bits_of_{header}")
+
+
+def noting_lengths(program: p4.Program) -> p4.Program:
+    varying = [name for name, h in program.headers.items() if any(kind.varbit for kind in h.fields.values())]
+    fields = {
+        field.name: p4.FieldType(32) for field in (GROWN_BYTES, _ASKED_BITS, *map(varbit_bits, varying))
+    }
+    states = {
+        name: replace(
+            state, steps=tuple(new for step in state.steps for new in _noting(step, program, varying))
+        )
+        for name, state in program.parser.states.items()
+    }
+    headers = {**program.headers, _NOTES: p4.Header(_NOTES, fields, metadata=True)}
+    return replace(program, headers=headers, parser=p4.Parser(program.parser.start, states))
+
+
+def _noting(step: p4.ParserStep, program: p4.Program, varying: list[str]) -> Iterator[p4.ParserStep]:
+    match step:
+        case p4.Extract(header, bits) if bits:
+            yield from (p4.Assign(_ASKED_BITS, bits), step, p4.Assign(varbit_bits(header), _ASKED_BITS))
+            return
+        case p4.SetValid(header) | p4.SetInvalid(header) if not program.headers[header].metadata:
+            varbit_bytes = p4.op(">>", varbit_bits(header), 3) if header in varying else 0
+            size = p4.op("+", program.headers[header].fixed_bits // 8, varbit_bytes)
+            change = p4.op("-", int(isinstance(step, p4.SetValid)), p4.valid(header))
+            yield p4.Assign(GROWN_BYTES, p4.op("+", GROWN_BYTES, p4.op("*", change, size)))
+        case p4.CopyHeader(target, source) if target in varying:
+            yield p4.Assign(
+                varbit_bits(target), p4.op("?", p4.valid(source), *map(varbit_bits, (source, target)))
+            )
+        case p4.Assign(target, p4.Field() as origin) if program.type_of(target).varbit:
+            yield p4.Assign(varbit_bits(target.header), varbit_bits(origin.header))
+    yield step

@@ -1,0 +1,99 @@
+"""Cuts a program at random, and holds the chain of its segments against the program itself."""
+
+from collections.abc import Collection, Sequence
+from random import Random
+
+from tasuki import p4
+from tasuki.fabric import CARRIED_HEADER_PREFIX
+from tasuki.split import Pass, Segment, Split, search, segment_entries
+from tasuki.split.carry import abstract, parts_of
+from tasuki.split.dataflow import lower
+from tasuki.split.splitter import compile_segments
+from tests.support.simple_switch import Packets, run_program
+
+
+def random_cuts(problem: search.Problem, random: Random) -> list[list[int]]:
+    """Any order that the dependencies allow, with no regard for what fits, and some units repeated."""
+    count, units = random.randint(2, 6), problem.units
+    spread = random.choice([0.1, 0.5, 2.0]) * count
+    chosen = [
+        min(count - 1, max(0, int(count * i / len(units) + random.uniform(-spread, spread / 4))))
+        for i in range(len(units))
+    ]
+    before = None
+    while chosen != before:
+        before, of_array = list(chosen), {}
+        for i, unit in enumerate(units):
+            chosen[i] = max(
+                [chosen[i], *(chosen[a] for a, _ in unit.after), *(chosen[a] for a in unit.follows)]
+            )
+            of_array |= {array: max(chosen[i], of_array.get(array, 0)) for array in unit.arrays}
+        for i, unit in enumerate(units):
+            chosen[i] = max([chosen[i], *(of_array[array] for array in unit.arrays)])
+    if units and units[-1].follows:
+        chosen[-1] = count - 1
+    segments = [{i for i in range(len(units)) if chosen[i] == k} for k in range(count)]
+    for segment in segments:
+        for i in reversed(range(len(units))):
+            if i in segment:
+                segment |= {a for a, _ in units[i].after if units[a].repeatable and random.random() < 0.3}
+    return [sorted(segment) for segment in segments]
+
+
+def split_at_random(program: p4.Program, random: Random, passes: Collection[Pass]) -> Split:
+    abstraction = abstract(lower(program), passes)
+    segments = compile_segments(abstraction, parts_of(abstraction, random_cuts(abstraction.problem, random)))
+    return Split(segments, max(segment.carried_bytes for segment in segments), 0, "")
+
+
+def loaded(program: p4.Program, split: Split, entries: p4.Entries) -> list[tuple[p4.Program, p4.Entries]]:
+    """Each segment and its entries, as a switch reads them."""
+    programs = [p4.load_program(segment.program) for segment in split.segments]
+    banks = segment_entries(program, split, entries)
+    return [(segment, p4.load_entries(bank, segment)) for segment, bank in zip(programs, banks, strict=True)]
+
+
+def differences(program: p4.Program, split: Split, entries: p4.Entries, packets: Packets) -> list[str]:
+    """In the interpreter: in what leaves, in registers, in packets counted, and in the bytes on a link."""
+    whole, state = p4.Interpreter(program, entries), p4.State()
+    chain = [p4.Interpreter(segment, bank, state=state) for segment, bank in loaded(program, split, entries)]
+    found = []
+    for number, (port, frame) in enumerate(packets):
+        expected, arrived_bytes = whole.process(port, frame, now_us=number), len(frame)
+        for segment, switch in zip(split.segments, chain, strict=True):
+            outcome = switch.process(port, frame, now_us=number)
+            port, frame = outcome.port, outcome.frame
+            if switch is not chain[-1] and (fault := _link_fault(segment, outcome, arrived_bytes, expected)):
+                return [f"packet {number} {fault}"]
+        if port != expected.port or (port is not None and frame != expected.frame):
+            found.append(
+                f"packet {number} left by {port} as {frame.hex()}, not by {expected.port} as {expected.frame.hex()}"
+            )
+    if _cells(state) != _cells(whole.state):
+        found.append("the registers differ")
+    return found + ["the counters differ"] * (state.packets != whole.state.packets)
+
+
+def _link_fault(
+    segment: Segment, outcome: p4.Outcome, arrived_bytes: int, expected: p4.Outcome
+) -> str | None:
+    if outcome.port != 0:
+        return f"was sent on by port {outcome.port}"
+    declared = sum(size for name, size in outcome.emitted if name.startswith(CARRIED_HEADER_PREFIX))
+    added = len(outcome.frame) - max(arrived_bytes, len(expected.frame)) if expected.port is not None else 0
+    return f"carried {declared} and grew by {added}" if max(declared, added) > segment.carried_bytes else None
+
+
+def _cells(state: p4.State) -> dict[tuple[str, int], int]:
+    return {
+        (name, i): value for name, cells in state.registers.items() for i, value in cells.items() if value
+    }
+
+
+def on_simple_switch(
+    program: p4.Program, split: Split, entries: p4.Entries, packets: Packets, ports: Collection[int]
+) -> Packets:
+    """What leaves the last segment. Packets should come sorted by port, as simple_switch may reorder those."""
+    for segment, bank in loaded(program, split, entries):
+        packets = run_program(segment, bank, packets, {0, *ports}, clear_headers=False)
+    return packets
