@@ -25,6 +25,10 @@ class ConflictError(TasukiError):
     """The caller acted on a state that has since changed, and must look again."""
 
 
+class QuotaError(TasukiError):
+    """A tenant has all that the operator allows it."""
+
+
 class UnavailableError(TasukiError):
     """Nobody is at fault and the outcome is unknown: try again."""
 

@@ -1,10 +1,13 @@
 """What an endpoint reads of a tenant's frame: where its IP header is, and which flow it belongs to."""
 
 import zlib
+from collections.abc import Sequence
+from itertools import accumulate
 
 IPV4, IPV6 = b"\x08\x00", b"\x86\xdd"
 _VLANS = (b"\x81\x00", b"\x88\xa8")
 _MOST_VLANS = 2
+_HASHES = 1 << 32
 _WITH_PORTS = (b"\x06", b"\x11", b"\x84")  # TCP, UDP, SCTP
 
 
@@ -32,3 +35,10 @@ def flow_hash(frame: bytes) -> int:
     # Only the first fragment has ports, and all of them should go the same way.
     ports = frame[ports_at : ports_at + 4] if protocol in _WITH_PORTS and not fragment else b""
     return zlib.crc32(addresses + protocol + ports)
+
+
+def share_bounds(shares: Sequence[float]) -> tuple[int, ...]:
+    """The hashes at which one share ends and the next begins."""
+    total = sum(shares) or 1
+    bounds = (round(_HASHES * share / total) for share in accumulate(shares[:-1]))
+    return tuple(bound for bound in bounds if bound < _HASHES)

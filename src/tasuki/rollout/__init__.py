@@ -1,6 +1,6 @@
 """From intent and what the nodes report to the next safe steps. Start at `planner.py`."""
 
-from tasuki.rollout import intent
+from tasuki.rollout import forecast, intent, tenancy
 from tasuki.rollout.accounts import NOT_DROPS, add_cells, owner_of, packet_counts
 from tasuki.rollout.configs import changed_nodes, node_configs
 from tasuki.rollout.moves import switches_to_avoid, wanted_moves
@@ -9,6 +9,7 @@ from tasuki.rollout.planner import step, store_is_behind
 from tasuki.rollout.room import copies_of, occupancy, releases_of
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import (
+    KEPT_EVENTS,
     TABLES,
     Build,
     Deployment,
@@ -28,6 +29,7 @@ from tasuki.rollout.state import (
 from tasuki.rollout.status import MaintenanceProgress, hosts_of, maintenance_progress, waiting_for
 
 __all__ = [
+    "KEPT_EVENTS",
     "NOT_DROPS",
     "TABLES",
     "Build",
@@ -50,6 +52,7 @@ __all__ = [
     "add_cells",
     "changed_nodes",
     "copies_of",
+    "forecast",
     "hosts_of",
     "intent",
     "maintenance_progress",
@@ -61,6 +64,7 @@ __all__ = [
     "step",
     "store_is_behind",
     "switches_to_avoid",
+    "tenancy",
     "version_key",
     "waiting_for",
     "wanted_moves",

@@ -4,6 +4,7 @@ import enum
 from collections.abc import Mapping
 from dataclasses import dataclass, field, fields, replace
 
+from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
 from tasuki.forwarding import Pipeline
 from tasuki.place import Chain, Placement, Routing
@@ -187,6 +188,8 @@ class Tenant:
     token_sha256: str
     endpoints: frozenset[str] | None
     vni_ranges: tuple[tuple[int, int], ...]
+    most_deployments: int
+    created_s: float
 
 
 @dataclass
@@ -231,6 +234,12 @@ class State:
 
     def release(self, serial: int | None) -> Release | None:
         return None if serial is None else self.releases[serial]
+
+    def target(self, deployment: Deployment) -> Release:
+        """Of a deployment that is not deleted."""
+        if deployment.target is None:
+            raise NotFoundError(f"{deployment.name} is deleted.")
+        return self.releases[deployment.target]
 
     def generations_of(self, deployment: str) -> list[Generation]:
         """Oldest first."""

@@ -42,14 +42,14 @@ def hosts_of(situation: Situation, deployment: Deployment) -> list[str]:
     return sorted({copy.switch for _, _, copy in copies_of(release)}) if release else []
 
 
-def waiting_for(situation: Situation, deployment: Deployment) -> str | None:
-    """None once the latest version is live on all its copies."""
+def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: bool = True) -> str | None:
+    """None once the latest version is live on all its copies. What blocks a drain may be another tenant."""
     target = situation.state.release(deployment.target)
     if target is None:
         return "its routes to close"
     if deployment.paused and deployment.serving != deployment.target:
         return "someone to resume it"
-    if lacking := _lacking(situation, target):
+    if lacking := _lacking(situation, target, naming_others=naming_others):
         return lacking
     if situation.state.pending(deployment.id):
         return "its routes to be installed"
@@ -59,7 +59,7 @@ def waiting_for(situation: Situation, deployment: Deployment) -> str | None:
     return None if deployment.live_version == deployment.version else "every ingress to flip"
 
 
-def _lacking(situation: Situation, target: Release) -> str | None:
+def _lacking(situation: Situation, target: Release, *, naming_others: bool) -> str | None:
     groups: dict[str, set[str]] = {}
     for segment, _, copy in copies_of(target):
         node = situation.state.node(copy.switch)
@@ -67,6 +67,6 @@ def _lacking(situation: Situation, target: Release) -> str | None:
             groups.setdefault("to come back", set()).add(copy.switch)
         elif segment.id not in situation.loaded(copy.switch):
             what = "to be reprogrammed" if node.duty is Duty.LOADING else "to drain"
-            why = f" ({node.blocked[0].message})" if node.blocked else ""
+            why = f" ({node.blocked[0].message})" if node.blocked and naming_others else ""
             groups.setdefault(what + why, set()).add(copy.switch)
     return "; ".join(f"{', '.join(sorted(switches))} {what}" for what, switches in groups.items()) or None

@@ -124,7 +124,7 @@ def _claim_all(situation: Situation, switches: list[str], *, allow_drops: bool) 
     if allow_drops:
         return _claim_or_halve(situation, switches, allow_drops=True)
     away = {*situation.on_duty(Duty.LEAVING, Duty.LOADING, Duty.OUT), *situation.observed.down}
-    needs, chosen = _needs(situation), []
+    needs, chosen = needs_by_switch(situation), []
     for switch in switches:
         last = [(what, group) for what, group in needs.get(switch, ()) if group - away == {switch}]
         if not last:
@@ -140,7 +140,7 @@ def _will_return(situation: Situation, switch: str, chosen: list[str]) -> bool:
     return leaving and situation.up(switch) and switch not in situation.state.under_maintenance()
 
 
-def _needs(situation: Situation) -> dict[str, list[tuple[Reason, frozenset[str]]]]:
+def needs_by_switch(situation: Situation) -> dict[str, list[tuple[Reason, frozenset[str]]]]:
     """For each switch, the groups that it is in and of which traffic needs one member."""
     needs: dict[str, list[tuple[Reason, frozenset[str]]]] = {}
     for deployment in situation.state.deployments.values():

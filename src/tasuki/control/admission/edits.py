@@ -27,6 +27,7 @@ from tasuki.rollout import (
     occupancy,
     releases_of,
     switches_to_avoid,
+    tenancy,
     version_key,
 )
 from tasuki.split import Limits
@@ -118,7 +119,7 @@ class Admission:
         return intent.Edit(
             deployment,
             request.name,
-            caller.tenant or "",
+            tenancy.tenant_of(state, request.name),
             caller.name,
             version,
             request.digest,

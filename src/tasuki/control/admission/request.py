@@ -38,7 +38,7 @@ def read_request(name: str, body: bytes, fabric: Fabric) -> Request:
         rest = {key: msgspec.json.decode(raw) for key, raw in keys.items()}
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"The deployment is not a JSON object: {error}.") from None
-    if rest.get("name", name) != name:
+    if rest.get("name") not in (None, name, name.partition(".")[2] or name):  # A tenant's prefix is optional.
         raise InputError(f"The deployment is named {rest['name']!r}, and was sent as {name!r}.")
     entries = _NO_ENTRIES if entries == b"null" else entries
     for key, inline in (("program", program), ("entries", entries)):

@@ -1,5 +1,9 @@
-"""The HTTP API."""
+"""The HTTP API, which docs/api.md describes.
 
-from tasuki.control.http.server import serve
+A request passes `connections` (bounds on anyone), then `access` (who asks, and whether this
+orchestrator leads), then one of `routes`. Whatever goes wrong is answered in `problems`.
+"""
 
-__all__ = ["serve"]
+from tasuki.control.http.server import create_app, serve
+
+__all__ = ["create_app", "serve"]

@@ -1,44 +1,176 @@
-"""Who is asking, and whether this orchestrator may answer."""
+"""Who is asking, and whether this orchestrator may answer. Both are settled before the body is read."""
 
+import asyncio
+import contextlib
 import hmac
-from typing import Annotated
+import secrets
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from typing import Annotated, Any, ClassVar
 
-from fastapi import Depends, Request
+from fastapi import Depends, HTTPException, Request, Response
+from fastapi.routing import APIRoute
+from starlette.requests import ClientDisconnect
+from starlette.types import Message
 
 from tasuki.control.admission import Caller
+from tasuki.control.http.desk import Desk
 from tasuki.control.office import Office, Seat
-from tasuki.errors import TasukiError, UnavailableError
+from tasuki.digests import digest
+from tasuki.errors import ForbiddenError, UnavailableError
+from tasuki.rollout import Deployment, Situation, State, intent, tenancy
 from tasuki.store import current_leader
+from tasuki.wire.directory import Directory
+
+LARGEST_DEPLOYMENT_BYTES = 64 << 20
+LARGEST_BODY_BYTES = 1 << 20
+BODY_TIMEOUT_S = 60.0
+
+_TENANT_TOKEN_PREFIX = "tenant-"
+
+Handler = Callable[[Request], Coroutine[Any, Any, Response]]
 
 
-class UnauthenticatedError(TasukiError):
-    """The request has no token that is known."""
+@dataclass(frozen=True, slots=True)
+class Visit:
+    """One request to the leader. `situation` was the latest at some instant after the request came."""
+
+    caller: Caller
+    desk: Desk
+    office: Office
+    situation: Situation
+
+    @property
+    def state(self) -> State:
+        return self.situation.state
+
+    @property
+    def directory(self) -> Directory:
+        return self.desk.seat.settings.directory
+
+    @property
+    def tenant(self) -> str | None:
+        return self.caller.tenant
+
+    def full_name(self, name: str) -> str:
+        return tenancy.full_name(self.tenant, name)
+
+    def find(self, name: str) -> Deployment:
+        return intent.find(self.state, self.full_name(name))
 
 
-class ElsewhereError(TasukiError):
-    def __init__(self, address: str) -> None:
-        super().__init__(f"The leader is at {address}.")
-        self.address = address
+async def _visit(request: Request) -> Visit:
+    visit: Visit = request.scope["visit"]
+    return visit
 
 
-async def _office(request: Request) -> Office:
+Visiting = Annotated[Visit, Depends(_visit)]
+
+
+def new_tenant_token() -> str:
+    return _TENANT_TOKEN_PREFIX + secrets.token_urlsafe(32)
+
+
+async def admit(request: Request) -> Visit:
+    """Only the leader knows the tenants. Any other orchestrator sends on what looks like a tenant's token."""
+    desk: Desk = request.app.state.desk
+    operator = is_operator(request)
+    if not (operator or _token(request).startswith(_TENANT_TOKEN_PREFIX)):
+        raise _unknown_token()
+    office = await leading_office(request)
+    situation = office.leader.situation()
+    caller = Caller(tenancy.OPERATOR) if operator else _tenant(situation.state, _token(request))
+    return Visit(caller, desk, office, situation)
+
+
+def is_operator(request: Request) -> bool:
+    expected: str = request.app.state.desk.seat.settings.operator_token
+    return hmac.compare_digest(_token(request).encode(), expected.encode())
+
+
+def _token(request: Request) -> str:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return token.strip() if scheme.lower() == "bearer" else ""
+
+
+def _tenant(state: State, token: str) -> Caller:
+    hashed = digest(token.encode())
+    for name, tenant in state.tenants.items():
+        if hmac.compare_digest(tenant.token_sha256, hashed):
+            return Caller(name, name)
+    raise _unknown_token()
+
+
+def _unknown_token() -> HTTPException:
+    detail = "Send a known token, as `Authorization: Bearer TOKEN`."
+    return HTTPException(401, detail, {"WWW-Authenticate": "Bearer"})
+
+
+async def leading_office(request: Request) -> Office:
     """A leader that was paused may have been deposed, so it asks the store before every answer."""
-    seat: Seat = request.app.state.seat
+    seat: Seat = request.app.state.desk.seat
     if office := seat.office:
         await office.leader.term.confirm()
         return office
     leader = await current_leader(seat.store)
     if leader in (None, str(seat.settings.directory.orchestrators[seat.settings.name])):
         raise UnavailableError("No orchestrator leads at present.")
-    raise ElsewhereError(str(leader))
+    query = request.scope["query_string"].decode("latin-1")
+    target = request.scope["raw_path"].decode("latin-1") + (f"?{query}" if query else "")
+    location = f"{request.scope['scheme']}://{leader}{target}"
+    raise HTTPException(307, f"The leader is at {leader}.", {"Location": location})
 
 
-async def _caller(request: Request) -> Caller:
-    expected = f"Bearer {request.app.state.seat.settings.operator_token}"
-    if not hmac.compare_digest(request.headers.get("Authorization", "").encode(), expected.encode()):
-        raise UnauthenticatedError("Send a known token as `Authorization: Bearer TOKEN`.")
-    return Caller("operator")
+class GuardedRoute(APIRoute):
+    """For the operator and the tenants. FastAPI would read a body of any size before it ran a dependency."""
+
+    for_tenants: ClassVar[bool] = True
+    largest_body_bytes: ClassVar[int] = LARGEST_BODY_BYTES
+
+    def get_route_handler(self) -> Handler:
+        handle = super().get_route_handler()
+
+        async def guarded(request: Request) -> Response:
+            visit = request.scope["visit"] = await admit(request)
+            if visit.tenant and not self.for_tenants:
+                raise ForbiddenError("Only the operator may do this.")
+            with visit.desk.serving(visit.tenant) if visit.tenant else contextlib.nullcontext():
+                if request.method in ("PUT", "POST"):
+                    request = _with_json(request, await _read_body(request, self.largest_body_bytes))
+                return await handle(request)
+
+        return guarded
 
 
-InOffice = Annotated[Office, Depends(_office)]
-Asking = Annotated[Caller, Depends(_caller)]
+class SubmissionRoute(GuardedRoute):
+    largest_body_bytes = LARGEST_DEPLOYMENT_BYTES
+
+
+class OperatorRoute(GuardedRoute):
+    for_tenants = False
+
+
+async def _read_body(request: Request, largest_bytes: int) -> bytes:
+    too_large = HTTPException(413, f"The body may have {largest_bytes >> 20} MiB at most.")
+    if int(request.headers.get("Content-Length", 0)) > largest_bytes:
+        raise too_large
+    body = bytearray()
+    try:
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            async for chunk in request.stream():
+                body += chunk
+                if len(body) > largest_bytes:
+                    raise too_large
+    except (TimeoutError, ClientDisconnect):
+        raise HTTPException(408, f"The whole body must arrive within {BODY_TIMEOUT_S:.0f} s.") from None
+    return bytes(body)
+
+
+def _with_json(request: Request, body: bytes) -> Request:
+    """Every body is JSON, whatever it is called: `curl -d` calls it a form."""
+
+    async def receive() -> Message:
+        return {"type": "http.request", "body": body}
+
+    headers = [(b"content-type", b"application/json"), *request.scope["headers"]]
+    return Request({**request.scope, "headers": headers}, receive)

@@ -1,57 +1,34 @@
-"""The application, and the one place where errors become statuses."""
+"""Puts the application together, and serves it."""
 
 import contextlib
-import http
+import functools
 from collections.abc import Iterator
-from typing import Any
 
 import uvicorn
-from fastapi import FastAPI, Request
-from fastapi.exceptions import RequestValidationError
-from fastapi.responses import JSONResponse, Response
+from fastapi import FastAPI
 
-from tasuki import errors
-from tasuki.control.http import contract
-from tasuki.control.http.access import ElsewhereError, UnauthenticatedError
+from tasuki.control.http import openapi, problems
+from tasuki.control.http.connections import BoundedConnection
+from tasuki.control.http.desk import Desk
+from tasuki.control.http.metrics import Timed
+from tasuki.control.http.routes import ROUTERS
 from tasuki.control.office import Seat
-
-_STATUSES = {
-    errors.InputError: 422,
-    UnauthenticatedError: 401,
-    errors.ForbiddenError: 403,
-    errors.NotFoundError: 404,
-    errors.ConflictError: 412,
-}
-
-
-def problem(status: int, detail: str, **extra: Any) -> JSONResponse:
-    document = {
-        "type": "about:blank",
-        "title": http.HTTPStatus(status).phrase,
-        "status": status,
-        "detail": detail,
-    }
-    return JSONResponse(document | extra, status, media_type="application/problem+json")
-
-
-async def _on_error(request: Request, error: Exception) -> Response:
-    if isinstance(error, ElsewhereError):
-        return Response(status_code=307, headers={"Location": str(request.url.replace(netloc=error.address))})
-    if isinstance(error, contract.RefusedError):
-        return problem(409, str(error), reasons=error.reasons)
-    if isinstance(error, RequestValidationError):
-        return problem(422, str(error.errors()))
-    return problem(
-        next((status for kind, status in _STATUSES.items() if isinstance(error, kind)), 503), str(error)
-    )
 
 
 def create_app(seat: Seat) -> FastAPI:
-    app = FastAPI(title="Tasuki", docs_url=None, redoc_url=None)
-    app.state.seat = seat
-    app.add_exception_handler(errors.TasukiError, _on_error)
-    app.add_exception_handler(RequestValidationError, _on_error)
-    app.include_router(contract.router)
+    # FastAPI's own documentation pages load their scripts from outside.
+    app = FastAPI(
+        docs_url=None,
+        redoc_url=None,
+        redirect_slashes=False,
+        generate_unique_id_function=lambda route: route.name,
+    )
+    app.state.desk = desk = Desk(seat)
+    app.openapi = functools.cache(lambda: openapi.describe(app))  # type: ignore[method-assign]
+    app.add_middleware(Timed, metrics=desk.metrics)
+    problems.install(app)
+    for router in ROUTERS:
+        app.include_router(router)
     return app
 
 
@@ -69,9 +46,13 @@ async def serve(seat: Seat) -> None:
         create_app(seat),
         host=address.host,
         port=address.port,
+        http=BoundedConnection,
+        ws="none",
+        lifespan="off",
+        proxy_headers=False,
+        server_header=False,
         access_log=False,
         log_config=None,
-        lifespan="off",
         ssl_certfile=tls.certificate if tls else None,
         ssl_keyfile=tls.key if tls else None,
     )

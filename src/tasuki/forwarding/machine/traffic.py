@@ -3,10 +3,10 @@
 from array import array
 from collections import Counter, defaultdict
 from dataclasses import dataclass
-from itertools import accumulate
 
 from tasuki.fabric import Port
 from tasuki.forwarding.entries import Deliver, Export, Import, Ingress, Run
+from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.messages import Message
@@ -29,7 +29,6 @@ MOST_HELD_BYTES = 256 << 20
 _OWN = TAGS
 # The link by which held packets come back into the loop.
 _RELEASED = 0
-_HASHES = 1 << 32
 
 
 @dataclass(frozen=True, slots=True)
@@ -192,11 +191,9 @@ class Traffic:
         return {way: self._exit(vertex, way) for way in vertex.entry.ways}
 
     def _ingress_rule(self, vertex: Vertex, ingress: Ingress) -> IngressRule:
-        total = sum(ingress.shares) or 1
-        bounds = (round(_HASHES * share / total) for share in accumulate(ingress.shares[:-1]))
         return IngressRule(
             vertex.tag,
-            tuple(bound for bound in bounds if bound < _HASHES),
+            share_bounds(ingress.shares),
             self._exits(vertex),
             vertex.generation.routes.tenant_mtu_bytes,
             too_big=_OWN + vertex.tag,

@@ -1,0 +1,91 @@
+"""The cluster as a whole: who leads, what has happened, and who may ask."""
+
+from typing import Annotated
+
+from pydantic import Field
+
+from tasuki.api.base import Document, Input, Reason
+from tasuki.api.fabric import SwitchState
+
+Vni = Annotated[int, Field(ge=0, lt=1 << 24)]
+
+
+class Controller(Document):
+    name: str
+    alive: bool
+    nodes: int
+
+
+class Cluster(Document):
+    fabric: str
+    budget_bytes: int
+    leader: str
+    epoch: int
+    now_s: float
+    orchestrators: dict[str, str]
+    controllers: tuple[Controller, ...]
+    frozen: str | None
+    """Why nothing may change, if the store has fallen behind the switches."""
+    switches: dict[SwitchState, int]
+    endpoints_down: tuple[str, ...]
+
+
+class Event(Document):
+    """A line of the timeline. With an `author` it is also a line of the audit trail."""
+
+    serial: int
+    at_s: float
+    kind: str
+    message: str
+    deployment: str | None
+    version: int | None
+    switches: tuple[str, ...]
+    author: str | None
+
+
+class Drops(Document):
+    """Packets dropped for one reason. Those of no deployment, such as an unknown VNI's, have no name."""
+
+    deployment: str | None
+    tenant: str | None
+    reason: str
+    packets: int
+
+
+class Refusal(Document):
+    at_s: float
+    deployment: str
+    author: str
+    reasons: tuple[Reason, ...]
+
+
+class VniRange(Input):
+    first: Vni
+    last: Vni
+
+
+class TenantRequest(Input):
+    vnis: list[VniRange] = Field(min_length=1, max_length=64)
+    endpoints: list[str] | None = None
+    """Where its ports may be. Null allows all."""
+    most_deployments: int = Field(default=16, ge=0, le=10_000)
+
+
+class Tenant(Document):
+    name: str
+    vnis: tuple[VniRange, ...]
+    endpoints: tuple[str, ...] | None
+    most_deployments: int
+    deployments: int
+
+
+class NewTenant(Tenant):
+    token: str
+    """Shown this once. Only its hash is kept."""
+
+
+class Caller(Document):
+    """Whom a token belongs to. The operator is no tenant."""
+
+    name: str
+    tenant: Tenant | None

@@ -1,0 +1,131 @@
+"""Deployments: what is asked for, how far it has come, and what a change would do."""
+
+from typing import Any, Literal
+
+from pydantic import Field
+
+from tasuki.api.base import Document, Input, Reason
+
+
+class Port(Input):
+    """A port of the program, attached to an endpoint."""
+
+    port: int = Field(ge=0, le=510)
+    endpoint: str
+    vni: int = Field(ge=0, lt=1 << 24)
+    deliver_to: str | None = None
+    """The UDP address, as HOST:PORT, that gets what leaves by this port."""
+
+
+class Demand(Input):
+    """The load expected between two ports. Capacity is reserved for it."""
+
+    from_port: int = Field(alias="from")
+    to_port: int = Field(alias="to")
+    pps: float = Field(ge=0, le=1e12)
+    packet_bytes: int = Field(ge=1, lt=1 << 31)
+
+
+class DeploymentRequest(Input):
+    """A whole version: program, entries and ports."""
+
+    name: str | None = None
+    program: dict[str, Any]
+    """What p4c-bm2-ss wrote, for v1model."""
+    entries: dict[str, Any] | None = None
+    """The P4 tutorials' runtime file: `{"table_entries": [...]}`."""
+    ports: list[Port] = Field(min_length=1)
+    demand: list[Demand] = Field(default_factory=list)
+    max_hops: int | None = Field(default=None, ge=1)
+    copies: int = Field(default=2, ge=1)
+
+
+class Acknowledgement(Document):
+    """The version is durable, and will be rolled out."""
+
+    version: int
+    metadata_bytes: int
+
+
+class Deployment(Document):
+    """A deployment now. Counts are totals since its first version."""
+
+    name: str
+    tenant: str | None
+    state: Literal["live", "rolling_out", "paused"]
+    version: int
+    """The latest that was acknowledged."""
+    live_version: int | None
+    """No packet that enters from now on gets an older version."""
+    waiting_for: str | None
+    acknowledged_s: float
+    metadata_bytes: int
+    tenant_mtu_bytes: int
+    segments: int
+    hosts: tuple[str, ...]
+    entered: int
+    delivered: int
+    drops: dict[str, int]
+    register_losses: int
+    """How often a failure may have cost register writes."""
+    stranded: tuple[Reason, ...]
+    """One for each pair of ports that has no path at present."""
+    warnings: tuple[Reason, ...]
+
+
+class Version(Document):
+    """An acknowledged version. One that was overtaken before it went live has no `live_s`."""
+
+    number: int
+    author: str
+    metadata_bytes: int
+    acknowledged_s: float
+    live_s: float | None
+
+
+class Route(Document):
+    """Segment i runs at `path[runs[i]]`. A backup has share 0."""
+
+    from_port: int = Field(alias="from")
+    to_port: int = Field(alias="to")
+    share: float
+    path: tuple[str, ...]
+    runs: tuple[int, ...]
+
+
+class Routes(Document):
+    """The routes that packets take now. Before the first flip there are none."""
+
+    version: int | None
+    generation: int | None
+    detoured: bool
+    ports: tuple[Port, ...]
+    routes: tuple[Route, ...]
+
+
+class Footprint(Document):
+    """What a version costs its packets and the fabric."""
+
+    metadata_bytes: int
+    tenant_mtu_bytes: int
+    segments: int
+    hosts: tuple[str, ...]
+
+
+class Plan(Document):
+    """What submitting a deployment would do. With `reasons` it would be refused, and has no `after`."""
+
+    name: str
+    base_version: int
+    """The version that this was planned against: 0 for a new deployment."""
+    budget_bytes: int
+    before: Footprint | None
+    after: Footprint | None = None
+    switches_to_drain: tuple[str, ...] = ()
+    detoured: tuple[str, ...] = ()
+    """The deployments whose traffic would detour, of those that the caller may see."""
+    waves: int = 0
+    expected_s: float = 0.0
+    """From the acknowledgement until it is live, if nothing else is rolling out."""
+    warnings: tuple[Reason, ...] = ()
+    reasons: tuple[Reason, ...] = ()

@@ -1,0 +1,145 @@
+"""Switches, endpoints and links, and taking switches out for maintenance."""
+
+from typing import Literal
+
+from pydantic import Field
+
+from tasuki.api.base import Document, Input, Reason
+
+SwitchState = Literal["in_service", "draining", "reprogramming", "drained", "down"]
+Resource = Literal["stages", "table_slots", "sram_blocks", "tcam_blocks", "registers", "route_entries"]
+
+
+class SwitchModel(Document):
+    """The limits of one kind of switch."""
+
+    stages: int
+    tables_per_stage: int
+    sram_blocks_per_stage: int
+    tcam_blocks_per_stage: int
+    registers_per_stage: int
+    route_entries: int
+    reprogram_ms: int
+
+
+class FabricSwitch(Document):
+    name: str
+    model: str
+    domain: str
+
+
+class FabricEndpoint(Document):
+    name: str
+    switches: tuple[str, ...]
+
+
+class Link(Document):
+    a: str
+    b: str
+    mbps: float
+
+
+class Fabric(Document):
+    """The topology, in the form of a fabric file."""
+
+    name: str
+    metadata_budget_bytes: int
+    mtu_bytes: int
+    models: dict[str, SwitchModel]
+    switches: tuple[FabricSwitch, ...]
+    links: tuple[Link, ...]
+    endpoints: tuple[FabricEndpoint, ...]
+
+
+class Endpoint(Document):
+    """A rack of hosts, which send their VXLAN to `vxlan`."""
+
+    name: str
+    state: Literal["up", "down"]
+    vxlan: str
+    switches: tuple[str, ...]
+
+
+class Use(Document):
+    used: int
+    limit: int
+
+
+class Switch(Document):
+    """A switch, with the use that it last reported, summed over its stages."""
+
+    name: str
+    model: str
+    domain: str
+    state: SwitchState
+    p4runtime: str
+    device_id: int
+    reprogram_count: int
+    """Since the switch last started."""
+    resources: dict[Resource, Use]
+    deployments: tuple[str, ...]
+    """Those with a segment here, in the version that serves or the one that is to."""
+    blocked: tuple[Reason, ...]
+    """Why it cannot be drained, if it is wanted."""
+
+
+class SwitchDetail(Switch):
+    stages: tuple[dict[Resource, Use], ...]
+
+
+class MaintenanceRequest(Input):
+    switches: list[str]
+    allow_drops: bool = False
+    """Drain even a switch that some flows cannot do without. Their drops are counted."""
+
+
+class BlockedSwitch(Document):
+    switch: str
+    reasons: tuple[Reason, ...]
+
+
+class Maintenance(Document):
+    """A switch in `drained` may be powered off at once. Blocked ones are tried again and again."""
+
+    name: str
+    state: Literal["draining", "ready", "blocked"]
+    switches: tuple[str, ...]
+    allow_drops: bool
+    created_s: float
+    drained: tuple[str, ...]
+    blocked: tuple[BlockedSwitch, ...]
+
+
+class MaintenancePlan(Document):
+    """What a maintenance would come to. All but the first two keys name deployments."""
+
+    drained: tuple[str, ...]
+    blocked: tuple[BlockedSwitch, ...]
+    moved: tuple[str, ...]
+    """Those whose copies would first be rebuilt on other switches."""
+    detoured: tuple[str, ...]
+    stuck: dict[str, tuple[Reason, ...]]
+    """Those for whose copies there is no room elsewhere, and why."""
+    stranded: dict[str, tuple[Reason, ...]]
+    """Those that would have pairs of ports with no path."""
+
+
+class CaptureRequest(Input):
+    """Both directions of the link between two nodes, until either limit is reached."""
+
+    node: str
+    neighbour: str
+    duration_s: float = Field(default=2.0, gt=0, le=60)
+    most_packets: int = Field(default=1000, ge=1, le=50_000)
+
+
+class CapturedPacket(Document):
+    """`data` is in hex: the tag, `carried_bytes` of values, and the tenant's frame."""
+
+    time_s: float
+    sender: str
+    receiver: str
+    data: str
+    deployment: str | None = None
+    version: int | None = None
+    carried_bytes: int = 0

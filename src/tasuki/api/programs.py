@@ -1,0 +1,156 @@
+"""Inside a deployment: its segments, its tables and state, and one packet's way through them."""
+
+from pydantic import Field
+
+from tasuki.api.base import HEX_PATTERN, Document, Input
+
+LONGEST_FRAME_BYTES = 65535
+
+
+class CarriedValue(Document):
+    """A value that crosses a cut, with the tables on either side."""
+
+    name: str
+    bits: int
+    """Some of these may ride in the packet's own headers, and cost nothing."""
+    writers: tuple[str, ...]
+    readers: tuple[str, ...]
+
+
+class Host(Document):
+    """A switch with a copy of a segment."""
+
+    switch: str
+    loaded: bool
+    in_service: bool
+
+
+class Segment(Document):
+    """The part of a program that runs in one visit to one switch, and what it hands to the next."""
+
+    index: int
+    tables: tuple[str, ...]
+    registers: tuple[str, ...]
+    sram_blocks: int
+    tcam_blocks: int
+    hosts: tuple[Host, ...]
+    carried: tuple[CarriedValue, ...]
+    carried_bytes: int
+
+
+class Saving(Document):
+    """A value to stop carrying. Each saving counts on those before it, and on the cuts staying put."""
+
+    value: CarriedValue
+    cuts: tuple[int, ...]
+    """The segments behind which it crosses."""
+    metadata_bytes_after: int
+    advice: str
+
+
+class Explanation(Document):
+    """How the latest version is cut. `metadata_bytes` is the tag and the widest cut."""
+
+    name: str
+    version: int
+    budget_bytes: int
+    tag_bytes: int
+    metadata_bytes: int
+    lower_bound_bytes: int
+    bound_model: str
+    """The model in which no split adds fewer than `lower_bound_bytes`."""
+    segments: tuple[Segment, ...]
+    savings: tuple[Saving, ...]
+
+
+class GraphTable(Document):
+    """A table of the source. One that is cheaper to repeat than to carry is in several segments."""
+
+    name: str
+    segments: tuple[int, ...]
+    sram_blocks: int
+    tcam_blocks: int
+
+
+class GraphEdge(Document):
+    """`reader` depends on `writer`. A cut between them must carry these values."""
+
+    writer: str
+    reader: str
+    bits: int
+    values: tuple[str, ...]
+
+
+class Graph(Document):
+    """The latest version's tables, and what flows between them."""
+
+    name: str
+    version: int
+    carried_bytes: tuple[int, ...]
+    """What each segment hands to the next."""
+    tables: tuple[GraphTable, ...]
+    edges: tuple[GraphEdge, ...]
+
+
+class CounterCell(Document):
+    index: int
+    packets: int
+    size_bytes: int = Field(alias="bytes")
+
+
+class Counters(Document):
+    """The cells that have counted, by the array's name in the source, over all copies and versions."""
+
+    arrays: dict[str, tuple[CounterCell, ...]]
+    unreachable: tuple[str, ...]
+    """Switches that could not be asked. What they counted since they last reported is missing."""
+
+
+class Register(Document):
+    """A register array as its owner has it. Cells that hold 0 are left out."""
+
+    name: str
+    width_bits: int
+    size: int
+    owner: str | None
+    cells: dict[int, int]
+
+
+class TraceRequest(Input):
+    port: int = Field(ge=0, le=510)
+    frame: str = Field(pattern=HEX_PATTERN, min_length=28, max_length=2 * LONGEST_FRAME_BYTES)
+    """An Ethernet frame, in hex."""
+
+
+class Lookup(Document):
+    """A table of the source that ran."""
+
+    table: str
+    hit: bool
+    key: dict[str, int]
+    action: str | None
+    arguments: dict[str, int]
+
+
+class Hop(Document):
+    """One visit to a node. `carried` is the header with which the packet leaves, in hex."""
+
+    node: str
+    tag: int | None
+    """The tag with which the packet arrives. It has none at its first endpoint."""
+    segment: int | None = None
+    lookups: tuple[Lookup, ...] = ()
+    carried: str = ""
+    values: dict[str, int | None] = Field(default_factory=dict)
+    """What the segment hands on, by name. A value that no field of the source holds is null."""
+
+
+class Trace(Document):
+    """What would become of a packet that entered now. It ends at `out_port`, or as a `drop`."""
+
+    version: int
+    generation: int
+    hops: tuple[Hop, ...]
+    out_port: int | None = None
+    frame: str | None = None
+    drop: str | None = None

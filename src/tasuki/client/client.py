@@ -1,0 +1,237 @@
+"""One method for each request of the API. Errors are those of `tasuki.errors`, and `api.RefusedError`."""
+
+import time
+import uuid
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Self, TypeVar
+from urllib.parse import quote
+
+import pydantic
+
+from tasuki import api
+from tasuki.client.transport import Request, Transport
+from tasuki.errors import NotFoundError, UnavailableError
+
+READ_TIMEOUT_S = 5.0
+SOLVE_TIMEOUT_S = 180.0
+PATIENCE_S = 15.0
+"""For how long to try again: longer than it takes to elect a new leader."""
+POLL_S = 0.05
+
+Answer = TypeVar("Answer")
+
+
+class _ClusterFile(pydantic.BaseModel):
+    api: list[str]
+    token: str
+    authority: Path | None = None
+
+
+class Client:
+    """`urls` are all that may be given the token. For https, `authority` is whom to trust."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        *,
+        authority: Path | None = None,
+        patience_s: float = PATIENCE_S,
+    ) -> None:
+        self._transport = Transport(urls, token, authority, patience_s)
+
+    @classmethod
+    def from_state(cls, folder: Path, *, token: str | None = None) -> Self:
+        """For the cluster that is up in a state folder: as the operator, unless another token is given."""
+        try:
+            cluster = _ClusterFile.model_validate_json((folder / "cluster.json").read_bytes())
+        except (FileNotFoundError, pydantic.ValidationError):
+            raise NotFoundError(f"No cluster is up in {folder}. Start one with `tasuki up`.") from None
+        return cls(cluster.api, token or cluster.token, authority=cluster.authority)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._transport.close()
+
+    def apply(
+        self, name: str, body: bytes, *, base_version: int | None = None, idempotency_key: str | None = None
+    ) -> api.Acknowledgement:
+        """`body` is an `api.DeploymentRequest` as JSON, such as `read_deployment` gives."""
+        key, query = idempotency_key or uuid.uuid4().hex, {"base_version": base_version}
+        return self._ask(
+            api.Acknowledgement, Request("PUT", _path("deployments", name), SOLVE_TIMEOUT_S, body, query, key)
+        )
+
+    def restore(self, name: str, version: int, *, base_version: int | None = None) -> api.Acknowledgement:
+        path, query = (
+            _path("deployments", name, "versions", str(version), "restore"),
+            {"base_version": base_version},
+        )
+        return self._ask(
+            api.Acknowledgement, Request("POST", path, SOLVE_TIMEOUT_S, None, query, uuid.uuid4().hex)
+        )
+
+    def plan(self, name: str, body: bytes) -> api.Plan:
+        return self._ask(api.Plan, Request("POST", _path("deployments", name, "plan"), SOLVE_TIMEOUT_S, body))
+
+    def wait_until_live(
+        self,
+        name: str,
+        version: int,
+        *,
+        timeout_s: float = 300.0,
+        on_progress: Callable[[api.Deployment], object] = lambda _: None,
+    ) -> api.Deployment:
+        """Until this version, or a later one, is live."""
+        deadline_s = time.monotonic() + timeout_s
+        while ((deployment := self.deployment(name)).live_version or 0) < version:
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(
+                    f"Version {version} of {name} is acknowledged, but after {timeout_s:.0f} s it still "
+                    f"waits for {deployment.waiting_for}. The rollout goes on."
+                )
+            on_progress(deployment)
+            time.sleep(POLL_S)
+        return deployment
+
+    def deployment(self, name: str) -> api.Deployment:
+        return self._get(api.Deployment, "deployments", name)
+
+    def deployments(self) -> list[api.Deployment]:
+        return self._get(list[api.Deployment], "deployments")
+
+    def delete(self, name: str) -> None:
+        self._do("DELETE", "deployments", name)
+
+    def pause(self, name: str) -> None:
+        self._do("POST", "deployments", name, "pause")
+
+    def resume(self, name: str) -> None:
+        self._do("POST", "deployments", name, "resume")
+
+    def versions(self, name: str) -> list[api.Version]:
+        return self._get(list[api.Version], "deployments", name, "versions")
+
+    def routes(self, name: str) -> api.Routes:
+        return self._get(api.Routes, "deployments", name, "routes")
+
+    def explain(self, name: str) -> api.Explanation:
+        return self._get(api.Explanation, "deployments", name, "explanation")
+
+    def graph(self, name: str) -> api.Graph:
+        return self._get(api.Graph, "deployments", name, "graph", timeout_s=SOLVE_TIMEOUT_S)
+
+    def counters(self, name: str) -> api.Counters:
+        return self._get(api.Counters, "deployments", name, "counters", timeout_s=SOLVE_TIMEOUT_S)
+
+    def registers(self, name: str) -> list[api.Register]:
+        return self._get(list[api.Register], "deployments", name, "registers", timeout_s=SOLVE_TIMEOUT_S)
+
+    def trace(self, name: str, packet: api.TraceRequest) -> api.Trace:
+        return self._tell(api.Trace, "POST", packet, "deployments", name, "trace")
+
+    def drain(self, name: str, wanted: api.MaintenanceRequest) -> api.Maintenance:
+        return self._tell(api.Maintenance, "PUT", wanted, "maintenance", name)
+
+    def plan_drain(self, name: str, wanted: api.MaintenanceRequest) -> api.MaintenancePlan:
+        return self._tell(api.MaintenancePlan, "POST", wanted, "maintenance", name, "plan")
+
+    def wait_until_drained(
+        self,
+        name: str,
+        *,
+        timeout_s: float = 600.0,
+        on_progress: Callable[[api.Maintenance], object] = lambda _: None,
+    ) -> api.Maintenance:
+        """Until it is ready, or blocked."""
+        deadline_s = time.monotonic() + timeout_s
+        while (maintenance := self.maintenance(name)).state == "draining":
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(f"After {timeout_s:.0f} s, {name} is still draining. It goes on.")
+            on_progress(maintenance)
+            time.sleep(POLL_S)
+        return maintenance
+
+    def undrain(self, name: str) -> None:
+        self._do("DELETE", "maintenance", name)
+
+    def maintenance(self, name: str) -> api.Maintenance:
+        return self._get(api.Maintenance, "maintenance", name)
+
+    def all_maintenance(self) -> list[api.Maintenance]:
+        return self._get(list[api.Maintenance], "maintenance")
+
+    def fabric(self) -> api.Fabric:
+        return self._get(api.Fabric, "fabric")
+
+    def switch(self, name: str) -> api.SwitchDetail:
+        return self._get(api.SwitchDetail, "switches", name)
+
+    def switches(self) -> list[api.Switch]:
+        return self._get(list[api.Switch], "switches")
+
+    def endpoint(self, name: str) -> api.Endpoint:
+        return self._get(api.Endpoint, "endpoints", name)
+
+    def endpoints(self) -> list[api.Endpoint]:
+        return self._get(list[api.Endpoint], "endpoints")
+
+    def capture(self, wanted: api.CaptureRequest) -> list[api.CapturedPacket]:
+        return self._tell(list[api.CapturedPacket], "POST", wanted, "captures")
+
+    def cluster(self) -> api.Cluster:
+        return self._get(api.Cluster, "cluster")
+
+    def caller(self) -> api.Caller:
+        return self._get(api.Caller, "caller")
+
+    def events(
+        self, *, deployment: str | None = None, after: int = 0, limit: int = 200, audited: bool = False
+    ) -> list[api.Event]:
+        query: Mapping[str, str | int | None] = {
+            "deployment": deployment,
+            "after": after,
+            "limit": limit,
+            "audited": audited,
+        }
+        return self._ask(list[api.Event], Request("GET", _path("events"), READ_TIMEOUT_S, query=query))
+
+    def drops(self) -> list[api.Drops]:
+        return self._get(list[api.Drops], "drops")
+
+    def refusals(self) -> list[api.Refusal]:
+        return self._get(list[api.Refusal], "refusals")
+
+    def metrics(self) -> str:
+        return self._transport.send(Request("GET", "/metrics", READ_TIMEOUT_S)).decode()
+
+    def tenants(self) -> list[api.Tenant]:
+        return self._get(list[api.Tenant], "tenants")
+
+    def put_tenant(self, name: str, wanted: api.TenantRequest) -> api.NewTenant:
+        return self._tell(api.NewTenant, "PUT", wanted, "tenants", name)
+
+    def remove_tenant(self, name: str) -> None:
+        self._do("DELETE", "tenants", name)
+
+    def _get(self, kind: type[Answer], *parts: str, timeout_s: float = READ_TIMEOUT_S) -> Answer:
+        return self._ask(kind, Request("GET", _path(*parts), timeout_s))
+
+    def _do(self, method: str, *parts: str) -> None:
+        self._transport.send(Request(method, _path(*parts), SOLVE_TIMEOUT_S))
+
+    def _tell(self, kind: type[Answer], method: str, body: api.Document, *parts: str) -> Answer:
+        return self._ask(
+            kind, Request(method, _path(*parts), SOLVE_TIMEOUT_S, body.model_dump_json().encode())
+        )
+
+    def _ask(self, kind: type[Answer], request: Request) -> Answer:
+        return pydantic.TypeAdapter(kind).validate_json(self._transport.send(request))
+
+
+def _path(*parts: str) -> str:
+    """Dots are quoted too, so that no name can step out of its folder."""
+    return "/v1/" + "/".join(quote(part, safe="").replace(".", "%2E") for part in parts)

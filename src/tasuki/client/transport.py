@@ -1,0 +1,134 @@
+"""Gets one definite answer from whichever orchestrator leads.
+
+Every request of the API is safe to repeat, so one whose outcome is unknown is sent again as it was.
+"""
+
+import itertools
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import httpx
+import pydantic
+
+from tasuki import api, errors
+
+CONNECT_TIMEOUT_S = 2.0
+RETRY_AFTER_S = 0.2
+
+_ERRORS: Mapping[int, type[errors.TasukiError]] = {
+    401: errors.ForbiddenError,
+    403: errors.ForbiddenError,
+    404: errors.NotFoundError,
+    412: errors.ConflictError,
+    429: errors.QuotaError,
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    method: str
+    path: str
+    timeout_s: float
+    body: bytes | None = None
+    query: Mapping[str, str | int | None] | None = None
+    idempotency_key: str | None = None
+
+
+class Transport:
+    def __init__(self, urls: Sequence[str], token: str, authority: Path | None, patience_s: float) -> None:
+        self._origins = [_origin(url) for url in urls]
+        self._leader = self._origins[0]
+        self._patience_s = patience_s
+        if not (token.isascii() and token.isprintable() and token.strip()):
+            raise errors.InputError("That is no token: one is a word of plain letters and digits.")
+        # Loading the system's authorities takes longer than most requests do.
+        secure = any(origin.scheme == "https" for origin in self._origins)
+        context = (
+            ssl.create_default_context(cafile=authority)
+            if secure
+            else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        )
+        headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
+        self._http = httpx.Client(headers=headers, verify=context, trust_env=False)
+
+    def close(self) -> None:
+        self._http.close()
+
+    def send(self, request: Request) -> bytes:
+        """The body of a success. Any other definite answer is raised, as the error that the server had."""
+        others, deadline_s, maybe_done = itertools.cycle(self._origins), None, False
+        while True:
+            try:
+                response = self._attempt(request)
+            except httpx.TransportError as error:
+                maybe_done |= not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+                trouble = f"{self._leader} did not answer: {error or 'timed out'}."
+            else:
+                deleted_already = maybe_done and (request.method, response.status_code) == ("DELETE", 404)
+                if response.is_success or deleted_already:
+                    return response.content
+                if not _may_pass(response):
+                    raise _error(response)
+                maybe_done |= response.is_server_error
+                trouble = str(_error(response))
+            deadline_s = deadline_s or time.monotonic() + self._patience_s
+            if time.monotonic() >= deadline_s:
+                doubt = (
+                    " The request may yet have taken effect."
+                    if maybe_done and request.method != "GET"
+                    else ""
+                )
+                raise errors.UnavailableError(trouble + doubt)
+            time.sleep(RETRY_AFTER_S)
+            self._leader = next(others)
+
+    def _attempt(self, request: Request) -> httpx.Response:
+        query = {key: value for key, value in (request.query or {}).items() if value is not None}
+        for _ in range(len(self._origins) + 1):
+            response = self._http.request(
+                request.method,
+                f"{self._leader}{request.path}",
+                content=request.body,
+                params=query,
+                headers={"Idempotency-Key": request.idempotency_key} if request.idempotency_key else {},
+                timeout=httpx.Timeout(request.timeout_s, connect=CONNECT_TIMEOUT_S),
+            )
+            if response.status_code != httpx.codes.TEMPORARY_REDIRECT:
+                break
+            self._follow(_origin(response.headers.get("Location", "")))
+        return response
+
+    def _follow(self, origin: httpx.URL) -> None:
+        if origin not in self._origins:
+            raise errors.ForbiddenError(
+                f"{self._leader} says that the leader is at {origin}. That is not among the addresses that "
+                "were given for the cluster, so it gets no token. Add it, if you trust it."
+            )
+        self._leader = origin
+
+
+def _origin(url: str) -> httpx.URL:
+    try:
+        parsed = httpx.URL(url)
+    except httpx.InvalidURL:
+        parsed = httpx.URL()
+    if parsed.scheme not in ("http", "https") or not parsed.host:
+        raise errors.InputError(f"{url!r} is no address of an API. One looks like http://127.0.0.1:7400.")
+    return httpx.URL(scheme=parsed.scheme, host=parsed.host, port=parsed.port)
+
+
+def _may_pass(response: httpx.Response) -> bool:
+    return response.is_server_error or response.is_redirect or "Retry-After" in response.headers
+
+
+def _error(response: httpx.Response) -> errors.TasukiError:
+    try:
+        problem = api.Problem.model_validate_json(response.content)
+    except pydantic.ValidationError:
+        return errors.TasukiError(f"{response.url} answered {response.status_code}, and is not Tasuki's API.")
+    if problem.reasons:
+        return api.RefusedError(problem.detail, problem.reasons)
+    return _ERRORS.get(problem.status, errors.InputError)(problem.detail)

@@ -1,0 +1,56 @@
+"""Bounds on what anyone can make the server hold, with or without a token."""
+
+import asyncio
+
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+
+from tasuki.control.http.access import LARGEST_DEPLOYMENT_BYTES
+
+LARGEST_HEAD_BYTES = 64 << 10
+HEAD_TIMEOUT_S = 15.0
+
+
+class BoundedConnection(HttpToolsProtocol):
+    """Uvicorn would collect headers without end, wait for them for ever, and skip any body that is left.
+
+    A body that was answered unread is still skipped up to a bound, so that its sender hears the answer.
+    """
+
+    _deadline: asyncio.TimerHandle | None = None
+    _allowance_bytes = LARGEST_HEAD_BYTES
+
+    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+        super().connection_made(transport)
+        self._expect_a_request()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._cancel_deadline()
+        super().connection_lost(exc)
+
+    def data_received(self, data: bytes | memoryview) -> None:
+        self._allowance_bytes -= len(data)
+        super().data_received(data)
+        if self._allowance_bytes < 0:
+            self.transport.abort()
+
+    def on_headers_complete(self) -> None:
+        self._cancel_deadline()
+        self._allowance_bytes = 2 * LARGEST_DEPLOYMENT_BYTES
+        super().on_headers_complete()
+
+    def on_message_complete(self) -> None:
+        self._allowance_bytes = LARGEST_HEAD_BYTES
+        super().on_message_complete()
+
+    def on_response_complete(self) -> None:
+        if not self.pipeline:
+            self._expect_a_request()
+        super().on_response_complete()
+
+    def _expect_a_request(self) -> None:
+        self._cancel_deadline()
+        self._deadline = self.loop.call_later(HEAD_TIMEOUT_S, self.transport.close)
+
+    def _cancel_deadline(self) -> None:
+        if self._deadline:
+            self._deadline.cancel()

@@ -1,0 +1,167 @@
+"""Prometheus metrics. Those of the fabric are made from the API's own documents, so the two agree."""
+
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import get_args
+
+import prometheus_client
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+
+from tasuki import api
+
+_SECONDS_BUCKETS = (0.001, 0.005, 0.025, 0.1, 0.5, 1, 2.5, 5, 10, 30)
+_METHODS = ("GET", "PUT", "POST", "DELETE")
+
+_DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
+    "version": ("The latest acknowledged version.", lambda d: d.version),
+    "live_version": ("The oldest version that a new packet can get.", lambda d: d.live_version or 0),
+    "acknowledged_timestamp_seconds": (
+        "When the latest version was acknowledged.",
+        lambda d: d.acknowledged_s,
+    ),
+    "paused": ("Whether the rollout is paused.", lambda d: d.state == "paused"),
+    "metadata_bytes": ("The most that is added to a packet, tag included.", lambda d: d.metadata_bytes),
+    "segments": ("The parts into which the program is split.", lambda d: d.segments),
+    "stranded_pairs": ("Pairs of ports that have no path.", lambda d: len(d.stranded)),
+}
+_DEPLOYMENT_COUNTERS: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
+    "packets_entered": ("Packets that entered the fabric.", lambda d: d.entered),
+    "packets_delivered": ("Packets that left by a port.", lambda d: d.delivered),
+    "register_losses": ("Failures that may have cost register writes.", lambda d: d.register_losses),
+}
+
+
+class RequestMetrics:
+    """What one orchestrator has answered since it started."""
+
+    def __init__(self) -> None:
+        self.registry = prometheus_client.CollectorRegistry()
+        self.requests = prometheus_client.Counter(
+            "tasuki_http_requests",
+            "Requests answered.",
+            ("method", "route", "status"),
+            registry=self.registry,
+        )
+        self.durations = prometheus_client.Histogram(
+            "tasuki_http_request_duration_seconds",
+            "From a request to its answer.",
+            ("method", "route"),
+            registry=self.registry,
+            buckets=_SECONDS_BUCKETS,
+        )
+        self.refusals = prometheus_client.Counter(
+            "tasuki_refusals", "Deployments refused, by the first reason.", ("code",), registry=self.registry
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Timed:
+    """Middleware. Labels come from the route and never from the request, which keeps them few."""
+
+    app: ASGIApp
+    metrics: RequestMetrics
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        started_s, status = time.monotonic(), 500
+
+        async def note_status(message: Message) -> None:
+            nonlocal status
+            status = message.get("status", status)
+            await send(message)
+
+        try:
+            await self.app(scope, receive, note_status)
+        finally:
+            method = scope["method"] if scope["method"] in _METHODS else "other"
+            route = getattr(scope.get("route"), "path", "other")
+            self.metrics.requests.labels(method, route, status).inc()
+            self.metrics.durations.labels(method, route).observe(time.monotonic() - started_s)
+
+
+@dataclass(frozen=True, slots=True)
+class _Ready(Collector):
+    metrics: Iterable[Metric]
+
+    def collect(self) -> Iterable[Metric]:
+        return self.metrics
+
+
+def render(metrics: Iterable[Metric]) -> bytes:
+    return prometheus_client.generate_latest(_Ready(metrics))
+
+
+def of_orchestrator(requests: RequestMetrics, *, leads: bool) -> Iterator[Metric]:
+    yield GaugeMetricFamily("tasuki_leader", "Whether this orchestrator leads.", leads)
+    yield from requests.registry.collect()
+
+
+def of_deployments(
+    deployments: Sequence[api.Deployment], drops: Sequence[api.Drops], budget_bytes: int
+) -> Iterator[Metric]:
+    yield GaugeMetricFamily("tasuki_metadata_budget_bytes", "The most that a packet may gain.", budget_bytes)
+    labels = ("deployment", "tenant")
+    for family, table in (
+        (GaugeMetricFamily, _DEPLOYMENT_GAUGES),
+        (CounterMetricFamily, _DEPLOYMENT_COUNTERS),
+    ):
+        for name, (meaning, value_of) in table.items():
+            metric = family(f"tasuki_deployment_{name}", meaning, labels=labels)
+            for deployment in deployments:
+                metric.add_metric((deployment.name, deployment.tenant or ""), value_of(deployment))
+            yield metric
+    dropped = CounterMetricFamily(
+        "tasuki_deployment_packets_dropped", "Packets dropped, by reason.", labels=(*labels, "reason")
+    )
+    for (name, tenant, reason), packets in _from_zero(deployments, drops).items():
+        dropped.add_metric((name, tenant, reason), packets)
+    yield dropped
+
+
+def _from_zero(
+    deployments: Sequence[api.Deployment], drops: Sequence[api.Drops]
+) -> dict[tuple[str, str, str], int]:
+    """`increase()` misses the first drops of a series that begins with them, so alarming ones begin at 0."""
+    alarming = ("no_path", "link_overload", "switch_failure", "over_budget")
+    zeros = {(d.name, d.tenant or "", reason): 0 for d in deployments for reason in alarming}
+    zeros["", "", "unknown_tag"] = 0
+    return zeros | {(row.deployment or "", row.tenant or "", row.reason): row.packets for row in drops}
+
+
+def of_fabric(
+    cluster: api.Cluster, switches: Sequence[api.Switch], maintenance: Sequence[api.Maintenance]
+) -> Iterator[Metric]:
+    yield GaugeMetricFamily("tasuki_epoch", "Rises with each new leader.", cluster.epoch)
+    yield GaugeMetricFamily("tasuki_frozen", "Whether the store is behind the nodes.", bool(cluster.frozen))
+    yield GaugeMetricFamily("tasuki_endpoints_down", "Endpoints out of reach.", len(cluster.endpoints_down))
+    alive = [(controller.name, controller.alive) for controller in cluster.controllers]
+    yield _gauges("tasuki_controller_up", "Whether a controller follows the leader.", "controller", alive)
+    yield _gauges("tasuki_switches", "Switches, by state.", "state", cluster.switches.items())
+    fullest = [
+        (
+            name,
+            max((use.used / max(1, use.limit) for use in (s.resources[name] for s in switches)), default=0),
+        )
+        for name in get_args(api.Resource)
+    ]
+    yield _gauges(
+        "tasuki_fullest_switch_ratio", "Use over limit, on the fullest switch.", "resource", fullest
+    )
+    used = [(name, sum(s.resources[name].used for s in switches)) for name in get_args(api.Resource)]
+    limits = Counter({name: sum(s.resources[name].limit for s in switches) for name, _ in used})
+    shares = [(name, amount / max(1, limits[name])) for name, amount in used]
+    yield _gauges("tasuki_fabric_use_ratio", "Use over limit, of all switches together.", "resource", shares)
+    blocked = [(each.name, len(each.blocked)) for each in maintenance]
+    yield _gauges(
+        "tasuki_maintenance_blocked_switches", "Switches that cannot be drained.", "maintenance", blocked
+    )
+
+
+def _gauges(name: str, meaning: str, label: str, values: Iterable[tuple[str, float]]) -> Metric:
+    metric = GaugeMetricFamily(name, meaning, labels=(label,))
+    for key, value in values:
+        metric.add_metric((key,), value)
+    return metric

@@ -1,0 +1,24 @@
+"""The requests, by subject. A router's route class says who may make them."""
+
+from tasuki.control.http.routes import (
+    cluster,
+    deployments,
+    fabric,
+    maintenance,
+    programs,
+    submissions,
+    tenants,
+)
+
+ROUTERS = (
+    deployments.router,
+    submissions.router,
+    programs.router,
+    maintenance.router,
+    fabric.router,
+    fabric.operator_router,
+    cluster.router,
+    cluster.operator_router,
+    cluster.open_router,
+    tenants.router,
+)

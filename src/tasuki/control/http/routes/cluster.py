@@ -1,0 +1,118 @@
+"""The cluster's health, history and metrics."""
+
+import asyncio
+import itertools
+from collections import Counter
+from typing import Annotated, get_args
+
+from fastapi import APIRouter, Query, Request, Response
+from fastapi.responses import PlainTextResponse
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric
+
+from tasuki import api
+from tasuki.control import views
+from tasuki.control.http import access, metrics
+from tasuki.control.http.access import GuardedRoute, OperatorRoute, Visit, Visiting
+from tasuki.control.http.desk import Desk
+from tasuki.control.http.routes.deployments import list_deployments
+from tasuki.control.http.routes.fabric import list_switches
+from tasuki.control.http.routes.maintenance import list_maintenance
+from tasuki.errors import UnavailableError
+from tasuki.rollout import KEPT_EVENTS
+
+router = APIRouter(prefix="/v1", tags=["cluster"], route_class=GuardedRoute)
+operator_router = APIRouter(prefix="/v1", tags=["cluster"], route_class=OperatorRoute)
+open_router = APIRouter(tags=["cluster"])
+
+
+@operator_router.get("/cluster")
+async def get_cluster(visit: Visiting) -> api.Cluster:
+    """Who leads, and how many switches are in each state."""
+    situation, leader, fabric = visit.situation, visit.office.leader, visit.situation.fabric
+    states = Counter(views.switch_state(situation, name) for name in fabric.switches)
+    return api.Cluster(
+        fabric=fabric.name,
+        budget_bytes=fabric.metadata_budget_bytes,
+        leader=visit.desk.seat.settings.name,
+        epoch=leader.term.epoch,
+        now_s=situation.now_s,
+        orchestrators={name: str(address) for name, address in visit.directory.orchestrators.items()},
+        controllers=tuple(map(api.Controller.model_validate, leader.fleet.controllers())),
+        frozen=leader.frozen,
+        switches={state: states[state] for state in get_args(api.SwitchState)},
+        endpoints_down=tuple(name for name in fabric.endpoints if not situation.up(name)),
+    )
+
+
+@router.get("/caller")
+async def get_caller(visit: Visiting) -> api.Caller:
+    """Whom the token belongs to, and what it allows."""
+    tenant = views.tenant(visit.state, visit.tenant) if visit.tenant else None
+    return api.Caller(name=visit.caller.name, tenant=tenant)
+
+
+@router.get("/events")
+async def list_events(
+    visit: Visiting,
+    deployment: str | None = None,
+    after: Annotated[int, Query(ge=0, description="Only those with a higher `serial`.")] = 0,
+    limit: Annotated[int, Query(ge=1, le=KEPT_EVENTS, description="Only the latest so many.")] = 200,
+    audited: Annotated[bool, Query(description="Only what someone asked for.")] = False,
+) -> list[api.Event]:
+    """The timeline, oldest first."""
+    name = deployment and visit.full_name(deployment)
+    found = views.events(visit.state, visit.tenant, after=after, name=name, audited=audited)
+    return list(itertools.islice(found, limit))[::-1]
+
+
+@router.get("/drops")
+async def list_drops(visit: Visiting) -> list[api.Drops]:
+    """Dropped packets, by deployment and reason."""
+    return views.drops(visit.state, visit.desk.packet_counts.of(visit.situation), visit.tenant)
+
+
+@router.get("/refusals")
+async def list_refusals(visit: Visiting) -> list[api.Refusal]:
+    """This leader's latest refusals, oldest first. A refusal changes nothing, so none is stored."""
+    return visit.desk.refusals(visit.state, visit.tenant)
+
+
+@open_router.get("/healthz")
+async def check_health() -> dict[str, bool]:
+    """This orchestrator's process is up."""
+    return {"up": True}
+
+
+@open_router.get("/readyz")
+async def check_readiness(request: Request) -> dict[str, bool]:
+    """This orchestrator leads, and has heard from every node."""
+    leader = (await access.leading_office(request)).leader
+    booted = (leader.state.node(name).boot for name in leader.network.fabric.neighbours)
+    if not (leader.has_heard_of_all and all(booted)):
+        raise UnavailableError("Some nodes have not been heard from yet.")
+    return {"ready": True}
+
+
+@open_router.get("/metrics", response_class=PlainTextResponse)
+async def get_metrics(
+    request: Request,
+    local: Annotated[bool, Query(description="Do not redirect: for scraping every orchestrator.")] = False,
+) -> Response:
+    """Prometheus text. A tenant gets its own deployments' series, and no others."""
+    desk: Desk = request.app.state.desk
+    if local and desk.seat.office is None and access.is_operator(request):
+        found = list(metrics.of_orchestrator(desk.metrics, leads=False))
+    else:
+        found = await _leaders_metrics(await access.admit(request))
+    return Response(await asyncio.to_thread(metrics.render, found), media_type=CONTENT_TYPE_PLAIN_0_0_4)
+
+
+async def _leaders_metrics(visit: Visit) -> list[Metric]:
+    budget_bytes = visit.situation.fabric.metadata_budget_bytes
+    found = list(metrics.of_deployments(await list_deployments(visit), await list_drops(visit), budget_bytes))
+    if visit.tenant is None:
+        found += metrics.of_orchestrator(visit.desk.metrics, leads=True)
+        found += metrics.of_fabric(
+            await get_cluster(visit), await list_switches(visit), await list_maintenance(visit)
+        )
+    return found

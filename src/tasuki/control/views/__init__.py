@@ -1,0 +1,36 @@
+"""The planner's state as the API's documents. Nothing here changes anything, or does any I/O.
+
+Where a function takes a `tenant`, it shows nothing of any other. None is the operator.
+"""
+
+from tasuki.control.views.deployments import PacketCounts, deployment, drops, events, routes, tenant, versions
+from tasuki.control.views.explanation import explanation
+from tasuki.control.views.fabric import (
+    endpoint,
+    fabric,
+    maintenance,
+    reasons,
+    switch,
+    switch_state,
+    switches,
+)
+from tasuki.control.views.plans import plan
+
+__all__ = [
+    "PacketCounts",
+    "deployment",
+    "drops",
+    "endpoint",
+    "events",
+    "explanation",
+    "fabric",
+    "maintenance",
+    "plan",
+    "reasons",
+    "routes",
+    "switch",
+    "switch_state",
+    "switches",
+    "tenant",
+    "versions",
+]

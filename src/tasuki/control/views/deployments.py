@@ -1,0 +1,135 @@
+"""Deployments, their counts and their history."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+
+from tasuki import api
+from tasuki.control.views.fabric import reasons
+from tasuki.forwarding import NO_DEPLOYMENT
+from tasuki.rollout import (
+    NOT_DROPS,
+    Deployment,
+    Situation,
+    State,
+    Totals,
+    hosts_of,
+    packet_counts,
+    tenancy,
+    version_key,
+    waiting_for,
+)
+
+COUNTS_LAST_S = 0.25
+
+Counts = Mapping[str, Counter[str]]
+
+
+class PacketCounts:
+    """Adding up every node's tally costs more than the rest of an answer, so many answers share one sum."""
+
+    def __init__(self) -> None:
+        self._counts: Counts = {}
+        self._summed_s = 0.0
+
+    def of(self, situation: Situation) -> Counts:
+        if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
+            self._counts, self._summed_s = packet_counts(situation.state), situation.now_s
+        return self._counts
+
+
+def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: str | None) -> api.Deployment:
+    state = situation.state
+    target, current = state.target(shown), state.current(shown.id)
+    packets = counts.get(shown.id, Counter())
+    return api.Deployment(
+        name=shown.name,
+        tenant=shown.tenant or None,
+        state="paused" if shown.paused else "live" if shown.live_version == shown.version else "rolling_out",
+        version=shown.version,
+        live_version=shown.live_version,
+        waiting_for=waiting_for(situation, shown, naming_others=tenant is None),
+        acknowledged_s=state.versions[version_key(shown.id, shown.version)].acknowledged_s,
+        metadata_bytes=target.chain.metadata_bytes,
+        tenant_mtu_bytes=situation.fabric.mtu_bytes - target.chain.metadata_bytes,
+        segments=len(target.chain.segments),
+        hosts=tuple(hosts_of(situation, shown)),
+        entered=packets["entered"],
+        delivered=packets["delivered"],
+        drops=_dropped(packets),
+        register_losses=state.totals.get(shown.id, Totals()).register_losses,
+        stranded=reasons(current.routing.stranded if current else ()),
+        warnings=reasons((*target.placement.warnings, *shown.stuck)),
+    )
+
+
+def _dropped(packets: Counter[str]) -> dict[str, int]:
+    return {reason: count for reason, count in sorted(packets.items()) if reason not in NOT_DROPS}
+
+
+def drops(state: State, counts: Counts, tenant: str | None) -> list[api.Drops]:
+    owners: list[tuple[str, str | None, str | None]] = [
+        (d.id, d.name, d.tenant or None) for d in tenancy.deployments_of(state, tenant)
+    ]
+    if tenant is None:
+        owners.append((NO_DEPLOYMENT, None, None))
+    return [
+        api.Drops(deployment=name, tenant=owner, reason=reason, packets=packets)
+        for key, name, owner in owners
+        for reason, packets in _dropped(counts.get(key, Counter())).items()
+    ]
+
+
+def versions(state: State, shown: Deployment) -> list[api.Version]:
+    kept = (version for version in state.versions.values() if version.deployment == shown.id)
+    return [api.Version.model_validate(version) for version in sorted(kept, key=lambda v: v.number)]
+
+
+def routes(state: State, shown: Deployment) -> api.Routes:
+    current = state.current(shown.id)
+    release = state.release(current.release) if current else None
+    service = (release or state.target(shown)).chain.service
+    ports = tuple(map(api.Port.model_validate, service.ports))
+    if current is None or release is None:
+        return api.Routes(version=None, generation=None, detoured=False, ports=ports, routes=())
+    now, home = ({r.path for r in each.routes if r.share} for each in (current.routing, release.placement))
+    return api.Routes(
+        version=release.version,
+        generation=current.number,
+        detoured=now != home,
+        ports=ports,
+        routes=tuple(map(api.Route.model_validate, current.routing.routes)),
+    )
+
+
+def events(
+    state: State, tenant: str | None, *, after: int, name: str | None, audited: bool
+) -> Iterator[api.Event]:
+    """The latest first. A tenant sees nothing from before it was added: its name may have been another's."""
+    since_s = state.tenants[tenant].created_s if tenant else 0.0
+    for serial, event in reversed(state.events.items()):
+        if serial <= after or event.at_s < since_s:
+            return
+        subject = event.deployment.rpartition("@")[0] if event.deployment else None
+        visible = tenant is None or tenancy.tenant_of(state, subject or "") == tenant
+        if visible and name in (None, subject) and (event.author or not audited):
+            yield api.Event(
+                serial=serial,
+                at_s=event.at_s,
+                kind=event.kind,
+                message=event.message,
+                deployment=subject,
+                version=event.version,
+                switches=event.switches,
+                author=event.author,
+            )
+
+
+def tenant(state: State, name: str) -> api.Tenant:
+    rights = state.tenants[name]
+    return api.Tenant(
+        name=name,
+        vnis=tuple(api.VniRange(first=first, last=last) for first, last in rights.vni_ranges),
+        endpoints=None if rights.endpoints is None else tuple(sorted(rights.endpoints)),
+        most_deployments=rights.most_deployments,
+        deployments=len(tenancy.deployments_of(state, name)),
+    )

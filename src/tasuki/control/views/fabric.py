@@ -1,0 +1,114 @@
+"""Switches, endpoints and maintenance."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+
+from tasuki import api
+from tasuki.errors import NotFoundError
+from tasuki.fabric import Fabric, Reason, StageUse, SwitchModel, dump_fabric
+from tasuki.forwarding import NodeReport
+from tasuki.rollout import Duty, Situation, State, copies_of, maintenance_progress, releases_of
+from tasuki.wire.directory import Directory
+
+_UNHEARD = NodeReport(boot="", sequence=0)
+
+
+def reasons(found: Iterable[Reason]) -> tuple[api.Reason, ...]:
+    return tuple(map(api.Reason.model_validate, found))
+
+
+def fabric(shown: Fabric) -> api.Fabric:
+    return api.Fabric.model_validate_json(dump_fabric(shown))
+
+
+def endpoint(situation: Situation, directory: Directory, name: str) -> api.Endpoint:
+    return api.Endpoint(
+        name=name,
+        state="up" if situation.up(name) else "down",
+        vxlan=str(directory.nodes[name].vxlan),
+        switches=situation.fabric.endpoints[name].switches,
+    )
+
+
+def switch_state(situation: Situation, name: str) -> api.SwitchState:
+    """A drained switch may be off, and that is no failure."""
+    duty = situation.state.node(name).duty
+    return duty.value if situation.up(name) or duty is Duty.OUT else "down"
+
+
+def switches(situation: Situation, directory: Directory) -> list[api.Switch]:
+    guests = _guests(situation.state)
+    return [_switch(situation, directory, name, guests) for name in situation.fabric.switches]
+
+
+def switch(situation: Situation, directory: Directory, name: str) -> api.SwitchDetail:
+    if name not in situation.fabric.switches:
+        raise NotFoundError(f"The fabric has no switch named {name}.")
+    model, used = situation.fabric.switches[name].model, situation.observed.reports.get(name, _UNHEARD).stages
+    stages = tuple(_stage_use(model, used[stage : stage + 1], 1) for stage in range(model.stages))
+    return api.SwitchDetail(
+        **dict(_switch(situation, directory, name, _guests(situation.state))), stages=stages
+    )
+
+
+def _guests(state: State) -> Mapping[str, set[str]]:
+    guests = defaultdict(set)
+    for deployment in state.deployments.values():
+        for release in releases_of(state, deployment):
+            for _, _, copy in copies_of(release):
+                guests[copy.switch].add(deployment.name)
+    return guests
+
+
+def _switch(
+    situation: Situation, directory: Directory, name: str, guests: Mapping[str, set[str]]
+) -> api.Switch:
+    shown, report = situation.fabric.switches[name], situation.observed.reports.get(name, _UNHEARD)
+    model, empty = shown.model, StageUse()
+    return api.Switch(
+        name=name,
+        model=model.name,
+        domain=shown.domain,
+        state=switch_state(situation, name),
+        p4runtime=str(directory.nodes[name].p4runtime),
+        device_id=directory.nodes[name].device_id,
+        reprogram_count=report.reprogram_count,
+        resources={
+            "stages": api.Use(used=sum(stage != empty for stage in report.stages), limit=model.stages),
+            **_stage_use(model, report.stages, model.stages),
+            "route_entries": api.Use(used=report.route_entries, limit=model.route_entries),
+        },
+        deployments=tuple(sorted(guests.get(name, ()))),
+        blocked=reasons(situation.state.node(name).blocked),
+    )
+
+
+def _stage_use(model: SwitchModel, used: Sequence[StageUse], stages: int) -> dict[api.Resource, api.Use]:
+    return {
+        "table_slots": api.Use(used=sum(s.tables for s in used), limit=stages * model.tables_per_stage),
+        "sram_blocks": api.Use(
+            used=sum(s.sram_blocks for s in used), limit=stages * model.sram_blocks_per_stage
+        ),
+        "tcam_blocks": api.Use(
+            used=sum(s.tcam_blocks for s in used), limit=stages * model.tcam_blocks_per_stage
+        ),
+        "registers": api.Use(used=sum(s.arrays for s in used), limit=stages * model.registers_per_stage),
+    }
+
+
+def maintenance(situation: Situation, name: str) -> api.Maintenance:
+    request = situation.state.maintenance.get(name)
+    if request is None:
+        raise NotFoundError(f"There is no maintenance named {name}.")
+    progress = maintenance_progress(situation, request)
+    return api.Maintenance(
+        name=name,
+        state=progress.state,
+        switches=request.switches,
+        allow_drops=request.allow_drops,
+        created_s=request.created_s,
+        drained=progress.drained,
+        blocked=tuple(
+            api.BlockedSwitch(switch=s, reasons=reasons(why)) for s, why in progress.blocked.items()
+        ),
+    )

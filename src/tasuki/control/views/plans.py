@@ -1,0 +1,42 @@
+"""A dry run's outcome, beside what runs now."""
+
+from tasuki import api
+from tasuki.control.admission import Proposal
+from tasuki.control.views.fabric import reasons
+from tasuki.fabric import Fabric, Refusal
+from tasuki.place import Chain, Placement
+from tasuki.rollout import Situation, forecast
+
+
+def plan(situation: Situation, name: str, outcome: Proposal | Refusal, tenant: str | None) -> api.Plan:
+    fabric, known = situation.fabric, situation.state.named(name)
+    target = situation.state.target(known) if known else None
+    present = api.Plan(
+        name=name,
+        base_version=known.version if known else 0,
+        budget_bytes=fabric.metadata_budget_bytes,
+        before=_footprint(fabric, target.chain, target.placement) if target else None,
+    )
+    if isinstance(outcome, Refusal):
+        return present.model_copy(update={"reasons": reasons(outcome.reasons)})
+    chain, placement = outcome.compiled.build.chain, outcome.placement
+    rollout = forecast.forecast_rollout(situation, chain, placement)
+    return present.model_copy(
+        update={
+            "after": _footprint(fabric, chain, placement),
+            "switches_to_drain": rollout.switches,
+            "detoured": tuple(sorted(d.name for d in rollout.detoured if tenant in (None, d.tenant))),
+            "waves": rollout.waves,
+            "expected_s": round(rollout.expected_s, 1),
+            "warnings": reasons(placement.warnings),
+        }
+    )
+
+
+def _footprint(fabric: Fabric, chain: Chain, placement: Placement) -> api.Footprint:
+    return api.Footprint(
+        metadata_bytes=chain.metadata_bytes,
+        tenant_mtu_bytes=fabric.mtu_bytes - chain.metadata_bytes,
+        segments=len(chain.segments),
+        hosts=tuple(sorted({copy.switch for copies in placement.copies for copy in copies})),
+    )

@@ -1,0 +1,82 @@
+"""Tenants, and what is theirs.
+
+A deployment named `TENANT.NAME` belongs to that tenant, and no two tenants share a VNI. So nothing that
+one tenant may ask for can collide with what another has, and no answer need give the other away.
+"""
+
+from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError
+from tasuki.fabric import Service
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, State, Tenant
+
+OPERATOR = "operator"
+
+
+def full_name(tenant: str | None, name: str) -> str:
+    """A tenant may leave its own prefix out, and cannot name anything without it."""
+    return name if tenant is None or name.startswith(f"{tenant}.") else f"{tenant}.{name}"
+
+
+def tenant_of(state: State, name: str) -> str:
+    """Empty for a deployment of the operator's own."""
+    prefix, dot, _ = name.partition(".")
+    return prefix if dot and prefix in state.tenants else ""
+
+
+def deployments_of(state: State, tenant: str | None) -> list[Deployment]:
+    """By name, and without the deleted ones. None is the operator, who sees all."""
+    found = (d for d in state.deployments.values() if d.target is not None and tenant in (None, d.tenant))
+    return sorted(found, key=lambda deployment: deployment.name)
+
+
+def check_rights(tenant: Tenant, service: Service) -> None:
+    for port in service.ports:
+        if tenant.endpoints is not None and port.endpoint not in tenant.endpoints:
+            raise ForbiddenError(
+                f"Port {port.port} is at {port.endpoint}, which is not one of your endpoints."
+            )
+        if not any(first <= port.vni <= last for first, last in tenant.vni_ranges):
+            allowed = ", ".join(f"{first}-{last}" for first, last in tenant.vni_ranges)
+            raise ForbiddenError(f"Port {port.port} has VNI {port.vni}, and yours are {allowed}.")
+
+
+def put_tenant(given: Situation, name: str, tenant: Tenant, author: str) -> State:
+    """Adds a tenant, or replaces its rights and its token. What it has deployed stays."""
+    situation = given.draft()
+    state = situation.state
+    if name == OPERATOR:
+        raise InputError(f"A tenant cannot be named {OPERATOR}.")
+    if unknown := sorted((tenant.endpoints or set()) - situation.fabric.endpoints.keys()):
+        raise InputError(f"The fabric has no endpoint named {unknown[0]}.")
+    _check_ranges(state, name, tenant)
+    for deployment in state.deployments.values():
+        if deployment.name.startswith(f"{name}.") and deployment.tenant != name:
+            raise ConflictError(f"{deployment.name} is the operator's, and has a name that {name} would own.")
+    message = (
+        f"Tenant {name} has new rights and a new token."
+        if name in state.tenants
+        else f"Tenant {name} is added."
+    )
+    state.tenants[name] = tenant
+    situation.record("tenant_changed", message, author=author)
+    return state
+
+
+def _check_ranges(state: State, name: str, tenant: Tenant) -> None:
+    for first, last in tenant.vni_ranges:
+        if first > last:
+            raise InputError(f"The VNIs {first}-{last} are no range.")
+        for other, held in state.tenants.items():
+            if other != name and any(first <= high and low <= last for low, high in held.vni_ranges):
+                raise ConflictError(f"Some of the VNIs {first}-{last} belong to {other}.")
+
+
+def remove_tenant(given: Situation, name: str, author: str) -> State:
+    situation = given.draft()
+    if name not in situation.state.tenants:
+        raise NotFoundError(f"There is no tenant named {name}.")
+    if remaining := deployments_of(situation.state, name):
+        raise ConflictError(f"{name} still has deployments: {', '.join(d.name for d in remaining)}.")
+    del situation.state.tenants[name]
+    situation.record("tenant_removed", f"Tenant {name} is removed.", author=author)
+    return situation.state
