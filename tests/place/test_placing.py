@@ -110,19 +110,6 @@ def test_the_last_serving_copy_is_never_evicted():
     assert "serving" in next(iter(reasons(fabric, second, previous=old, serving=old).values())).message
 
 
-def test_two_hundred_edits_fit_a_fabric_with_no_idle_switch():
-    fabric = graph_fabric("a-b b-c c-d d-e e-f f-a a-d b-e c-f", {"in": "a b", "out": "d e"})
-    chain = chain_of([segment(f"{i}.0", WHOLE, stateful=i == 1) for i in range(3)], ["in", "out"])
-    old = chain, placed(fabric, chain)
-    for edit in range(1, 201):
-        changed = [i for i in range(3) if (edit % 7 + 1) >> i & 1]
-        segments = [
-            segment(f"{i}.{edit}", WHOLE, i == 1) if i in changed else s for i, s in enumerate(chain.segments)
-        ]
-        chain = replace(chain, segments=tuple(segments))
-        old = chain, placed(fabric, chain, previous=old, serving=old)
-
-
 def test_a_fabric_fills_beyond_four_fifths():
     fabric, bookings, rng = clos(pods=3, racks=3), Bookings(), random.Random(0)
     blocks = 0

@@ -22,7 +22,7 @@ def gate(
     return (
         *_budget_faults(fabric, chain),
         *_stage_faults(fabric, chain, placement, occupancy, serving),
-        *_transition_faults(chain, placement, serving),
+        *transition_faults(chain, placement, serving),
         *routing_faults(fabric, chain, placement, occupancy, serving),
     )
 
@@ -113,19 +113,27 @@ def _stage_faults(
                 break
 
 
-def _transition_faults(chain: Chain, placement: Placement, serving: Placed | None) -> Iterator[Reason]:
-    for index, copies in enumerate(placement.copies):
-        if all(copy.late for copy in copies):
-            yield Reason("copies", f"Segment {index} has no copy that can be loaded before the flip.", 1, 0)
-    wanted = {
-        (c.switch, s.id) for s, copies in zip(chain.segments, placement.copies, strict=True) for c in copies
-    }
+def transition_faults(chain: Chain, placement: Placement, serving: Placed | None) -> Iterator[Reason]:
+    """A switch is out while it is loaded, so each segment in use must then have a copy on another."""
+    old, new = _copies_by_switch(serving), _copies_by_switch((chain, placement))
+    loaded = [
+        copy
+        for switch, copies in new.items()
+        for name, (copy, _) in copies.items()
+        if name not in old[switch]
+    ]
+    early, late = ({copy.switch for copy in loaded if copy.late == is_late} for is_late in (False, True))
     evicted = {
-        (c.switch, name) for copies in placement.copies for c in copies if not c.late for name in c.evicts
+        (c.switch, name) for c in loaded if not c.late for name in c.evicts if name not in new[c.switch]
     }
     for segment, copies in zip(serving[0].segments, serving[1].copies, strict=True) if serving else ():
-        if all((copy.switch, segment.id) in evicted - wanted for copy in copies):
-            yield Reason("copies", "A serving segment would lose its last copy before the flip.", 1, 0)
+        left = {copy.switch for copy in copies if (copy.switch, segment.id) not in evicted}
+        if len(left) < 2 and left <= early:
+            yield Reason("copies", "A serving segment would have no copy at some time before the flip.", 1, 0)
+    for index, (segment, copies) in enumerate(zip(chain.segments, placement.copies, strict=True)):
+        ready = {copy.switch for copy in copies if not copy.late or segment.id in old[copy.switch]}
+        if len(ready) < 2 and ready <= late:
+            yield Reason("copies", f"Segment {index} would have no copy at some time after the flip.", 1, 0)
 
 
 def routing_faults(

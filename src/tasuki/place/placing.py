@@ -8,7 +8,7 @@ import numpy as np
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import blockers
-from tasuki.place.gate import routing_faults
+from tasuki.place.gate import routing_faults, transition_faults
 from tasuki.place.hosts import Chooser, Room, Shortage, Site, Tactics, fewest_hops, switch_prices
 from tasuki.place.model import Chain, Copy, Occupancy, Outage, Placed, Placement, Routing
 from tasuki.place.network import FAR, Network, Vector, View
@@ -116,8 +116,9 @@ class _Search:
             return None, [blockers.of_hops(chain, hops)]
         routing = lay_home(view, chain, hosts, occupancy, previous=self._previous, serving=self._serving)
         placement = _placement(self._network, copies, routing)
-        faults = routing.stranded or tuple(
-            routing_faults(self._network.fabric, chain, placement, occupancy, self._serving)
+        faults = routing.stranded or (
+            *transition_faults(chain, placement, self._serving),
+            *routing_faults(self._network.fabric, chain, placement, occupancy, self._serving),
         )
         return (None, faults) if faults else (placement, placement.warnings)
 

@@ -18,6 +18,7 @@ from tasuki.place.routes import Traffic
 
 _TIGHT_FIT = 0.5
 _EVICTION = 30.0
+_LOADED_ANYWAY = 0.6
 _SECOND_WAVE = 1.5
 _SAME_DOMAIN = 1.5
 _SPARE_HOP = 0.25
@@ -169,6 +170,7 @@ class Chooser:
         beside, instead = self._room.fullness(needs), self._room.fullness(needs, evicting=True)
         tightness = self._room.in_use() * np.minimum(beside, 1) ** 4
         price = self._prices.base + self._second_wave + _TIGHT_FIT * tightness + _EVICTION * (beside > 1)
+        price[self._room.being_loaded()] *= _LOADED_ANYWAY
         price = np.where(instead <= 1, self._scale * price, np.inf)
         price[self._room.serving_hosts(needs)] = 0
         return np.where(self._reachable, price + self._tactics.bias[segment], np.inf)
@@ -193,7 +195,7 @@ class Chooser:
         """Packing is slow when it fails. So after a miss, switches as full as that one wait till last."""
         needs, may_be_late = self._chain.segments[segment], bool(self._copies[segment])
         ranked = np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()].tolist()
-        fullness = self._room.fullness(needs) * (self._room.in_use() & ~self._room.serving_hosts(needs))
+        fullness = np.where(self._room.in_use(), self._room.fullness(needs), 0.0)
         too_full = np.inf
         for hasty, may_evict in ((True, False), (False, False), (False, True)):
             for number in ranked:

@@ -28,6 +28,9 @@ Totals = NDArray[np.float64]
 
 Use = tuple[StageUse, ...]
 
+_Turn = tuple[frozenset[str], bool]
+"""What a copy evicts, and whether it is late."""
+
 
 def totals(needs: Needs) -> Totals:
     sram_blocks = sum(table.sram_blocks for table in needs.tables) + sum(a.sram_blocks for a in needs.arrays)
@@ -91,13 +94,15 @@ class Site:
 class Room:
     """The copies taken so far in one attempt.
 
-    The rule that rules out deadlock: copies that are not late never evict a serving segment's last
-    usable copy. So they can all be loaded while it serves, and the late ones once it has stopped.
+    A switch is out of service while it is loaded, so two rules keep the rollout from deadlock, in
+    whatever order it goes. Every serving segment keeps two copies, or one on a switch that is not
+    loaded before the flip. And no late copy goes where a new segment has its only early copy.
     """
 
     def __init__(self, site: Site) -> None:
         self._site = site
         self._taken: dict[str, dict[str, tuple[Copy, Needs]]] = defaultdict(dict)
+        self._early_hosts: dict[str, set[str]] = defaultdict(set)
         self._free = site.free.copy()
         self._evictable = np.zeros_like(self._free)
         for switch, segments in site.serving.items():
@@ -114,6 +119,9 @@ class Room:
 
     def in_use(self) -> NDArray[np.bool_]:
         return np.asarray((self._free < self._site.capacity).any(axis=1))
+
+    def being_loaded(self) -> NDArray[np.bool_]:
+        return self._site.network.mask(switch for switch, copies in self._taken.items() if copies)
 
     def serving_hosts(self, segment: ChainSegment) -> NDArray[np.bool_]:
         return self._site.network.mask(
@@ -146,31 +154,39 @@ class Room:
         return None
 
     def take(self, segment: ChainSegment, copy: Copy) -> None:
+        if not copy.late:
+            self._early_hosts[segment.id].add(copy.switch)
         if self.resident(segment, copy.switch) is None:
             self._taken[copy.switch][segment.id] = (copy, segment.needs)
             self._free[self._site.network.index[copy.switch]] -= totals(segment.needs)
 
-    def _evictions(
-        self, switch: str, *, may_be_late: bool, may_evict: bool
-    ) -> Iterator[tuple[frozenset[str], bool]]:
-        """A copy inherits the evictions and the lateness of those that it is packed beside."""
+    def _evictions(self, switch: str, *, may_be_late: bool, may_evict: bool) -> Iterator[_Turn]:
+        """The safe choices, mildest first. A copy inherits the evictions of those it is packed beside."""
         beside = [copy for copy, _ in self._taken[switch].values()]
         gone = frozenset[str]().union(*(copy.evicts for copy in beside))
-        late = any(copy.late for copy in beside)
-        if late and not may_be_late:
-            return
-        yield gone, late
         others = sorted((self._site.serving[switch].keys() & self._site.retiring) - gone) if may_evict else []
-        others = [segment_id for segment_id in others if may_be_late or self._can_spare(segment_id, switch)]
-        for count in sorted({1, 2, len(others)} - {0}):
+        may_be_early = not any(copy.late for copy in beside)
+        may_be_late = may_be_late and {switch} not in self._early_hosts.values()
+        for count in sorted({0, 1, 2, len(others)}):
             for more in combinations(others, count):
-                yield gone.union(more), may_be_late
+                evicts = gone.union(more)
+                early = may_be_early and self._leaves_serving_copies(switch, evicts)
+                if early and not (more and may_be_late):
+                    yield evicts, False
+                elif may_be_late:
+                    yield evicts, True
 
-    def _can_spare(self, segment_id: str, switch: str) -> bool:
-        return any(
-            not any(segment_id in copy.evicts and not copy.late for copy, _ in self._taken[host].values())
-            for host in self._site.serving_hosts[segment_id] - self._site.avoid - {switch}
-        )
+    def _leaves_serving_copies(self, switch: str, evicts: frozenset[str]) -> bool:
+        """Whether the serving version can do without this switch for a while, and without `evicts` there."""
+        for segment_id in self._site.serving[switch]:
+            early = {
+                host: [copy for copy, _ in self._taken[host].values() if not copy.late]
+                for host in self._site.serving_hosts[segment_id] - self._site.avoid - {switch}
+            }
+            left = [host for host, copies in early.items() if all(segment_id not in c.evicts for c in copies)]
+            if not left or (segment_id in evicts and len(left) == 1 and early[left[0]]):
+                return False
+        return True
 
     def _use(self, switch: str, evicts: frozenset[str]) -> Use:
         serving: Mapping[str, tuple[Layout, Needs]] = self._site.serving[switch]
