@@ -27,7 +27,8 @@ from typing import NoReturn
 import uvloop
 
 from tasuki.emulator.engine import connected_socket, listening_socket, receive_datagrams, send_datagrams
-from tasuki.emulator.node import Node, poller
+from tasuki.emulator.node import Node
+from tasuki.emulator.node.pace import Pace
 from tasuki.fabric import Fabric, Port
 from tasuki.forwarding import Deliver, Entry, Forward, Hop, Ingress, NodeRoutes
 from tasuki.forwarding.packets import RECORD_HEADER, VXLAN_HEADER_BYTES, record
@@ -85,9 +86,7 @@ def run_node(name: str, fabric: Fabric, directory: Directory, routes: list[NodeR
     uvloop.run(serve())
 
 
-def run_host(
-    index: int, flows: dict[int, tuple[str, float]], start: float, end: float, out: Queue
-) -> None:
+def run_host(index: int, flows: dict[int, tuple[str, float]], start: float, end: float, out: Queue) -> None:
     """Sends its flows, each a VNI's endpoint and rate, and receives the same."""
     sink, rng = listening_socket(HOST, SINK_PORT + index), random.Random(index)
     sockets = {vni: connected_socket(address) for vni, (address, _) in flows.items()}
@@ -171,7 +170,7 @@ def main() -> None:
     parser.add_argument("--rest-ms", type=float)
     args = parser.parse_args()
     if args.rest_ms is not None:
-        poller.next_rest_s = lambda *_, **__: args.rest_ms / 1e3
+        Pace.rest_s = lambda *_: args.rest_ms / 1e3
     configure_logging("links")
     fabric, rng = clos(pods=args.pods, racks=14, planes=8, spines=15, mbps=10_000), random.Random(1)
     walks = [random_walk(fabric, rng) for _ in range(args.routes)]

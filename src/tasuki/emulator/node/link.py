@@ -1,8 +1,8 @@
 """One link: its session, whether the neighbour is alive, and how much it may carry.
 
-Packets go only to a neighbour heard from within half the fence time, so a neighbour that freezes takes at
-most that much traffic with it. A busy link stays trusted by a few bytes from the receiver now and then.
-An idle one costs nothing, and one round trip when it is next used.
+Packets go only to a neighbour heard from within a fifth of the fence time, so a neighbour that freezes
+takes at most that much traffic with it. A busy link stays trusted by a few bytes from the receiver now and
+then. An idle one costs nothing, and one round trip when it is next used.
 """
 
 import math
@@ -22,7 +22,9 @@ from tasuki.forwarding.packets import Records
 FENCE_S = 0.9
 
 # As shares of the fence time: when a receiver speaks unasked, a sender probes, and a sender holds packets.
-_VOLUNTEER, _PROBE, _TRUST = 0.2, 0.3, 0.5
+_VOLUNTEER, _PROBE, _TRUST = 0.11, 0.15, 0.19
+# And how long a link whose silence matters may stay quiet before it is probed.
+_WATCH = 0.5
 _ENDED = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
 
 # Shared by all links of a process. Mapped, so that only the pages that traffic touches take memory.
@@ -111,8 +113,8 @@ class Link:
             self.silent_s = 0
             self._write(session, frames.PROBE_FRAME, now)
 
-    def is_trusted(self, now: float) -> bool:
-        return now - self._heard_at < _TRUST * self._fence_s
+    def is_overdue(self, now: float) -> bool:
+        return now - self._heard_at > _WATCH * self._fence_s
 
     def _write(self, session: socket.socket, data: bytes, now: float) -> None:
         self._spoke_at = now

@@ -135,7 +135,7 @@ class Links:
                 if link.silent_s > patience_s * (1 - 0.5 / _CHECKS_PER_FENCE):
                     self._fence(link)
                 self._check_soon()
-            elif link.session and link.neighbour in awaited and not link.is_trusted(now):
+            elif link.session and link.neighbour in awaited and link.is_overdue(now):
                 self._probe(link, link.session)
         self._pump()
 
@@ -161,14 +161,26 @@ class Links:
             self._check_soon()
 
     async def _keep_dialling(self, link: Link) -> None:
-        try:
-            while link.neighbour < self._name:
-                (await self._handshake.dial(link.neighbour)).close()
+        while link.session is None:
+            queued = self._queued(link)
+            try:
+                connection = await self._handshake.dial(link.neighbour)
+            except OSError as error:
+                # A failure says nothing about a generation that was installed after the dial began.
+                if self._queued(link) > queued:
+                    continue
+                self._fail(link, error)
+                break
+            if self._name < link.neighbour:
+                self._begin(link, connection)
+            else:
+                connection.close()
                 await asyncio.sleep(self._fence_s / _CHECKS_PER_FENCE)
-            self._begin(link, await self._handshake.dial(link.neighbour))
-        except OSError as error:
-            self._fail(link, error)
         self._pump()
+
+    def _queued(self, link: Link) -> int:
+        outbox = self._machine.waiting.get(link.neighbour)
+        return len(outbox.items) if outbox else 0
 
     def _accept(self, listener: socket.socket) -> None:
         try:
