@@ -7,6 +7,8 @@ operands, so `(a + b) & 0xFF` is one instruction, and a slice of an IPv6 address
 What has no cheap form, such as the upper words of a product, escapes to Python's integers.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial, reduce
 
 from tasuki.emulator.engine.bytecode import ZERO, Assembler, Label, Opcode
@@ -19,8 +21,9 @@ from tasuki.emulator.engine.codegen.values import (
     apply,
     fits_signed,
     fits_unsigned,
+    in_words,
 )
-from tasuki.emulator.engine.memory import WORD_BITS, WORD_MASK
+from tasuki.emulator.engine.memory import WORD_BITS, WORD_MASK, words_for
 from tasuki.p4 import COMPARISONS, CONNECTIVES, apply_operator
 from tasuki.p4.limits import MAX_VALUE_BITS
 
@@ -51,38 +54,83 @@ class Arithmetic:
 
     def assign(self, target: Stored, value: Value) -> None:
         """Wraps the value to the target's width."""
-        if len(target.pieces) != 1:
-            # The value may be made from the target, so all of it is computed before any is written.
-            words = [self._into(self._code.temporaries(), value, low, p.bits) for low, p in target.placed()]
-            for piece, word in zip(target.pieces, words, strict=True):
-                self._code.emit(Opcode.DEPOSIT, piece.slot, word, piece.shift, piece.bits)
-        elif (piece := target.pieces[0]).alone:
-            self._into(piece.slot, value, 0, piece.bits)
-        else:
-            self._code.emit(Opcode.DEPOSIT, piece.slot, self.window(value), piece.shift, piece.bits)
+        self._store(target, value)
         self.forget()
 
     def jump_unless(self, condition: Value, to: Label) -> None:
-        match condition:
-            case Number(value) if value:
-                return
-            case Applied("and", (first, second)):
-                self.jump_unless(first, to)
-                self.jump_unless(second, to)
-            case Applied("==" | "!=" as operator, (a, b)) if fits_unsigned(a) and fits_unsigned(b):
-                opcode = Opcode.JUMP_UNEQUAL if operator == "==" else Opcode.JUMP_EQUAL
-                self._code.jump(to, opcode, self.window(a), self.window(b))
-            case Applied("<", (a, Number(limit))) if limit > 0:
-                self.jump_unless(apply("<=", a, limit - 1), to)
-            case Applied("<=", (a, b)) if fits_unsigned(a) and fits_unsigned(b):
-                self._code.jump(to, Opcode.JUMP_LESS, self.window(b), self.window(a))
-            case _:
-                self._code.jump(to, Opcode.JUMP_EQUAL, self._nonzero(condition), ZERO)
+        self._jump(condition, to, when=False)
         self.forget()
 
     def put(self, piece: Piece) -> None:
         """Appends a piece to the output."""
         self._code.emit(Opcode.PUT_SLICE, 0, piece.slot, WORD_BITS - piece.shift - piece.bits, piece.bits)
+
+    def _store(self, target: Stored, value: Value) -> None:
+        if value == target:
+            return
+        if isinstance(value, Applied) and value.operator == "?":
+            for arm in self._arms(value):
+                self._store(target, arm)
+        elif len(target.pieces) > 1 and _shares_slots(target, value):
+            copy = in_words(self._code.temporaries(words_for(target.bits)), target.bits)
+            self._store(copy, value)
+            self._store(target, copy)
+        else:
+            for low, piece in target.placed():
+                if piece.alone:
+                    self._into(piece.slot, value, low, piece.bits)
+                else:
+                    self._code.emit(
+                        Opcode.DEPOSIT, piece.slot, self.window(value, low), piece.shift, piece.bits
+                    )
+
+    @contextmanager
+    def _skippable(self) -> Iterator[None]:
+        """For code that may be jumped over, whose windows later code therefore cannot use."""
+        outer, self._known = self._known, dict(self._known)
+        yield
+        self._known = outer
+
+    def _arms(self, choice: Applied) -> Iterator[Value]:
+        """Has the caller emit code for each arm of a `?`. Segments choose in long chains, so only one runs."""
+        condition, then, otherwise = choice.operands
+        second, after = Label(), Label()
+        self._jump(condition, second, when=False)
+        with self._skippable():
+            yield then
+        self._code.jump(after)
+        self._code.place(second)
+        with self._skippable():
+            yield otherwise
+        self._code.place(after)
+
+    def _jump(self, condition: Value, to: Label, *, when: bool) -> None:
+        """Jumps where the condition's truth is `when`, looking at no more of it than it must."""
+        match condition:
+            case Number(value):
+                if bool(value) == when:
+                    self._code.jump(to)
+            case Applied("not", (inner,)):
+                self._jump(inner, to, when=not when)
+            case Applied("==" | "!=" as operator, (inner, Number(0))):
+                self._jump(inner, to, when=when == (operator == "!="))
+            case Applied("and" | "or" as operator, (first, second)):
+                settling, after = operator == "or", Label()
+                self._jump(first, to if settling == when else after, when=settling)
+                with self._skippable():
+                    self._jump(second, to, when=when)
+                self._code.place(after)
+            case Applied("==" | "!=" as operator, (a, b)) if fits_unsigned(a) and fits_unsigned(b):
+                opcode = Opcode.JUMP_EQUAL if when == (operator == "==") else Opcode.JUMP_UNEQUAL
+                self._code.jump(to, opcode, self.window(a), self.window(b))
+            case Applied("<", (a, Number(limit))) if limit > 0:
+                self._jump(apply("<=", a, limit - 1), to, when=when)
+            case Applied("<=", (a, b)) if fits_unsigned(a) and fits_unsigned(b) and not when:
+                self._code.jump(to, Opcode.JUMP_LESS, self.window(b), self.window(a))
+            case _:
+                self._code.jump(
+                    to, Opcode.JUMP_UNEQUAL if when else Opcode.JUMP_EQUAL, self._nonzero(condition), ZERO
+                )
 
     def _into(self, slot: int, value: Value, low: int, bits: int) -> int:
         return self._code.move(slot, self._window(value, low, bits, slot))
@@ -91,7 +139,7 @@ class Arithmetic:
         return self._code.emit(opcode, self._code.temporaries() if into is None else into, a, b, bits)
 
     def _window(self, value: Value, low: int, bits: int, into: int | None) -> int:
-        """Only the last instruction may write `into`, which an operand may be."""
+        """`into` may be an operand's slot, so it is written only once the operands have been read."""
         if isinstance(value, Number):
             word = value.value >> low if low >= 0 else value.value << min(-low, WORD_BITS)
             return self._code.constant(word & (1 << bits) - 1)
@@ -109,20 +157,16 @@ class Arithmetic:
         return self._escape(value, low, bits) if slot is None else slot
 
     def _read(self, stored: Stored, low: int, bits: int, into: int | None) -> int:
-        parts = []
-        for position, piece in stored.placed():
-            start, end = max(low, position), min(low + bits, position + piece.bits)
-            if start >= end:
-                continue
-            part = piece.slot
-            if not piece.alone or end - start < piece.bits:
-                shift = self._code.constant(piece.shift + start - position)
-                last = into if len(stored.pieces) == 1 else None
-                part = self._emit(Opcode.SHIFT_RIGHT, part, shift, end - start, last)
-            if start > low:
-                part = self._emit(Opcode.SHIFT_LEFT, part, self._code.constant(start - low))
-            parts.append(part)
-        return reduce(partial(self._emit, Opcode.OR), parts)
+        """A window lies in one piece, or runs on into the bottom of the next."""
+        number, skipped = stored.find(low)
+        piece = stored.pieces[number]
+        held, shift = min(bits, piece.bits - skipped), self._code.constant(piece.shift + skipped)
+        if held == bits or number + 1 == len(stored.pieces):
+            whole = piece.alone and held == piece.bits
+            return piece.slot if whole else self._emit(Opcode.SHIFT_RIGHT, piece.slot, shift, held, into)
+        above = stored.pieces[number + 1]
+        word = self._emit(Opcode.SHIFT_RIGHT, piece.slot, shift, held, None if into == above.slot else into)
+        return self._code.emit(Opcode.DEPOSIT, word, above.slot, held, min(above.bits, bits - held))
 
     def _bit_by_bit(self, value: Applied, low: int, bits: int, into: int | None) -> int | None:
         """Operators whose every window is made from one window of each operand."""
@@ -137,11 +181,11 @@ class Arithmetic:
                 return self._emit(Opcode.XOR, self.window(a, low), self._code.constant(WORD_MASK), bits, into)
             case "<<" | ">>", (a, Number(count)) if value.bits < MAX_VALUE_BITS:
                 return self._window(a, low + count if value.operator == ">>" else low - count, bits, into)
-            case "?", (condition, then, otherwise):
-                chosen = self._into(self._code.temporaries(), otherwise, low, bits)
-                return self._emit(
-                    Opcode.MOVE_IF, self.window(then, low, bits), self._nonzero(condition), into=chosen
-                )
+            case "?", _:
+                chosen = self._code.temporaries() if into is None else into
+                for arm in self._arms(value):
+                    self._into(chosen, arm, low, bits)
+                return chosen
         return None
 
     def _lowest(self, value: Applied, bits: int, into: int | None) -> int | None:
@@ -240,6 +284,11 @@ class Arithmetic:
 
 def _is_all_ones(mask: int) -> bool:
     return mask & mask + 1 == 0
+
+
+def _shares_slots(target: Stored, value: Value) -> bool:
+    written = {piece.slot for piece in target.pieces}
+    return any(piece.slot in written for stored in _fields_in(value) for piece in stored.pieces)
 
 
 def _fields_in(value: Value) -> list[Stored]:

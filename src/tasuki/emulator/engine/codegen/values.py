@@ -18,13 +18,19 @@ class Piece(NamedTuple):
     alone: bool
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, eq=False)
 class Stored:
     """A field's bits as an unsigned number, least significant piece first."""
 
     pieces: tuple[Piece, ...]
     bits: int
     signed = False
+
+    def find(self, position: int) -> tuple[int, int]:
+        """Which piece holds this bit, and how far up. Only the first and the last piece can be short."""
+        if position < (first_bits := self.pieces[0].bits):
+            return 0, position
+        return divmod(position - first_bits + WORD_BITS, WORD_BITS)
 
     def placed(self) -> Iterator[tuple[int, Piece]]:
         """Each piece, after the position in the number of its lowest bit."""
@@ -106,7 +112,7 @@ def apply(operator: Operator, *given: Value | int) -> Value:
             return value
         case "+" | "|" | "^", [value, Number(0)] | [Number(0), value]:
             return value
-        case "or", [Number(0), value] if value.bits == 1 and not value.signed:
+        case ("or", [Number(0), value]) | ("!=", [value, Number(0)]) if value.bits == 1 and not value.signed:
             return value
         case "<<" | ">>", [value, Number(count)]:
             operands[1] = Number(max(0, min(count, MAX_VALUE_BITS)))
