@@ -92,7 +92,7 @@ class Arithmetic:
         self._known = outer
 
     def _arms(self, choice: Applied) -> Iterator[Value]:
-        """Has the caller emit code for each arm of a `?`. Segments choose in long chains, so only one runs."""
+        """Has the caller emit code for each arm of a `?`. Only one runs, as segments have long chains."""
         condition, then, otherwise = choice.operands
         second, after = Label(), Label()
         self._jump(condition, second, when=False)

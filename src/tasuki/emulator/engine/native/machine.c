@@ -1,14 +1,6 @@
 /* Runs one packet through a compiled segment. */
 #include "machine.h"
 
-enum {
-    OP_END, OP_ADD, OP_SUBTRACT, OP_MULTIPLY, OP_DIVIDE, OP_MODULO, OP_AND, OP_OR, OP_XOR,
-    OP_SHIFT_LEFT, OP_SHIFT_RIGHT, OP_SHIFT_SIGNED, OP_EQUAL, OP_UNEQUAL, OP_LESS, OP_MOVE_IF, OP_DEPOSIT,
-    OP_JUMP_EQUAL, OP_JUMP_UNEQUAL, OP_JUMP_LESS, OP_JUMP_TO, OP_LOOKUP, OP_FETCH,
-    OP_LOAD, OP_STORE, OP_MARK, OP_COUNT, OP_TAKE, OP_PUT, OP_PUT_SLICE, OP_PUT_PAYLOAD,
-    OP_CRC, OP_SUM16, OP_XOR32, OP_IDENTITY, OP_RANDOM, OP_ESCAPE,
-};
-
 /* Bounds a loop whatever the code is. The compiler ends parser loops long before. */
 enum { MAX_JUMPS = 1 << 24 };
 enum { MARKS_WRITES, MARKS_CHANGED, MARKS_WORDS };
@@ -143,54 +135,63 @@ static bool escape(Machine *self, u16 number, Frame input, u64 *result) {
 #define REQUIRE(holds) if (!(holds)) return false
 #define JUMP_IF(holds, to) if (holds) { REQUIRE(--jumps_left); next = (to); }
 
-static inline bool execute(Machine *self, Frame frame, Output *output) {
+/* In the order of their numbers. */
+#define INSTRUCTIONS(X) \
+    X(END,          return true) \
+    X(ADD,          D = (A + B) & MASK) \
+    X(SUBTRACT,     D = (A - B) & MASK) \
+    X(MULTIPLY,     D = (A * B) & MASK) \
+    X(DIVIDE,       D = (B ? A / B : 0) & MASK) \
+    X(MODULO,       D = (B ? A % B : 0) & MASK) \
+    X(AND,          D = A & B & MASK) \
+    X(OR,           D = (A | B) & MASK) \
+    X(XOR,          D = (A ^ B) & MASK) \
+    X(SHIFT_LEFT,   D = (B < 64 ? A << B : 0) & MASK) \
+    X(SHIFT_RIGHT,  D = (B < 64 ? A >> B : 0) & MASK) \
+    X(SHIFT_SIGNED, D = ((int64_t)A >> (B < 64 ? B : 63)) & MASK) \
+    X(EQUAL,        D = A == B) \
+    X(UNEQUAL,      D = A != B) \
+    X(LESS,         D = A < B) \
+    X(MOVE_IF,      D = B ? A : D) \
+    X(DEPOSIT,      D = (D & ~(MASK << in.b % 64)) | (A & MASK) << in.b % 64) \
+    X(JUMP_EQUAL,   JUMP_IF(A == B, TARGET)) \
+    X(JUMP_UNEQUAL, JUMP_IF(A != B, TARGET)) \
+    X(JUMP_LESS,    JUMP_IF(A < B, TARGET)) \
+    X(JUMP_TO,      JUMP_IF(true, A)) \
+    X(LOOKUP,       lookup(bank, in.b, slots, in.d)) \
+    X(FETCH,        D = bank.words[(A + in.b) & bank.wrap]) \
+    X(LOAD,         REQUIRE(cell = element(self, in.b, A, 8)); D = *cell) \
+    X(STORE,        REQUIRE(cell = element(self, in.b, A, 8)); *cell = D) \
+    X(MARK,         REQUIRE(mark(self, in.b, A))) \
+    X(COUNT,        REQUIRE(cell = element(self, in.b, A, 16)); cell[0]++; cell[1] += D) \
+    X(TAKE,         REQUIRE(take(frame, A, B, slots, in.d))) \
+    X(PUT,          REQUIRE(put_slots(output, slots, in.a, B))) \
+    X(PUT_SLICE,    REQUIRE(put(output, A << in.b % 64, 64 - in.spare_bits % 64))) \
+    X(PUT_PAYLOAD,  REQUIRE(put_payload(output, frame, slots[SLOT_CURSOR] / 8, slots[SLOT_LIMIT]))) \
+    X(CRC,          D = crc(consume(output), A, slots, in.b)) \
+    X(SUM16,        D = sum16(consume(output))) \
+    X(XOR32,        D = xor32(consume(output))) \
+    X(IDENTITY,     D = identity(consume(output))) \
+    X(RANDOM,       self->random += 0x2545F4914F6CDD1Du; D = mix(mix(0, self->random), 1)) \
+    X(ESCAPE,       REQUIRE(escape(self, in.b, consume(output), &D)))
+
+/* Each instruction ends in a jump of its own to the next, which is predicted better than one `switch`. */
+#define DISPATCH() \
+    in = code[next++ & code_wrap]; \
+    REQUIRE(in.op < Py_ARRAY_LENGTH(handlers)); \
+    goto *handlers[in.op]
+#define ADDRESS(name, effect) &&name,
+#define HANDLER(name, effect) name: effect; DISPATCH();
+
+static bool execute(Machine *self, Frame frame, Output *output) {
+    static const void *const handlers[] = {INSTRUCTIONS(ADDRESS)};
     const Instruction *code = self->code.buf;
     const u64 code_wrap = self->code.len / sizeof *code - 1;
     const Bank bank = {self->bank.buf, self->bank.len / sizeof(u64) - 1};
     u64 *slots = self->slots.buf, *cell, next = 0, jumps_left = MAX_JUMPS;
-    for (;;) {
-        const Instruction in = code[next++ & code_wrap];
-        switch (in.op) {
-        case OP_END:          return true;
-        case OP_ADD:          D = (A + B) & MASK; break;
-        case OP_SUBTRACT:     D = (A - B) & MASK; break;
-        case OP_MULTIPLY:     D = (A * B) & MASK; break;
-        case OP_DIVIDE:       D = (B ? A / B : 0) & MASK; break;
-        case OP_MODULO:       D = (B ? A % B : 0) & MASK; break;
-        case OP_AND:          D = A & B & MASK; break;
-        case OP_OR:           D = (A | B) & MASK; break;
-        case OP_XOR:          D = (A ^ B) & MASK; break;
-        case OP_SHIFT_LEFT:   D = (B < 64 ? A << B : 0) & MASK; break;
-        case OP_SHIFT_RIGHT:  D = (B < 64 ? A >> B : 0) & MASK; break;
-        case OP_SHIFT_SIGNED: D = ((int64_t)A >> (B < 64 ? B : 63)) & MASK; break;
-        case OP_EQUAL:        D = A == B; break;
-        case OP_UNEQUAL:      D = A != B; break;
-        case OP_LESS:         D = A < B; break;
-        case OP_MOVE_IF:      D = B ? A : D; break;
-        case OP_DEPOSIT:      D = (D & ~(MASK << in.b % 64)) | (A & MASK) << in.b % 64; break;
-        case OP_JUMP_EQUAL:   JUMP_IF(A == B, TARGET); break;
-        case OP_JUMP_UNEQUAL: JUMP_IF(A != B, TARGET); break;
-        case OP_JUMP_LESS:    JUMP_IF(A < B, TARGET); break;
-        case OP_JUMP_TO:      JUMP_IF(true, A); break;
-        case OP_LOOKUP:       lookup(bank, in.b, slots, in.d); break;
-        case OP_FETCH:        D = bank.words[(A + in.b) & bank.wrap]; break;
-        case OP_LOAD:         REQUIRE(cell = element(self, in.b, A, 8)); D = *cell; break;
-        case OP_STORE:        REQUIRE(cell = element(self, in.b, A, 8)); *cell = D; break;
-        case OP_MARK:         REQUIRE(mark(self, in.b, A)); break;
-        case OP_COUNT:        REQUIRE(cell = element(self, in.b, A, 16)); cell[0]++; cell[1] += D; break;
-        case OP_TAKE:         REQUIRE(take(frame, A, B, slots, in.d)); break;
-        case OP_PUT:          REQUIRE(put_slots(output, slots, in.a, B)); break;
-        case OP_PUT_SLICE:    REQUIRE(put(output, A << in.b % 64, 64 - in.spare_bits % 64)); break;
-        case OP_PUT_PAYLOAD:  REQUIRE(put_payload(output, frame, slots[SLOT_CURSOR] / 8, slots[SLOT_LIMIT])); break;
-        case OP_CRC:          D = crc(consume(output), A, slots, in.b); break;
-        case OP_SUM16:        D = sum16(consume(output)); break;
-        case OP_XOR32:        D = xor32(consume(output)); break;
-        case OP_IDENTITY:     D = identity(consume(output)); break;
-        case OP_RANDOM:       self->random += 0x2545F4914F6CDD1Du; D = mix(mix(0, self->random), 1); break;
-        case OP_ESCAPE:       REQUIRE(escape(self, in.b, consume(output), &D)); break;
-        default:              return false;
-        }
-    }
+    Instruction in;
+    DISPATCH();
+    INSTRUCTIONS(HANDLER)
 }
 
 bool machine_run(Machine *self, u64 port, Frame frame, u64 now_us, Output *output, Verdict *verdict) {
