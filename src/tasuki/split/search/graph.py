@@ -137,7 +137,7 @@ class Graph:
         ]
 
     def cut_bits(self, live_cuts: Sequence[range], cuts: int) -> list[int]:
-        """Of each cut's worst class. Below 0, there is room to park more."""
+        """Of each cut's worst class."""
         by_class = []
         for number, overhead_bits in enumerate(self.problem.overhead_bits):
             steps = [overhead_bits] + [0] * cuts
@@ -146,7 +146,7 @@ class Graph:
                     steps[live.start] += value.bits
                     steps[live.stop] -= value.bits
             by_class.append(accumulate(steps[:cuts]))
-        return [max(bits) for bits in zip(*by_class, strict=True)]
+        return [max(0, *bits) for bits in zip(*by_class, strict=True)]
 
     def solution(self, assignment: Assignment) -> Solution:
         """Segments in which nothing runs are left out."""
@@ -155,10 +155,14 @@ class Graph:
         segments = tuple(tuple(u for u, where in enumerate(runs) if where >> s & 1) for s in occupied)
         live_cuts = self.live_cuts(runs, assignment.repeated, occupied[-1])
         bits = self.cut_bits(live_cuts, occupied[-1])
-        cut_bits = tuple(max(0, bits[cut]) for cut in occupied[:-1])
-        carried = tuple(tuple(v for v, live in enumerate(live_cuts) if cut in live) for cut in occupied[:-1])
+        cut_bits = tuple(bits[cut] for cut in occupied[:-1])
+        carried = tuple(values_on(cut, live_cuts) for cut in occupied[:-1])
         names = tuple(tuple(self.units[unit].name for unit in segment) for segment in segments)
         return Solution(segments, carried, cut_bits, Start(names, max(cut_bits, default=0)))
+
+
+def values_on(cut: int, live_cuts: Sequence[range]) -> tuple[int, ...]:
+    return tuple(value for value, live in enumerate(live_cuts) if cut in live)
 
 
 def _union(runs: Sequence[int], units: Iterable[int]) -> int:

@@ -24,7 +24,7 @@ def cut_source_order(graph: Graph, max_segments: int | None) -> Assignment:
         found = order.fewest_cuts([bits <= limit_bits for bits in bits_before])
         return found if found is not None and len(found) < (max_segments or len(found) + 1) else None
 
-    limits = sorted({max(0, bits) for bits in bits_before})
+    limits = sorted(set(bits_before))
     least = bisect_left(limits, True, key=lambda limit_bits: within(limit_bits) is not None)
     found = within(limits[least]) if least < len(limits) else None
     return fill_in_order(graph) if found is None else order.assignment(found)

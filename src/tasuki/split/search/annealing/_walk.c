@@ -5,7 +5,7 @@
 #include <stdint.h>
 #include <string.h>
 
-enum { MAX_SLOTS = 63, MAX_CLASSES = 16, MAX_STAGES = 64, MEMO_SIZE = 1 << 12, NO_CUT = INT32_MIN };
+enum { MAX_SLOTS = 63, MAX_CLASSES = 16, MAX_STAGES = 64, MEMO_SIZE = 1 << 12, NO_CUT = -1 };
 enum { RELUCTANCE = 32, RELUCTANCE_LEVELS = 6, EJECTIONS = 2, TOTAL_RANK_BITS = 20 };
 typedef uint64_t Slots;
 /* Row i of a ragged table t is t[t[i]] up to t[t[i + 1]]. */
@@ -24,7 +24,9 @@ typedef struct { int32_t sram, tcam, units; uint64_t signature; } Load;
 typedef struct { int32_t slot, repeated; Slots runs; } Place;
 typedef struct { int32_t first, last; } Life;
 typedef struct { int64_t cost, rank, worst_bits; } Score;
-typedef struct { int64_t bits_in, bits_out, cost, rank; } Kept;
+typedef struct { int64_t cost, rank; } Kept;
+/* A set of units or values is known by its signature: the exclusive or of each one's `mix`. */
+typedef struct { uint64_t units, values_in, values_out; } Signatures;
 typedef struct { const int64_t *at; Py_ssize_t bytes; } Scale;
 
 typedef struct {
@@ -38,14 +40,15 @@ typedef struct {
     /* Prices */
     Scale cut_cost, size_cost, count_cost, worst_rank, count_rank, allowances;
     const Kept *kept;
-    Ragged kept_units;
-    uint64_t kept_signature[MAX_SLOTS];
+    Ragged kept_units, kept_in, kept_out;
+    Signatures was[MAX_SLOTS];
     /* Where the walk is. A class's bits on a cut are the sum of its steps up to there. */
     uint64_t random, move;
     Place *place;
     Life *life;
     Load load[MAX_SLOTS];
     int32_t steps[MAX_CLASSES][MAX_SLOTS + 1];
+    uint64_t signature_steps[MAX_SLOTS + 1];
     /* What the present move has changed, so that it can be undone. `seen` holds a move's number. */
     uint64_t *unit_seen, *value_seen;
     int32_t *changed, *changed_values, changes, value_changes;
@@ -57,7 +60,8 @@ typedef struct {
     uint64_t memo[MEMO_SIZE];
 } Walk;
 
-static uint64_t mix(uint64_t x) {
+static uint64_t mix(int index) {
+    uint64_t x = index + 2;
     x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9;
     x = (x ^ x >> 27) * 0x94D049BB133111EB;
     return x ^ x >> 31;
@@ -69,13 +73,19 @@ static int draw(Walk *w, int below) {
 }
 
 static int scale_length(Scale scale) { return scale.bytes / sizeof(int64_t); }
-static int64_t read_scale(Scale scale, int index) { return scale.at[MAX(0, MIN(index, scale_length(scale) - 1))]; }
+static int64_t read_scale(Scale scale, int index) { return scale.at[MIN(index, scale_length(scale) - 1)]; }
 static int row_length(Ragged table, int row) { return table[row + 1] - table[row]; }
 
 static Slots runs_of(const Walk *w, Ragged table, int row) {
     Slots runs = 0;
     EACH(unit, table, row, 1) runs |= w->place[*unit].runs;
     return runs;
+}
+
+static uint64_t signature_of(Ragged table, int row) {
+    uint64_t signature = 0;
+    EACH(index, table, row, 1) signature ^= mix(*index);
+    return signature;
 }
 
 /* Bookkeeping */
@@ -85,12 +95,13 @@ static void add_load(Walk *w, int u, Slots runs, int sign) {
         w->load[slot].sram += sign * w->unit[u].total_sram;
         w->load[slot].tcam += sign * w->unit[u].tcam;
         w->load[slot].units += sign;
-        w->load[slot].signature ^= mix(u + 1);
+        w->load[slot].signature ^= mix(u);
     }
 }
 
 static void add_life(Walk *w, int v, Life life, int sign) {
     if (life.first >= life.last) return;
+    w->signature_steps[life.first] ^= mix(v), w->signature_steps[life.last] ^= mix(v);
     EACH_SLOT(class, w->value[v].classes) {
         w->steps[class][life.first] += sign * w->value[v].bits;
         w->steps[class][life.last] -= sign * w->value[v].bits;
@@ -148,23 +159,26 @@ static void undo(Walk *w) {
 }
 
 static Score score(const Walk *w) {
-    int32_t bits[MAX_SLOTS], last = w->slots - 1;
+    int32_t bits[MAX_SLOTS] = {0}, last = w->slots - 1;
     for (int class = 0; class < w->classes; class++)
         for (int slot = 0, sum = w->overhead[class]; slot < w->slots; slot++) {
             sum += w->steps[class][slot];
-            bits[slot] = class ? MAX(bits[slot], sum) : sum;
+            bits[slot] = MAX(bits[slot], sum);
         }
     while (!w->load[last].units) last--;
-    int64_t cost = 0, rank = 0, segments = 0, worst = 0, total = 0, bits_in = NO_CUT;
+    int64_t cost = 0, rank = 0, segments = 0, worst = 0, total = 0;
+    uint64_t live = 0, values_in = mix(NO_CUT);
     for (int slot = 0; slot < w->slots; slot++) {
         const Load *load = &w->load[slot];
-        const Kept *kept = &w->kept[slot];
-        int bits_out = slot == last ? NO_CUT : bits[slot];
-        int recut = load->units && (bits_in != kept->bits_in || bits_out != kept->bits_out);
-        if (recut || load->signature != w->kept_signature[slot]) cost += kept->cost, rank += kept->rank;
+        const Signatures *was = &w->was[slot];
+        live ^= w->signature_steps[slot];
+        uint64_t values_out = slot == last ? mix(NO_CUT) : live;
+        int bits_out = slot == last ? 0 : bits[slot];
+        int recut = load->units && (values_in != was->values_in || values_out != was->values_out);
+        if (recut || load->signature != was->units) cost += w->kept[slot].cost, rank += w->kept[slot].rank;
         if (!load->units) continue;
         cost += read_scale(w->size_cost, load->units) + read_scale(w->cut_cost, bits_out);
-        segments++, worst = MAX(worst, bits_out), total += MAX(0, bits_out), bits_in = bits_out;
+        segments++, worst = MAX(worst, bits_out), total += bits_out, values_in = values_out;
     }
     rank += read_scale(w->worst_rank, worst) + read_scale(w->count_rank, segments);
     return (Score){cost + read_scale(w->count_cost, segments), (rank << TOTAL_RANK_BITS) + total, worst};
@@ -323,7 +337,9 @@ static void save(const Walk *w, int32_t *state) {
 
 static Score walk(Walk *w, const int32_t *start, long moves, int32_t *last, int32_t *best, long long *best_rank) {
     for (int u = 0; u < w->units; u++) w->place[u] = (Place){start[u] / 2, start[u] % 2, 0};
-    for (int slot = 0; slot < w->slots; slot++) EACH(u, w->kept_units, slot, 1) w->kept_signature[slot] ^= mix(*u + 1);
+    for (int slot = 0; slot < w->slots; slot++)
+        w->was[slot] = (Signatures){
+            signature_of(w->kept_units, slot), signature_of(w->kept_in, slot), signature_of(w->kept_out, slot)};
     w->move++;
     for (int u = w->units - 1; u >= 0; u--) refresh_runs(w, u);
     for (int v = 0; v < w->values; v++) add_life(w, v, w->life[v] = life_of(w, v), 1);
@@ -349,12 +365,13 @@ static PyObject *run(PyObject *Py_UNUSED(module), PyObject *args) {
     long moves;
 #define ROWS(name) &w.name, &ignored
 #define SCALE(name) &w.name.at, &w.name.bytes
-    if (!PyArg_ParseTuple(args, "(y#y#y#y#" "y#y#y#y#y#" "y#y#y#y#y#)" "(y#y#y#y#y#y#y#y#)" "y#lK",
+    if (!PyArg_ParseTuple(args, "(y#y#y#y#" "y#y#y#y#y#" "y#y#y#y#y#)" "(y#y#y#y#y#y#y#y#y#y#)" "y#lK",
             ROWS(model), &w.unit, &unit_bytes, &w.value, &value_bytes, &w.overhead, &overhead_bytes,
             ROWS(predecessors), ROWS(successors), ROWS(after), ROWS(arrays), ROWS(consumers),
             ROWS(links), ROWS(touches), ROWS(writers), ROWS(readers), ROWS(spoilers),
             SCALE(cut_cost), SCALE(size_cost), SCALE(count_cost), SCALE(worst_rank), SCALE(count_rank),
-            SCALE(allowances), &w.kept, &kept_bytes, ROWS(kept_units), &start, &ignored, &moves, &w.random))
+            SCALE(allowances), &w.kept, &kept_bytes, ROWS(kept_units), ROWS(kept_in), ROWS(kept_out),
+            &start, &ignored, &moves, &w.random))
         return NULL;
     w.units = unit_bytes / sizeof(Unit), w.values = value_bytes / sizeof(Value);
     w.classes = overhead_bytes / sizeof(int32_t), w.slots = kept_bytes / sizeof(Kept);

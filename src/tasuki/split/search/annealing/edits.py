@@ -8,8 +8,8 @@ from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
-from tasuki.split.search.annealing.prices import NO_CUT, Kept, kept_segment
-from tasuki.split.search.graph import Assignment, Graph
+from tasuki.split.search.annealing.prices import CHANGE_RANK, NO_CUT, STATEFUL_CHANGE_RANK, Kept
+from tasuki.split.search.graph import Assignment, Graph, values_on
 from tasuki.split.search.problem import Start
 
 _Block = tuple[int, ...]
@@ -43,7 +43,7 @@ def mend(graph: Graph, start: Start) -> Mended:
         for number, part in enumerate(_parts_that_fit(graph, blocks, repeated)):
             for unit in part:
                 slot_of[unit] = len(kept)
-            kept.append(was[place // 2] if place % 2 and not number else kept_segment())
+            kept.append(was[place // 2] if place % 2 and not number else Kept(rank=CHANGE_RANK))
     for unit in sorted(repeated, reverse=True):
         slot_of[unit] = min(slot_of[reader] for reader in graph.consumers[unit])
 
@@ -75,15 +75,16 @@ def _places(graph: Graph, old_runs: Sequence[int]) -> list[int]:
 
 def _old_segments(graph: Graph, start: Start, old_runs: Sequence[int], repeated: set[int]) -> list[Kept]:
     last = len(start.segments) - 1
-    bits = [NO_CUT, *graph.cut_bits(graph.live_cuts(old_runs, repeated, last), last), NO_CUT]
+    live_cuts = graph.live_cuts(old_runs, repeated, last)
+    cuts = [NO_CUT, *(values_on(cut, live_cuts) for cut in range(last)), NO_CUT]
     segments = []
     for number, names in enumerate(start.segments):
         units = tuple(unit for unit, runs in enumerate(old_runs) if runs >> number & 1)
         if len(units) < len(names) or start.edited.intersection(names):
             segments.append(Kept())
         else:
-            stateful = any(graph.units[unit].arrays for unit in units)
-            segments.append(kept_segment(units, bits[number], bits[number + 1], stateful=stateful))
+            rank = STATEFUL_CHANGE_RANK if any(graph.units[unit].arrays for unit in units) else CHANGE_RANK
+            segments.append(Kept(units, cuts[number], cuts[number + 1], rank=rank))
     return segments
 
 

@@ -62,8 +62,10 @@ def _encode_prices(prices: Prices) -> tuple[bytes, ...]:
     costs = (prices.cut_cost, prices.size_cost, prices.count_cost)
     return (
         *(scale.tobytes() for scale in (*costs, prices.worst_rank, prices.count_rank, prices.allowances)),
-        array("q", chain(*((k.bits_in, k.bits_out, k.cost, k.rank) for k in prices.kept))).tobytes(),
+        array("q", chain(*((kept.cost, kept.rank) for kept in prices.kept))).tobytes(),
         _ragged([kept.units for kept in prices.kept]),
+        _ragged([kept.values_in for kept in prices.kept]),
+        _ragged([kept.values_out for kept in prices.kept]),
     )
 
 

@@ -16,14 +16,15 @@ from tasuki.split.result import Limits
 from tasuki.split.search.annealing.terrain import MAX_SLOTS
 from tasuki.split.search.graph import Graph
 
-NO_CUT = -(2**31)
+NO_CUT = (-1,)
+"""Stands for the values before the first segment, and behind the last."""
 TOTAL_RANK_BITS = 20
 """Below the rank proper comes the sum of all cuts, to break ties."""
 
 SEGMENT_RANK = 12
 """A segment costs every packet a hop, and the fabric two switches. One more must save two bytes."""
-_CHANGE_RANK = 3
-_STATEFUL_CHANGE_RANK = 7
+CHANGE_RANK = 3
+STATEFUL_CHANGE_RANK = 7
 _CREEP_RANK_PER_BYTE = 16
 _OVER_BUDGET_RANK_PER_BYTE = 1 << 12
 _OVER_LENGTH_RANK = 1 << 28
@@ -44,8 +45,8 @@ class Kept(NamedTuple):
     """What a slot held before an edit, and the price of any change to its units or its cuts."""
 
     units: tuple[int, ...] = ()
-    bits_in: int = NO_CUT
-    bits_out: int = NO_CUT
+    values_in: tuple[int, ...] = NO_CUT
+    values_out: tuple[int, ...] = NO_CUT
     cost: int = 0
     rank: int = 0
 
@@ -65,13 +66,6 @@ class Prices:
     count_rank: Scale
     allowances: Scale
     kept: tuple[Kept, ...]
-
-
-def kept_segment(
-    units: tuple[int, ...] = (), bits_in: int = NO_CUT, bits_out: int = NO_CUT, *, stateful: bool = False
-) -> Kept:
-    """A slot that a walk may change freely, though the split then ranks worse."""
-    return Kept(units, bits_in, bits_out, rank=_STATEFUL_CHANGE_RANK if stateful else _CHANGE_RANK)
 
 
 def closed(kept: Kept) -> Kept:

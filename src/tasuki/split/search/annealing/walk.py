@@ -18,7 +18,7 @@ from typing import NamedTuple
 from tasuki.fabric.cost import members
 from tasuki.split.search.annealing.prices import NO_CUT, TOTAL_RANK_BITS, Prices, Scale
 from tasuki.split.search.annealing.terrain import Terrain
-from tasuki.split.search.graph import Assignment
+from tasuki.split.search.graph import Assignment, values_on
 
 _RELUCTANCE = 32
 _RELUCTANCE_LEVELS = 6
@@ -97,24 +97,26 @@ class _State:
         )
 
     def score(self, prices: Prices) -> _Score:
-        bits = self._graph.cut_bits(
-            self._graph.live_cuts(self.runs, self._repeated, self._slots), self._slots
-        )
+        live_cuts = self._graph.live_cuts(self.runs, self._repeated, self._slots)
         last = max(self.runs).bit_length() - 1
+        bits = [*self._graph.cut_bits(live_cuts, self._slots)[:last], 0]
         cost = rank = 0
-        cuts = [NO_CUT]
+        values_in: tuple[int, ...] = NO_CUT
+        cuts = []
         for slot, kept in enumerate(prices.kept):
             units = self.units_in(slot)
-            bits_out = NO_CUT if slot == last else bits[slot]
-            if units != kept.units or (units and (cuts[-1], bits_out) != (kept.bits_in, kept.bits_out)):
+            values_out = NO_CUT if slot == last else values_on(slot, live_cuts)
+            if units != kept.units or (
+                units and (values_in, values_out) != (kept.values_in, kept.values_out)
+            ):
                 cost, rank = cost + kept.cost, rank + kept.rank
             if units:
-                cost += _read(prices.size_cost, len(units)) + _read(prices.cut_cost, bits_out)
-                cuts.append(bits_out)
-        segments, carried = len(cuts) - 1, [max(0, cut) for cut in cuts]
-        cost += _read(prices.count_cost, segments)
-        rank += _read(prices.worst_rank, max(carried)) + _read(prices.count_rank, segments)
-        return _Score(cost, (rank << TOTAL_RANK_BITS) + sum(carried), max(carried))
+                cost += _read(prices.size_cost, len(units)) + _read(prices.cut_cost, bits[slot])
+                cuts.append(bits[slot])
+                values_in = values_out
+        cost += _read(prices.count_cost, len(cuts))
+        rank += _read(prices.worst_rank, max(cuts)) + _read(prices.count_rank, len(cuts))
+        return _Score(cost, (rank << TOTAL_RANK_BITS) + sum(cuts), max(cuts))
 
     def move(self, dice: _Dice) -> bool:
         """Makes one random move. If that fails, this state is to be thrown away."""
@@ -182,7 +184,7 @@ class _State:
 
 
 def _read(scale: Scale, index: int) -> int:
-    return int(scale[max(0, min(index, len(scale) - 1))])
+    return int(scale[min(index, len(scale) - 1)])
 
 
 def _packs(terrain: Terrain, units: Sequence[int]) -> bool:
