@@ -175,7 +175,8 @@ static Score score(const Walk *w) {
         uint64_t values_out = slot == last ? mix(NO_CUT) : live;
         int bits_out = slot == last ? 0 : bits[slot];
         int recut = load->units && (values_in != was->values_in || values_out != was->values_out);
-        if (recut || load->signature != was->units) cost += w->kept[slot].cost, rank += w->kept[slot].rank;
+        int changes = recut + (load->signature != was->units);
+        cost += changes * w->kept[slot].cost, rank += changes ? w->kept[slot].rank : 0;
         if (!load->units) continue;
         cost += read_scale(w->size_cost, load->units) + read_scale(w->cut_cost, bits_out);
         segments++, worst = MAX(worst, bits_out), total += bits_out, values_in = values_out;

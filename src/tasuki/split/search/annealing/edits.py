@@ -34,7 +34,7 @@ def mend(graph: Graph, start: Start) -> Mended:
     if not all(graph.fits(_with_repeats(graph, block, repeated)) for block in _blocks_using(graph, repeated)):
         repeated = set()
 
-    place_of = _places(graph, old_runs)
+    place_of = _places(graph, old_runs, 2 * len(start.segments))
     was = _old_segments(graph, start, old_runs, repeated)
     slot_of = [0] * len(graph.units)
     kept: list[Kept] = []
@@ -52,8 +52,8 @@ def mend(graph: Graph, start: Start) -> Mended:
     return Mended(assignment, tuple(kept), list(map(set, now)) == list(map(set, start.segments)))
 
 
-def _places(graph: Graph, old_runs: Sequence[int]) -> list[int]:
-    """Old units stay, unless they must now follow a later one. New ones go just before what needs them."""
+def _places(graph: Graph, old_runs: Sequence[int], last_place: int) -> list[int]:
+    """Old units stay, unless they must now follow a later one. New ones go as late as they can."""
     place_of = [0] * len(graph.units)
     for block in graph.blocks:
         old_places = [2 * (old_runs[u] & -old_runs[u]).bit_length() - 1 for u in block]
@@ -64,7 +64,7 @@ def _places(graph: Graph, old_runs: Sequence[int]) -> list[int]:
     for block in reversed(graph.blocks):
         place = place_of[block[0]]
         if not any(old_runs[unit] for unit in block):
-            latest = min((needed_at[unit] for unit in block if unit in needed_at), default=place + 1)
+            latest = min((needed_at[unit] for unit in block if unit in needed_at), default=last_place)
             place = max(place, latest - latest % 2)
         for unit in block:
             place_of[unit] = place

@@ -42,7 +42,7 @@ Scale = NDArray[np.int64]
 
 
 class Kept(NamedTuple):
-    """What a slot held before an edit, and the price of any change to its units or its cuts."""
+    """What a slot held before an edit. `cost` is due if its units change, and again if its cuts do."""
 
     units: tuple[int, ...] = ()
     values_in: tuple[int, ...] = NO_CUT

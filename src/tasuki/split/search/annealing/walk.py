@@ -106,10 +106,9 @@ class _State:
         for slot, kept in enumerate(prices.kept):
             units = self.units_in(slot)
             values_out = NO_CUT if slot == last else values_on(slot, live_cuts)
-            if units != kept.units or (
-                units and (values_in, values_out) != (kept.values_in, kept.values_out)
-            ):
-                cost, rank = cost + kept.cost, rank + kept.rank
+            recut = bool(units) and (values_in, values_out) != (kept.values_in, kept.values_out)
+            if changes := recut + (units != kept.units):
+                cost, rank = cost + changes * kept.cost, rank + kept.rank
             if units:
                 cost += _read(prices.size_cost, len(units)) + _read(prices.cut_cost, bits[slot])
                 cuts.append(bits[slot])
