@@ -262,7 +262,7 @@ static void join(Walk *w, int u, int target, int *queued) {
 static int shift(Walk *w, int seed, int target) {
     int source = w->place[seed].slot, direction = target > source ? 1 : -1, queued = 0;
     int reluctance = RELUCTANCE << draw(w, RELUCTANCE_LEVELS), sram = w->model->stages * w->model->sram;
-    if (target == source || target < 0 || target >= w->slots) return 0;
+    if (target == source || target < 0 || target >= w->slots || w->kept[target].cost) return 0;
     join(w, seed, target, &queued);
     for (int i = 0; i < queued; i++) {
         int u = w->queue[i];
@@ -310,7 +310,7 @@ static int propose(Walk *w) {
         }
         return 1;
     }
-    if (!shift(w, u, choose_target(w, u))) return 0;
+    if (w->kept[source].cost || !shift(w, u, choose_target(w, u))) return 0;
     for (int n = 0; n < EJECTIONS && overfull(w, w->place[u].slot); n++) {
         int crowded = w->place[u].slot;
         do u = draw(w, w->units); while (w->place[u].slot != crowded);

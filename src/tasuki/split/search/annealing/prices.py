@@ -42,7 +42,11 @@ Scale = NDArray[np.int64]
 
 
 class Kept(NamedTuple):
-    """What a slot held before an edit. `cost` is due if its units change, and again if its cuts do."""
+    """What a slot held before an edit, and what changing that adds to a split's cost and rank.
+
+    A slot with a `cost` is closed: no move aims at it or starts from it. The cost is due if its units
+    change all the same, and again if its cuts do.
+    """
 
     units: tuple[int, ...] = ()
     values_in: tuple[int, ...] = NO_CUT

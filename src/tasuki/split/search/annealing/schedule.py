@@ -22,7 +22,8 @@ from tasuki.split.search.problem import Solution, Start
 _HOT, _WARM, _COLD = 14.0, 4.0, 0.4
 _FIRST_MOVES_PER_UNIT = 200
 _MOST_MOVES_PER_UNIT = 2400
-_MOVES_PER_UNIT_IN_A_WINDOW = 30
+_MOVES_PER_UNIT_IN_A_WINDOW = 80
+_WINDOW_WIDTHS = (0, 1, 2, 3, 5)
 _MOVES_PER_STRETCH = 8000
 _LEAST_STRETCHES = 6
 _PATIENCE_RUNS = 8
@@ -63,7 +64,7 @@ def _after_edit(graph: Graph, limits: Limits, effort: Effort, start: Start, mend
     solution = graph.solution(mended.assignment)
     if not (mended.intact and settled(solution)):
         search = _Search(graph, limits, effort, mended.assignment, start.worst_bits)
-        for width in (0, 1, 2, 3):
+        for width in _WINDOW_WIDTHS:
             for kept in _windows(mended.kept, width):
                 search.run(mended.assignment, _MOVES_PER_UNIT_IN_A_WINDOW * max(1, width), _WARM, 1.0, kept)
             if settled(search.solution) and (width or len(search.solution.segments) <= len(start.segments)):

@@ -16,7 +16,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tasuki.fabric.cost import members
-from tasuki.split.search.annealing.prices import NO_CUT, TOTAL_RANK_BITS, Prices, Scale
+from tasuki.split.search.annealing.prices import NO_CUT, TOTAL_RANK_BITS, Kept, Prices, Scale
 from tasuki.split.search.annealing.terrain import Terrain
 from tasuki.split.search.graph import Assignment, values_on
 
@@ -42,11 +42,11 @@ class _Score(NamedTuple):
 
 def walk(terrain: Terrain, prices: Prices, start: Assignment, moves: int, seed: int) -> Walked:
     dice = _Dice(seed)
-    state = best = _State(terrain, len(prices.kept), start)
+    state = best = _State(terrain, prices.kept, start)
     score = state.score(prices)
     best_rank = score.rank
     for _ in range(moves):
-        moved = _State(terrain, len(prices.kept), state.assignment())
+        moved = _State(terrain, prices.kept, state.assignment())
         if not moved.move(dice):
             continue
         gained = {s for now, old in zip(moved.runs, state.runs, strict=True) for s in members(now & ~old)}
@@ -74,10 +74,10 @@ class _Dice:
 
 
 class _State:
-    def __init__(self, terrain: Terrain, slots: int, assignment: Assignment) -> None:
+    def __init__(self, terrain: Terrain, kept: Sequence[Kept], assignment: Assignment) -> None:
         self._terrain = terrain
         self._graph = terrain.graph
-        self._slots = slots
+        self._kept, self._slots = kept, len(kept)
         self._slot_of = list(assignment.segment_of)
         self._repeated = set(assignment.repeated)
         self.runs = self._graph.runs(assignment)
@@ -124,7 +124,7 @@ class _State:
         if unit in self._repeated or (self._graph.repeatable[unit] and not dice.draw(8)):
             self._toggle_with_inputs(unit, dice)
             return True
-        if not self._shift(unit, self._choose_target(unit, dice), dice):
+        if self._kept[source].cost or not self._shift(unit, self._choose_target(unit, dice), dice):
             return False
         for _ in range(_EJECTIONS):
             if not self.overfull(crowded := self._slot_of[unit]):
@@ -150,7 +150,7 @@ class _State:
         terrain, slot_of = self._terrain, self._slot_of
         reluctance = _RELUCTANCE << dice.draw(_RELUCTANCE_LEVELS)
         source = slot_of[seed]
-        if target == source or not 0 <= target < self._slots:
+        if target == source or not 0 <= target < self._slots or self._kept[target].cost:
             return False
         direction = 1 if target > source else -1
         sram_left = self._graph.model.stages * self._graph.model.sram_blocks_per_stage
