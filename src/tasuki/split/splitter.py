@@ -124,5 +124,5 @@ def _start(previous: Split | None, fingerprints: dict[str, int]) -> search.Start
     if previous is None or not previous.memo:
         return None
     memo = msgspec.msgpack.decode(previous.memo, type=_Memo)
-    edited = frozenset(name for name, print_ in fingerprints.items() if memo.fingerprints.get(name) != print_)
+    edited = frozenset(name for name, _ in fingerprints.items() ^ memo.fingerprints.items())
     return replace(memo.start, edited=edited)

@@ -35,7 +35,9 @@ def test_a_start_that_is_still_as_good_is_returned_at_once(seed):
 def test_a_new_feature_changes_one_segment_and_adds_no_bytes(seed):
     problem = random_problem(seed, 60)
     first = search(problem)
-    second = search(grown := with_new_feature(problem), start=first.restart)
+    second = search(
+        grown := with_new_feature(problem), start=replace(first.restart, edited=frozenset({"new0", "new1"}))
+    )
     check(grown, second)
     assert changed_segments(first, second) <= 2
     assert second.worst_bytes <= first.worst_bytes

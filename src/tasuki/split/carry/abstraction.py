@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 
 from tasuki.fabric import array_need, needs_of, table_blocks
+from tasuki.fabric.cost import members
 from tasuki.split import search
 from tasuki.split.carry.points import Points, choose_points
 from tasuki.split.carry.slots import dead_slots, free_bits, known_slots
@@ -90,8 +91,8 @@ class _Builder:
             if isinstance(node, Unit):
                 yield node.table.name
                 continue
-            first_input = min((f"{point.label} in {point.site}" for point in self.reads[i]), default="")
-            name = f"{node.label} in {node.site}" if node.label else f"{node.kind} of {first_input}"
+            inputs = " and ".join(self._flow.units[unit].table.name for unit in members(node.origins))
+            name = f"{node.label} in {node.site}" if node.label else f"{node.kind} of {inputs}"
             seen[name] += 1
             yield f"{name} #{seen[name]}"
 

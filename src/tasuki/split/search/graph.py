@@ -126,7 +126,7 @@ class Graph:
         """For each unit, the set of segments in which it runs."""
         runs = [1 << segment for segment in assignment.segment_of]
         for unit in sorted(assignment.repeated, reverse=True):
-            runs[unit] = _union(runs, self.consumers[unit])
+            runs[unit] = union_of(runs, self.consumers[unit])
         return runs
 
     def live_cuts(self, runs: Sequence[int], repeated: Set[int], last_segment: int) -> list[range]:
@@ -151,21 +151,26 @@ class Graph:
     def solution(self, assignment: Assignment) -> Solution:
         """Segments in which nothing runs are left out."""
         runs = self.runs(assignment)
-        occupied = sorted(members(_union(runs, range(len(runs))))) or [0]
+        occupied = sorted(members(union_of(runs, range(len(runs))))) or [0]
         segments = tuple(tuple(u for u, where in enumerate(runs) if where >> s & 1) for s in occupied)
         live_cuts = self.live_cuts(runs, assignment.repeated, occupied[-1])
         bits = self.cut_bits(live_cuts, occupied[-1])
         cut_bits = tuple(bits[cut] for cut in occupied[:-1])
         carried = tuple(values_on(cut, live_cuts) for cut in occupied[:-1])
-        names = tuple(tuple(self.units[unit].name for unit in segment) for segment in segments)
-        return Solution(segments, carried, cut_bits, Start(names, max(cut_bits, default=0)))
+        restart = Start(
+            segments=tuple(tuple(self.units[unit].name for unit in segment) for segment in segments),
+            carried=tuple(frozenset(self.problem.values[v].name for v in values) for values in carried),
+            repeated=frozenset(self.units[unit].name for unit in assignment.repeated),
+            worst_bits=max(cut_bits, default=0),
+        )
+        return Solution(segments, carried, cut_bits, restart)
 
 
 def values_on(cut: int, live_cuts: Sequence[range]) -> tuple[int, ...]:
     return tuple(value for value, live in enumerate(live_cuts) if cut in live)
 
 
-def _union(runs: Sequence[int], units: Iterable[int]) -> int:
+def union_of(runs: Sequence[int], units: Iterable[int]) -> int:
     found = 0
     for unit in units:
         found |= runs[unit]
@@ -174,8 +179,8 @@ def _union(runs: Sequence[int], units: Iterable[int]) -> int:
 
 def _live_cuts(value: Value, runs: Sequence[int], last_segment: int) -> range:
     def first(units: Sequence[int]) -> int:
-        segments = _union(runs, units)
+        segments = union_of(runs, units)
         return (segments & -segments).bit_length() - 1 if units else 0
 
-    last = last_segment if value.needed_at_end else _union(runs, value.readers).bit_length() - 1
+    last = last_segment if value.needed_at_end else union_of(runs, value.readers).bit_length() - 1
     return range(max(first(value.writers), first(value.free_until)), last)

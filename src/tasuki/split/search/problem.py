@@ -77,13 +77,17 @@ class Problem:
 class Start:
     """The last version's split, by name. It may name units that are gone, and lack new ones.
 
-    `edited` are the units whose code has changed, so that their segments are new in any case.
+    `carried` names the values on each cut. `edited` are the units whose code is changed, new or gone, so
+    that their segments are new in any case. Any other new unit is taken for a step that its readers
+    used to do by themselves.
     `worst_bits` is the least that the worst cut has cost since the last split from scratch. The search
     will change a few more segments to get back there, so that bytes do not creep up over many edits.
     With 0 it looks for any gain that is worth its changes.
     """
 
     segments: tuple[tuple[str, ...], ...]
+    carried: tuple[frozenset[str], ...]
+    repeated: frozenset[str]
     worst_bits: int
     edited: frozenset[str] = frozenset()
 

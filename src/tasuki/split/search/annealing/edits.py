@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from tasuki.split.search.annealing.prices import CHANGE_RANK, NO_CUT, STATEFUL_CHANGE_RANK, Kept
-from tasuki.split.search.graph import Assignment, Graph, values_on
+from tasuki.split.search.graph import Assignment, Graph, union_of, values_on
 from tasuki.split.search.problem import Start
 
 _Block = tuple[int, ...]
@@ -17,7 +17,7 @@ _Block = tuple[int, ...]
 
 @dataclass(frozen=True, slots=True)
 class Mended:
-    """`assignment` is to the slots of `kept`. It is `intact` if no unit has come, gone or moved."""
+    """`assignment` is to the slots of `kept`. It is `intact` if no unit has come or moved."""
 
     assignment: Assignment
     kept: tuple[Kept, ...]
@@ -25,12 +25,7 @@ class Mended:
 
 
 def mend(graph: Graph, start: Start) -> Mended:
-    index_of = {unit.name: index for index, unit in enumerate(graph.units)}
-    old_runs = [0] * len(graph.units)
-    for number, names in enumerate(start.segments):
-        for name in index_of.keys() & names:
-            old_runs[index_of[name]] |= 1 << number
-    repeated = {u for u, runs in enumerate(old_runs) if runs.bit_count() > 1 and graph.repeatable[u]}
+    old_runs, repeated = _where_units_ran(graph, start)
     if not all(graph.fits(_with_repeats(graph, block, repeated)) for block in _blocks_using(graph, repeated)):
         repeated = set()
 
@@ -48,8 +43,30 @@ def mend(graph: Graph, start: Start) -> Mended:
         slot_of[unit] = min(slot_of[reader] for reader in graph.consumers[unit])
 
     assignment = Assignment(tuple(slot_of), frozenset(repeated))
-    now = graph.solution(assignment).restart.segments
-    return Mended(assignment, tuple(kept), list(map(set, now)) == list(map(set, start.segments)))
+    runs = graph.runs(assignment)
+    occupied = [slot for slot in range(len(kept)) if any(where >> slot & 1 for where in runs)]
+    intact = len(occupied) == len(was) and all(
+        old == sum(1 << number for number, slot in enumerate(occupied) if now >> slot & 1)
+        for old, now in zip(old_runs, runs, strict=True)
+    )
+    return Mended(assignment, tuple(kept), intact)
+
+
+def _where_units_ran(graph: Graph, start: Start) -> tuple[list[int], set[int]]:
+    """Each unit's old segments, which are none if it is new, and the units that were repeated."""
+    index_of = {unit.name: index for index, unit in enumerate(graph.units)}
+    runs = [0] * len(graph.units)
+    for number, names in enumerate(start.segments):
+        for name in index_of.keys() & names:
+            runs[index_of[name]] |= 1 << number
+    repeated = set()
+    for index, unit in reversed(list(enumerate(graph.units))):
+        if graph.repeatable[index] and not runs[index] and unit.name not in start.edited:
+            runs[index] = union_of(runs, graph.consumers[index])
+            repeated.add(index)
+        elif graph.repeatable[index] and unit.name in start.repeated:
+            repeated.add(index)
+    return runs, repeated
 
 
 def _places(graph: Graph, old_runs: Sequence[int], last_place: int) -> list[int]:
@@ -74,18 +91,34 @@ def _places(graph: Graph, old_runs: Sequence[int], last_place: int) -> list[int]
 
 
 def _old_segments(graph: Graph, start: Start, old_runs: Sequence[int], repeated: set[int]) -> list[Kept]:
-    last = len(start.segments) - 1
-    live_cuts = graph.live_cuts(old_runs, repeated, last)
-    cuts = [NO_CUT, *(values_on(cut, live_cuts) for cut in range(last)), NO_CUT]
+    live_cuts = _old_live_cuts(graph, start, old_runs, repeated)
+    cuts = [NO_CUT, *(values_on(cut, live_cuts) for cut in range(len(start.carried))), NO_CUT]
     segments = []
     for number, names in enumerate(start.segments):
         units = tuple(unit for unit, runs in enumerate(old_runs) if runs >> number & 1)
-        if len(units) < len(names) or start.edited.intersection(names):
+        if start.edited.intersection(names):
             segments.append(Kept())
         else:
             rank = STATEFUL_CHANGE_RANK if any(graph.units[unit].arrays for unit in units) else CHANGE_RANK
             segments.append(Kept(units, cuts[number], cuts[number + 1], rank=rank))
     return segments
+
+
+def _old_live_cuts(graph: Graph, start: Start, old_runs: Sequence[int], repeated: set[int]) -> list[range]:
+    """A value that a new unit reads may have lasted longer than its old readers show: to the output, say.
+
+    If it is there from the start and was on no cut, it rode all the way in its header.
+    """
+    live_cuts = graph.live_cuts(old_runs, repeated, len(start.carried))
+    for number, (value, live) in enumerate(zip(graph.problem.values, live_cuts, strict=True)):
+        if value.writers and not union_of(old_runs, value.writers):
+            live_cuts[number] = range(0)
+        elif repeated.isdisjoint(value.writers) and not all(old_runs[reader] for reader in value.readers):
+            ends = [cut + 1 for cut, names in enumerate(start.carried) if value.name in names]
+            live_cuts[number] = range(
+                live.start, max(ends, default=0 if value.writers else len(start.carried))
+            )
+    return live_cuts
 
 
 def _blocks_using(graph: Graph, repeated: set[int]) -> list[_Block]:
