@@ -1,6 +1,6 @@
 """Times starting and stopping a cluster, and `tasuki node start`, and adds up its memory.
 
-python benchmarks/cluster_start.py FABRIC.json [sqlite|etcd]
+python benchmarks/startup.py FABRIC.json [sqlite|etcd]
 """
 
 import signal
