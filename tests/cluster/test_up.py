@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from tasuki.cluster import Role, RunningCluster, running_cluster
-from tasuki.errors import TasukiError
 from tasuki.fabric import dump_fabric
 from tasuki.workload import clos
 
@@ -82,15 +81,3 @@ def test_nothing_outlives_the_supervisor_even_if_paused(tmp_path, number):
             os.kill(supervisor.pid, number)
     assert supervisor.returncode == (0 if number == signal.SIGINT else -number)
     wait_until(lambda: not any(map(is_alive, pids)))
-
-
-def test_a_running_fabric_grows_without_restarting_a_node(tmp_path):
-    larger = clos(pods=2, racks=1, planes=1, spines=1)
-    with running_cluster(FABRIC, tmp_path) as cluster:
-        nodes, addresses = cluster.processes(Role.SWITCH, Role.ENDPOINT), cluster.directory().nodes
-        cluster.grow(larger)
-        assert cluster.processes(Role.SWITCH).keys() == larger.switches.keys()
-        assert nodes.items() <= cluster.processes().items()
-        assert addresses.items() <= cluster.directory().nodes.items()
-        with pytest.raises(TasukiError, match="can only grow"):
-            cluster.grow(FABRIC)

@@ -1,0 +1,118 @@
+"""The procedures of docs/operating.md, judged by whether a tenant's packets get through."""
+
+import json
+import socket
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, closing
+
+import pytest
+
+from tasuki import p4
+from tasuki.client import Client
+from tasuki.cluster import Role, running_cluster, running_machine
+from tasuki.cluster.etcd import find_etcd
+from tasuki.cluster.layout import drafting
+from tasuki.cluster.layout.machines import Authority
+from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
+from tasuki.errors import TasukiError
+from tasuki.workload import clos
+from tests.cluster.test_up import tasuki
+from tests.southbound.rig import program
+
+ONE_POD, TWO_PODS = (clos(pods=pods, racks=1, planes=1, spines=1) for pods in (1, 2))
+MARK = 0xABCDEF
+
+pytestmark = pytest.mark.timeout(240)
+
+
+class Tenant:
+    """Its program marks each packet on the way from one endpoint to another."""
+
+    def __init__(self, name, vni, source, target):
+        self.name, self.vni, self.source, self.target = name, vni, source, target
+        self.host = socket.socket(type=socket.SOCK_DGRAM)
+        self.host.bind((LOOPBACK, 0))
+
+    def close(self):
+        self.host.close()
+
+    def deploy(self, cluster):
+        row = {
+            "table": "marks",
+            "match": {"kind": 0x800},
+            "action_name": "stamp",
+            "action_params": {"mark": MARK},
+        }
+        deliver_to = "{}:{}".format(*self.host.getsockname())
+        request = {
+            "program": json.loads(p4.dump_program(program())),
+            "entries": {"table_entries": [row]},
+            "ports": [
+                {"port": 1, "endpoint": self.source, "vni": self.vni},
+                {"port": 2, "endpoint": self.target, "vni": self.vni + 1, "deliver_to": deliver_to},
+            ],
+            "demand": [{"from": 1, "to": 2, "pps": 100, "packet_bytes": 64}],
+        }
+        authority = cluster.state.read_info().authority
+        with Client(cluster.api, cluster.token, authority=authority, patience_s=120) as client:
+            client.wait_until_live(self.name, client.apply(self.name, json.dumps(request).encode()).version)
+
+    def gets_through(self, cluster, timeout_s=30):
+        vxlan = cluster.directory().nodes[self.source].vxlan
+        header = b"\x08\0\0\0" + self.vni.to_bytes(3) + b"\0"
+        self.host.sendto(header + bytes(12) + b"\x08\x00" + bytes(50), (vxlan.host, vxlan.port))
+        self.host.settimeout(timeout_s)
+        try:
+            return int.from_bytes(self.host.recv(2048)[14:20]) == MARK
+        except TimeoutError:
+            return False
+
+
+def test_a_fabric_grows_under_traffic_and_its_new_links_carry_packets(tmp_path):
+    with (
+        running_cluster(ONE_POD, tmp_path) as cluster,
+        closing(Tenant("old", 100, "pod0-rack0", "pod0-rack0")) as old,
+        closing(Tenant("new", 200, "pod0-rack0", "pod1-rack0")) as new,
+    ):
+        old.deploy(cluster)
+        nodes = cluster.processes(Role.SWITCH, Role.ENDPOINT)
+        with ThreadPoolExecutor(1) as pool:
+            growth = pool.submit(cluster.grow, TWO_PODS)
+            while wait([growth], 0.01).not_done:
+                assert old.gets_through(cluster)
+            growth.result()
+        assert nodes.items() <= cluster.processes().items()
+        new.deploy(cluster)
+        assert new.gets_through(cluster)
+        with pytest.raises(TasukiError, match="can only grow"):
+            cluster.grow(ONE_POD)
+
+
+def test_a_backup_brings_a_deployment_to_life_in_a_fresh_cluster(tmp_path):
+    with closing(Tenant("kept", 100, "pod0-rack0", "pod0-rack0")) as tenant:
+        with running_cluster(ONE_POD, tmp_path / "lost") as cluster:
+            tenant.deploy(cluster)
+            assert tasuki("store", "backup", tmp_path / "file", "--state", tmp_path / "lost").returncode == 0
+        with running_cluster(ONE_POD, tmp_path / "fresh") as cluster:
+            restored = tasuki("store", "restore", tmp_path / "file", "--state", tmp_path / "fresh", "--yes")
+            assert restored.returncode == 0
+            while not tenant.gets_through(cluster, timeout_s=0.2):
+                pass
+
+
+@pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
+def test_two_machines_run_one_cluster_over_tls(tmp_path):
+    authority, names = Authority(), ["a", "b"]
+    machines = {name: authority.certify(name, LOOPBACK) for name in names}
+    with ExitStack() as stack:
+        ports = stack.enter_context(closing(PortClaims()))
+        blueprint = drafting.blank(machines, "etcd", authority=authority.pem)
+        blueprint = drafting.with_control(blueprint, TWO_PODS, names, ports.take, orchestrators=2)
+        drafting.with_nodes(blueprint, TWO_PODS, names, ports.take).write(tmp_path / "file")
+        a, b = (
+            stack.enter_context(running_machine(tmp_path / "file", name, tmp_path / name)) for name in names
+        )
+        assert ("pod0-rack0" in a.processes()) != ("pod1-rack0" in a.processes())
+        tenant = stack.enter_context(closing(Tenant("across", 100, "pod0-rack0", "pod1-rack0")))
+        tenant.deploy(b)
+        assert tenant.gets_through(a)
