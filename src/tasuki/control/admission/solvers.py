@@ -8,12 +8,15 @@ import os
 import resource
 import signal
 import threading
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from functools import partial
 from typing import Any, TypeVar
+
+import structlog
 
 from tasuki.errors import InputError, UnavailableError
 from tasuki.fabric import Fabric, Refusal, dump_fabric, load_fabric
@@ -27,6 +30,7 @@ PLACERS = 4
 
 Result = TypeVar("Result")
 _network: Network
+log = structlog.get_logger()
 
 
 class Solvers:
@@ -75,9 +79,11 @@ class Solvers:
         return await self._run("place", partial(_place, chain, occupancy, **options))
 
     async def _run(self, kind: str, job: Callable[[], Result]) -> Result:
-        pool = self._pools[kind]
+        pool, began_s = self._pools[kind], time.monotonic()
         try:
-            return await asyncio.wrap_future(pool.submit(_bounded, job))
+            result = await asyncio.wrap_future(pool.submit(_bounded, job))
+            log.info("solved", job=kind, took_s=round(time.monotonic() - began_s, 3))
+            return result
         except BrokenProcessPool:
             if self._pools[kind] is pool:
                 self._pools[kind] = self._start(kind)
