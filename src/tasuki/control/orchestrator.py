@@ -1,6 +1,7 @@
 """An orchestrator: it always serves HTTP, and leads whenever it wins the election."""
 
 import asyncio
+import gc
 import sys
 
 import structlog
@@ -20,6 +21,7 @@ log = structlog.get_logger()
 
 def run_orchestrator(settings: OrchestratorSettings) -> None:
     sys.setswitchinterval(0.001)  # The planner's thread must not keep the event loop waiting.
+    gc.set_threshold(50_000, 20, 100)  # The state is large and long-lived, and has no cycles to find.
     uvloop.run(_run(settings))
 
 

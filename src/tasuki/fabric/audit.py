@@ -1,7 +1,6 @@
 """Checks of a layout and of a switch's use. They share no code with packing, so they can judge it."""
 
 from collections.abc import Iterable, Iterator
-from dataclasses import astuple
 from itertools import zip_longest
 
 from tasuki.fabric.needs import Layout, Needs, StageUse, TableNeed
@@ -28,15 +27,8 @@ def stage_use(segments: Iterable[tuple[Layout, Needs]]) -> tuple[StageUse, ...]:
 
 
 def sum_stage_use(uses: Iterable[tuple[StageUse, ...]]) -> tuple[StageUse, ...]:
-    return tuple(
-        StageUse(
-            sum(use.tables for use in stage),
-            sum(use.sram_blocks for use in stage),
-            sum(use.tcam_blocks for use in stage),
-            sum(use.arrays for use in stage),
-        )
-        for stage in zip_longest(*uses, fillvalue=StageUse())
-    )
+    stages = zip_longest(*uses, fillvalue=StageUse())
+    return tuple(StageUse(*map(sum, zip(*stage, strict=True))) for stage in stages)
 
 
 def overuse(model: SwitchModel, use: tuple[StageUse, ...]) -> list[str]:
@@ -55,7 +47,7 @@ def overuse(model: SwitchModel, use: tuple[StageUse, ...]) -> list[str]:
     for stage, taken in enumerate(use[: model.stages]):
         faults += [
             f"stage {stage} needs {needed} {resource}, and has {limit}"
-            for resource, needed, limit in zip(_RESOURCES, astuple(taken), limits, strict=True)
+            for resource, needed, limit in zip(_RESOURCES, taken, limits, strict=True)
             if needed > limit
         ]
     return faults

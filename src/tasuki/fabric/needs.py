@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,8 +40,7 @@ class Layout:
     arrays: Mapping[str, int]
 
 
-@dataclass(frozen=True, slots=True)
-class StageUse:
+class StageUse(NamedTuple):
     """What is taken in one stage. A switch's use is a tuple of these, which may stop short."""
 
     tables: int = 0

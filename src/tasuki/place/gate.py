@@ -3,7 +3,6 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import astuple
 from itertools import pairwise
 
 from tasuki.fabric import Fabric, Reason, StageUse, layout_faults, overuse, stage_use, sum_stage_use
@@ -107,7 +106,7 @@ def _stage_faults(
             staying = [use for name, (_, use) in old[switch].items() if name not in evicted]
             # Another deployment that replaces copies in turn is counted twice, which is no fault of this one.
             there = sum_stage_use([occupancy.stages.get(switch, ()), *staying])
-            capped = tuple(StageUse(*map(min, astuple(stage), limits)) for stage in there)
+            capped = tuple(StageUse(*map(min, stage, limits)) for stage in there)
             if faults := overuse(model, sum_stage_use([capped, *(use for _, use in loaded)])):
                 yield Reason("stages", f"On {switch}, {'; '.join(faults)}.", subjects=(switch,))
                 break

@@ -1,7 +1,7 @@
 """What to ask of the splitter: the roomiest limits first, then those that a tight fabric may call for."""
 
 from collections.abc import Iterator
-from dataclasses import astuple, replace
+from dataclasses import replace
 from functools import lru_cache
 
 from tasuki.fabric import TAG_BYTES, Service, StageUse, SwitchModel, free_room
@@ -99,10 +99,10 @@ def _common(models: list[SwitchModel]) -> SwitchModel:
 @lru_cache(maxsize=4096)
 def _free_window(model: SwitchModel, used: tuple[StageUse, ...]) -> SwitchModel:
     """The largest run of like stages that is free in a switch, as a model of its own."""
-    free = [astuple(stage) for stage in free_room(model, used)]
+    free = free_room(model, used)
     windows = []
     for first in range(min(len(free), len(used) + 1)):
-        least = free[first]
+        least: tuple[int, ...] = free[first]
         for last in range(first, len(free)):
             least = tuple(map(min, least, free[last]))
             windows.append(_shaped(model, last - first + 1, *least))

@@ -8,7 +8,10 @@ from tasuki.fabric import StageUse, stage_use, sum_stage_use
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import ChainSegment, Copy, Load, Occupancy
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Duty, Release, Stage, State
+from tasuki.rollout.state import Deployment, Duty, Generation, Release, Stage, State
+
+CACHED_DEPLOYMENTS = 512
+"""Releases and generations never change and compare by identity, so what follows from them is cached."""
 
 
 def copies_of(release: Release) -> Iterator[tuple[ChainSegment, str, Copy]]:
@@ -37,7 +40,7 @@ def wanted_segments(state: State) -> dict[str, dict[str, LoadedSegment]]:
     return wanted
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=CACHED_DEPLOYMENTS)
 def _wanted_by(serving: Release | None, target: Release | None) -> tuple[tuple[str, LoadedSegment], ...]:
     coming = (
         [row for row in copies_of(target) if serving in (None, target) or not row[2].late] if target else []
@@ -53,19 +56,29 @@ def link_occupancy(state: State, *, besides: str | None) -> Occupancy:
     """The links and route entries that others hold. Each is charged its largest load, old or new."""
     load: dict[tuple[str, str], float] = defaultdict(float)
     spare_load: dict[tuple[str, str], float] = defaultdict(float)
-    entries: Counter[str] = Counter()
+    entries: dict[str, int] = defaultdict(int)
     for deployment in state.deployments.values():
         if deployment.id == besides:
             continue
-        homes = [release.placement for release in releases_of(state, deployment)]
-        routings = [g.routing for g in state.generations_of(deployment.id) if g.stage is not Stage.CLOSED]
-        for link, mbps in _largest([p.load for p in homes] + [r.load for r in routings]).items():
+        generations = [g for g in state.generations_of(deployment.id) if g.stage is not Stage.CLOSED]
+        charge = _charge(tuple(releases_of(state, deployment)), tuple(generations))
+        for link, mbps in charge.load.items():
             load[link] += mbps
-        for link, mbps in _largest([p.spare_load for p in homes] + [r.spare_load for r in routings]).items():
+        for link, mbps in charge.spare_load.items():
             spare_load[link] += mbps
-        for home in homes[-1:]:
-            entries.update(home.route_entries)
+        for switch, count in charge.route_entries.items():
+            entries[switch] += count
     return Occupancy(load=dict(load), spare_load=dict(spare_load), route_entries=dict(entries))
+
+
+@lru_cache(maxsize=CACHED_DEPLOYMENTS)
+def _charge(releases: tuple[Release, ...], generations: tuple[Generation, ...]) -> Occupancy:
+    homes, routings = [r.placement for r in releases], [g.routing for g in generations]
+    return Occupancy(
+        load=_largest([p.load for p in homes] + [r.load for r in routings]),
+        spare_load=_largest([p.spare_load for p in homes] + [r.spare_load for r in routings]),
+        route_entries=homes[-1].route_entries if homes else {},
+    )
 
 
 def _largest(loads: list[Load]) -> Load:
@@ -89,7 +102,7 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
         crossings.update(_home_switches(releases[-1]))
     links = link_occupancy(state, besides=besides)
     return Occupancy(
-        stages={switch: sum_stage_use(parts) for switch, parts in uses.items()},
+        stages={switch: _stages_of(*parts) for switch, parts in uses.items()},
         load=links.load,
         spare_load=links.spare_load,
         route_entries=links.route_entries,
@@ -98,13 +111,18 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
     )
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=CACHED_DEPLOYMENTS)
 def _stage_uses(*releases: Release) -> tuple[tuple[str, tuple[StageUse, ...]], ...]:
     distinct = {(c.switch, s.id): (c.layout, s.needs) for r in releases for s, _, c in copies_of(r)}
     return tuple((switch, stage_use([part])) for (switch, _), part in distinct.items())
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=8 * CACHED_DEPLOYMENTS)
+def _stages_of(*uses: tuple[StageUse, ...]) -> tuple[StageUse, ...]:
+    return sum_stage_use(uses)
+
+
+@lru_cache(maxsize=CACHED_DEPLOYMENTS)
 def _home_switches(release: Release) -> frozenset[str]:
     carrying = {switch for route in release.placement.routes if route.share for switch in route.path}
     return frozenset(carrying | {copy.switch for _, _, copy in copies_of(release)})

@@ -13,7 +13,7 @@ import structlog
 
 from tasuki.control.admission.builds import Compiled, Job, compile_version
 from tasuki.control.admission.request import Request, check_deliveries
-from tasuki.control.admission.solvers import Solvers
+from tasuki.control.admission.solvers import PlaceJob, Solvers
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, ForbiddenError, InputError, UnavailableError
 from tasuki.fabric import Refusal
@@ -217,17 +217,21 @@ class Admission:
         situation = self._leader.situation()
         state = situation.state
         known = state.deployments.get(deployment)
-        place = partial(
-            self._solvers.place,
+        absent = switches_to_avoid(situation)
+        job = PlaceJob(
             chain,
             await asyncio.to_thread(occupancy, situation, besides=deployment),
-            previous=known and intent.placed(state.release(known.target)),
-            serving=known and intent.placed(state.release(known.serving)),
+            previous=intent.placed(state.release(known.target)) if known else None,
+            serving=intent.placed(state.release(known.serving)) if known else None,
+            avoid=absent if avoid is None else avoid,
             seed=seed,
         )
-        absent = switches_to_avoid(situation)
-        placement = await place(avoid=absent if avoid is None else avoid)
-        return await place() if isinstance(placement, Refusal) and absent and avoid is None else placement
+        placement = await self._solvers.place(job)
+        if isinstance(placement, Refusal):
+            log.info("no placement", deployment=deployment, why=placement.reasons[0].message)
+            if absent and avoid is None:
+                return await self._solvers.place(replace(job, avoid=frozenset()))
+        return placement
 
 
 def _is_final(refusal: Refusal, situation: Situation) -> bool:

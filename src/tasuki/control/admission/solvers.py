@@ -13,9 +13,11 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
+from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
 
+import msgspec
 import structlog
 
 from tasuki.errors import InputError, UnavailableError
@@ -31,6 +33,16 @@ PLACERS = 4
 Result = TypeVar("Result")
 _network: Network
 log = structlog.get_logger()
+
+
+@dataclass(frozen=True, slots=True)
+class PlaceJob:
+    chain: Chain
+    occupancy: Occupancy
+    previous: tuple[Chain, Placement] | None
+    serving: tuple[Chain, Placement] | None
+    avoid: frozenset[str]
+    seed: int
 
 
 class Solvers:
@@ -75,8 +87,10 @@ class Solvers:
         """Runs a picklable job in a splitter. The caller holds a `turn`."""
         return await self._run("split", job)
 
-    async def place(self, chain: Chain, occupancy: Occupancy, **options: Any) -> Placement | Refusal:
-        return await self._run("place", partial(_place, chain, occupancy, **options))
+    async def place(self, job: PlaceJob) -> Placement | Refusal:
+        # Pickling so many small records took longer than placing them, and in the leader's process.
+        answer = await self._run("place", partial(_place, msgspec.msgpack.encode(job)))
+        return answer if isinstance(answer, Refusal) else msgspec.msgpack.decode(answer, type=Placement)
 
     async def _run(self, kind: str, job: Callable[[], Result]) -> Result:
         pool, began_s = self._pools[kind], time.monotonic()
@@ -125,5 +139,15 @@ def _bounded(job: Callable[[], Result]) -> Result:
         signal.alarm(0)
 
 
-def _place(chain: Chain, occupancy: Occupancy, **options: Any) -> Placement | Refusal:
-    return place(_network, chain, occupancy, **options)
+def _place(encoded: bytes) -> bytes | Refusal:
+    job = msgspec.msgpack.decode(encoded, type=PlaceJob)
+    answer = place(
+        _network,
+        job.chain,
+        job.occupancy,
+        previous=job.previous,
+        serving=job.serving,
+        avoid=job.avoid,
+        seed=job.seed,
+    )
+    return answer if isinstance(answer, Refusal) else msgspec.msgpack.encode(answer)
