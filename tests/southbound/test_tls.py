@@ -2,7 +2,7 @@ from dataclasses import astuple, replace
 
 import pytest
 
-from tasuki.cluster.machines import Authority
+from tasuki.cluster.layout.machines import Authority
 from tasuki.errors import UnavailableError
 from tasuki.wire.channel import dial
 from tasuki.wire.directory import Tls
