@@ -42,7 +42,7 @@ class PlaceJob:
     previous: tuple[Chain, Placement] | None
     serving: tuple[Chain, Placement] | None
     avoid: frozenset[str]
-    seed: int
+    seed: int = 0
 
 
 class Solvers:

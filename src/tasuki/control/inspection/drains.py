@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from tasuki import api
 from tasuki.control import views
-from tasuki.control.admission import Solvers
+from tasuki.control.admission import PlaceJob, Solvers
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Situation, forecast, intent, occupancy, tenancy, wanted_moves
 
@@ -43,7 +43,7 @@ async def _move_copies(solvers: Solvers, draft: Situation) -> tuple[list[str], d
         others = await asyncio.to_thread(occupancy, draft, besides=key)
         async with solvers.placing:
             placed = intent.placed(old)
-            placement = await solvers.place(old.chain, others, previous=placed, serving=placed, avoid=avoid)
+            placement = await solvers.place(PlaceJob(old.chain, others, placed, placed, avoid))
         if isinstance(placement, Refusal):
             stuck[deployment.name] = placement.reasons
             draft.update_deployment(deployment, stuck=placement.reasons)
