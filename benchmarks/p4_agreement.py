@@ -48,7 +48,7 @@ def _with_entries_of(source: bytes, written: bytes, entries: p4.Entries) -> byte
     return json.dumps(document).encode()
 
 
-def _has_one_answer(program: p4.Program) -> bool:
+def has_one_answer(program: p4.Program) -> bool:
     read = {field for node in program.nodes() for field in p4.reads(node, program)}
     varying = {f for name, f in program.aliases.items() if "timestamp" in name or name.startswith("queueing")}
     draws = any(isinstance(s, p4.Random) for node in program.nodes() for s in p4.statements_in(node))
@@ -77,7 +77,7 @@ def compare(path: Path, seed: int) -> tuple[str, str, int]:
             return f"simple_switch exits on the {label}", " ".join(str(error).split())[-200:], 0
         if found != expected:
             wrong = (Counter(expected) - Counter(found)).total()
-            verdict = f"the {label} differs" if _has_one_answer(program) else "has no single answer"
+            verdict = f"the {label} differs" if has_one_answer(program) else "has no single answer"
             return verdict, f"{wrong} of {len(expected)} packets, and {len(found)} came out", 0
     return "agrees", "", len(expected)
 

@@ -1,6 +1,6 @@
 """Cuts a program at random, and holds the chain of its segments against the program itself."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from random import Random
 
 from tasuki import p4
@@ -66,9 +66,7 @@ def differences(program: p4.Program, split: Split, entries: p4.Entries, packets:
             if switch is not chain[-1] and (fault := _link_fault(segment, outcome, arrived_bytes, expected)):
                 return [f"packet {number} {fault}"]
         if port != expected.port or (port is not None and frame != expected.frame):
-            found.append(
-                f"packet {number} left by {port} as {frame.hex()}, not by {expected.port} as {expected.frame.hex()}"
-            )
+            found.append(f"packet {number} left as {port, frame}, not as {expected.port, expected.frame}")
     if _cells(state) != _cells(whole.state):
         found.append("the registers differ")
     return found + ["the counters differ"] * (state.packets != whole.state.packets)
@@ -93,7 +91,7 @@ def _cells(state: p4.State) -> dict[tuple[str, int], int]:
 def on_simple_switch(
     program: p4.Program, split: Split, entries: p4.Entries, packets: Packets, ports: Collection[int]
 ) -> Packets:
-    """What leaves the last segment. Packets should come sorted by port, as simple_switch may reorder those."""
+    """What leaves the last segment. Stale values stay in invalid headers, since segments must not mind."""
     for segment, bank in loaded(program, split, entries):
         packets = run_program(segment, bank, packets, {0, *ports}, clear_headers=False)
     return packets

@@ -36,7 +36,7 @@ def array_need(array: p4.Array) -> ArrayNeed:
 
 def needs_of(program: p4.Program) -> Needs:
     """What the program needs of one switch, as it is written."""
-    nodes, successors = _control_flow(program)
+    nodes, successors = control_flow(program)
     tables = {i: node for i, node in enumerate(nodes) if isinstance(node, p4.Table)}
     staged = {i: table for i, table in tables.items() if not p4.is_glue(table)}
     position = {node: index for index, node in enumerate(staged)}
@@ -92,7 +92,7 @@ def _blocks(amount: int, per_block: int) -> int:
     return -(-amount // per_block)
 
 
-def _control_flow(program: p4.Program) -> tuple[list[p4.Node], list[list[int]]]:
+def control_flow(program: p4.Program) -> tuple[list[p4.Node], list[list[int]]]:
     """The reachable nodes, each before its successors. Ingress runs into egress, and that to `len(nodes)`."""
     by_name = {node.name: node for node in program.nodes()}
     following = {
@@ -113,7 +113,7 @@ def _control_flow(program: p4.Program) -> tuple[list[p4.Node], list[list[int]]]:
     return [by_name[name] for name in names], [[index[s] for s in following[name]] for name in names]
 
 
-def _earlier_nodes(successors: Sequence[Sequence[int]]) -> list[int]:
+def earlier_nodes(successors: Sequence[Sequence[int]]) -> list[int]:
     """For each node, those that can run before it in one packet."""
     earlier = [0] * (len(successors) + 1)
     for i, following in enumerate(successors):
@@ -122,7 +122,7 @@ def _earlier_nodes(successors: Sequence[Sequence[int]]) -> list[int]:
     return earlier
 
 
-def _deciders(successors: Sequence[Sequence[int]]) -> list[int]:
+def deciding_nodes(successors: Sequence[Sequence[int]]) -> list[int]:
     """For each node, those that decide whether it runs, however far out."""
     end = len(successors)
     always_after = [0] * end + [1 << end]
@@ -145,7 +145,7 @@ def _dependencies(
     program: p4.Program, nodes: Sequence[p4.Node], successors: Sequence[Sequence[int]]
 ) -> Iterator[tuple[int, int, int]]:
     """(table, tables that it starts after, tables in whose last stage it may start), glue included."""
-    earlier, deciders = _earlier_nodes(successors), _deciders(successors)
+    earlier, deciders = earlier_nodes(successors), deciding_nodes(successors)
     writers: dict[Hashable, int] = defaultdict(int)
     readers: dict[Hashable, int] = defaultdict(int)
     array_users: dict[Hashable, int] = defaultdict(int)

@@ -4,18 +4,23 @@
 `emit` writes the segments. docs/compiler.md tells the whole story.
 """
 
+from tasuki.split.graph import DependencyGraph, Edge, GraphTable, dependency_graph
 from tasuki.split.result import ALL_PASSES, CarriedValue, Limits, Pass, RegisterShape, Segment, Solver, Split
 from tasuki.split.splitter import segment_entries, split
 
 __all__ = [
     "ALL_PASSES",
     "CarriedValue",
+    "DependencyGraph",
+    "Edge",
+    "GraphTable",
     "Limits",
     "Pass",
     "RegisterShape",
     "Segment",
     "Solver",
     "Split",
+    "dependency_graph",
     "segment_entries",
     "split",
 ]

@@ -8,7 +8,7 @@ import msgspec
 
 from tasuki import p4
 from tasuki.errors import UnsupportedError
-from tasuki.fabric import Reason, Refusal, SwitchModel, needs_of, pack
+from tasuki.fabric import Reason, Refusal, needs_of, pack
 from tasuki.split import search
 from tasuki.split.carry import Abstraction, Part, abstract, parts_of
 from tasuki.split.dataflow import lower
@@ -47,7 +47,7 @@ def split(
     if reserved := [n for n in (*program.headers, *program.tables()) if n.startswith(PREFIX)]:
         message = f"Names that begin with {PREFIX} are the compiler's own."
         return Refusal((Reason("unsupported", message, subjects=tuple(reserved), remedy="Rename them."),))
-    if whole := _unsplit(program, limits.model):
+    if whole := _unsplit(program, limits):
         return whole
     try:
         abstraction = abstract(lower(program), passes)
@@ -55,7 +55,7 @@ def split(
         message = f"The program does not fit one switch. {error}."
         return Refusal((Reason("unsupported", message, remedy="Do without that, or shrink the program."),))
     fingerprints = _fingerprints(abstraction)
-    start = _start(previous, fingerprints)
+    start = _start(previous, fingerprints, improve=improve)
     time_left_s = time_limit_s - (1 + _EMISSION_FACTOR) * (clock() - started_s)
     solution = search.solve(
         abstraction.problem,
@@ -75,7 +75,7 @@ def split(
         return Refusal((over_budget(abstraction, parts, limits, lower_bound_bytes),))
     segments = compile_segments(abstraction, parts)
     memo = msgspec.msgpack.encode(_Memo(solution.restart, fingerprints))
-    return Split(segments, carried_bytes, lower_bound_bytes, abstraction.problem.cost_model, memo)
+    return Split(segments, carried_bytes, lower_bound_bytes, solution.bound_model, memo)
 
 
 def segment_entries(program: p4.Program, split: Split, entries: p4.Entries) -> tuple[bytes, ...]:
@@ -94,10 +94,10 @@ def compile_segments(abstraction: Abstraction, parts: Sequence[Part]) -> tuple[S
     return tuple(segments)
 
 
-def _unsplit(program: p4.Program, model: SwitchModel) -> Split | None:
+def _unsplit(program: p4.Program, limits: Limits) -> Split | None:
     """A program that fits one switch runs as it was written."""
     needs = needs_of(program)
-    if needs.tables and pack(needs, model, thorough=True) is None:
+    if needs.tables and pack(needs, limits.model, thorough=limits.max_segments == 1) is None:
         return None
     return Split((_segment(program),), 0, 0, "any")
 
@@ -120,9 +120,9 @@ def _fingerprints(abstraction: Abstraction) -> dict[str, int]:
     return {table.name: zlib.crc32(msgspec.json.encode(table)) for table in tables}
 
 
-def _start(previous: Split | None, fingerprints: dict[str, int]) -> search.Start | None:
+def _start(previous: Split | None, fingerprints: dict[str, int], *, improve: bool) -> search.Start | None:
     if previous is None or not previous.memo:
         return None
     memo = msgspec.msgpack.decode(previous.memo, type=_Memo)
     edited = frozenset(name for name, _ in fingerprints.items() ^ memo.fingerprints.items())
-    return replace(memo.start, edited=edited)
+    return replace(memo.start, edited=edited, worst_bits=0 if improve else memo.start.worst_bits)

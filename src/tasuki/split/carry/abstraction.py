@@ -9,7 +9,7 @@ from tasuki.fabric.cost import members
 from tasuki.split import search
 from tasuki.split.carry.points import Points, choose_points
 from tasuki.split.carry.slots import dead_slots, free_bits, known_slots
-from tasuki.split.dataflow import Dataflow, Demand, Term, Unit, Use, operand_uses
+from tasuki.split.dataflow import Dataflow, Demand, Term, Unit, Use, in_order, operand_uses
 from tasuki.split.result import Pass
 
 Node = Unit | Term
@@ -72,11 +72,24 @@ class _Builder:
         return search.Problem(tuple(self._units()), tuple(self._values(parkable)), (), tuple(overhead), model)
 
     def _points_read(self, node: Node) -> dict[Term, int]:
+        """Glue is shared, so a node also waits for the inputs of bits that only others want. One counts."""
         if isinstance(node, Term):
-            return self._frontier(operand_uses(self.points.codings[node].use), own=0)
-        return self._frontier(node.uses, own=1 << node.number)
+            uses, own = list(operand_uses(self.points.codings[node].use)), 0
+        else:
+            uses, own = list(node.uses), 1 << node.number
+        reads = self._frontier(uses, own)
+        pending, seen = [use.term for use in uses], set[Term]()
+        while pending:
+            for point in self.points.inputs.get(pending.pop(), frozenset()) - seen:
+                seen.add(point)
+                if point.origins & own:
+                    pending += point.operands
+                else:
+                    bits = self.points.codings[point].use.bits
+                    reads.setdefault(point, bits & -bits)
+        return {point: reads[point] for point in in_order(reads)}
 
-    def _frontier(self, uses: Iterable[Use], *, own: int) -> dict[Term, int]:
+    def _frontier(self, uses: Iterable[Use], own: int = 0) -> dict[Term, int]:
         """The bits of points that these uses come to, apart from those made of the `own` unit's results."""
 
         def is_input(term: Term) -> bool:
@@ -87,11 +100,12 @@ class _Builder:
     def _node_names(self) -> Iterator[str]:
         """A name is the same in the next version, which is how an edit starts from the last split."""
         seen: Counter[str] = Counter()
+        tables = {unit.number: unit.table.name for unit in self._flow.units}
         for i, node in enumerate(self.nodes):
             if isinstance(node, Unit):
                 yield node.table.name
                 continue
-            inputs = " and ".join(self._flow.units[unit].table.name for unit in members(node.origins))
+            inputs = " and ".join(tables[number] for number in members(node.origins) if number in tables)
             name = f"{node.label} in {node.site}" if node.label else f"{node.kind} of {inputs}"
             seen[name] += 1
             yield f"{name} #{seen[name]}"
@@ -149,7 +163,7 @@ class _Builder:
     def _values(self, parkable: Collection[Term]) -> Iterator[search.Value]:
         at_end = len(self.nodes)
         wanted: dict[Term, dict[int, int]] = defaultdict(dict)
-        for reader, reads in enumerate([*self.reads, self._frontier(self._flow.departure.uses(), own=0)]):
+        for reader, reads in enumerate([*self.reads, self._frontier(self._flow.departure.uses())]):
             for point, bits in reads.items():
                 wanted[point][reader] = bits
         for point, coding in self.points.codings.items():

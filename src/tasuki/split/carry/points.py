@@ -22,10 +22,12 @@ _LEAST_HOIST_GAIN_BITS = 4
 class Points:
     """`codings` has each point as it would cross if all its users were still to come.
 
+    `inputs` has the nearest points that each term is made of.
     The parsed value of a field in `reused` is a point too: while it is needed, nothing can park there.
     """
 
     codings: dict[Term, Coding]
+    inputs: dict[Term, frozenset[Term]]
     overwritable: list[p4.Field]
     reused: list[p4.Field]
 
@@ -59,7 +61,7 @@ def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
             chosen = "hoist" in passes and term.kind in ("+", "^") and gain_bits >= _LEAST_HOIST_GAIN_BITS
         if chosen:
             codings[term], share[term], inputs[term] = coding, coding.bits, frozenset({term})
-    return Points(codings, overwritable, reused)
+    return Points(codings, inputs, overwritable, reused)
 
 
 def _is_reused(field: p4.Field, flow: Dataflow) -> bool:

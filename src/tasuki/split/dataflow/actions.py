@@ -103,7 +103,9 @@ class Fields:
         )
         return assuming(value, self.facts)
 
-    def digest(self, calculation: p4.Calculation) -> Digest:
+    def digest(self, calculation: p4.Calculation, ledger: Ledger) -> Digest:
+        if calculation.with_payload and any(self.read(ran).ones for ran in ledger.truncated):
+            raise UnsupportedError("A program that hashes the payload after truncating it cannot be split")
         fields = [part for part in calculation.inputs if isinstance(part, p4.Field)]
         inputs = tuple(HashInput(f, self.read(f), self.read(p4.valid(f.header))) for f in fields)
         return Digest(calculation, inputs)
@@ -186,7 +188,9 @@ class ActionRun(Fields):
         base, size = self._value(statement.base), self._value(statement.size)
         bounded = size.kind == "const" and size.value >= 0 and base.ones != UNBOUNDED
         ones = all_bits((base.ones + max(size.value, 1) - 1).bit_length() if bounded else 64)
-        self._yield(Step(statement, (base, size), digest=self.digest(statement.calculation)), ones, None)
+        self._yield(
+            Step(statement, (base, size), digest=self.digest(statement.calculation, self._ledger)), ones, None
+        )
 
     def _draw(self, statement: p4.Random | p4.ReadRegister | p4.Meter) -> None:
         """Each of these leaves its target alone where its operands are out of range."""

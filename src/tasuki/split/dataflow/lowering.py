@@ -4,7 +4,6 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 from tasuki import p4
-from tasuki.errors import UnsupportedError
 from tasuki.split.dataflow.actions import EXITED, Fields, Ledger, Results
 from tasuki.split.dataflow.control import Lowering, Written, walk
 from tasuki.split.dataflow.model import Dataflow, Departure, Step, Unit, Use
@@ -115,11 +114,8 @@ def _truncate(lowering: Lowering, at: Fields) -> None:
         for ran, length in lowering.ledger.truncated.items()
         if at.read(ran) is not at.terms.false
     ]
-    if not steps:
-        return
-    if any(s.digest and s.digest.calculation.with_payload for unit in lowering.units for s in unit.steps()):
-        raise UnsupportedError("A program that both truncates and hashes the payload cannot be split")
-    _add_unit(lowering, f"{PREFIX}truncate", steps, ())
+    if steps:
+        _add_unit(lowering, f"{PREFIX}truncate", steps, ())
 
 
 def _add_unit(lowering: Lowering, name: str, steps: Iterable[Step], results: tuple[Term, ...]) -> None:

@@ -36,7 +36,7 @@ class _Lowering:
     """Actions that do the same share an *outcome*, and the table yields the outcome's number."""
 
     def __init__(self, table: p4.Table, at: Fields, ledger: Ledger, results: Results) -> None:
-        self._at, self._terms, self._results = at, at.terms, results
+        self._at, self._terms, self._results, self._ledger = at, at.terms, results, ledger
         arguments = None
         if not table.keys and table.default and table.const_default:
             table = replace(table, actions=(table.action(table.default.action),))
@@ -86,7 +86,7 @@ class _Lowering:
         if not (table.keys or results or any(bodies.values()) or table.direct_counter):
             return Applied(None, changes, tuple(branches))
         keys = tuple(map(self._at.key, table.keys))
-        selector = self._at.digest(table.selector) if table.selector else None
+        selector = self._at.digest(table.selector, self._ledger) if table.selector else None
         unit = Unit(self._results.unit, table, False, guard, bodies, results, keys, selector)
         unit = replace(unit, branch=branch, branch_codes=branch_codes, meter=self._meter)
         return Applied(unit, changes, tuple(branches))

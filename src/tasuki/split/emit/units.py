@@ -7,7 +7,7 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.split.dataflow import Dataflow, Digest, HashInput, Step, Unit
 from tasuki.split.emit.control import Apply, Item, When
-from tasuki.split.emit.values import ONE, Scratch, Values
+from tasuki.split.emit.values import ONE, Scratch, Values, waiting_for
 
 _Preparation = list[p4.Statement | When]
 
@@ -15,7 +15,7 @@ _Preparation = list[p4.Statement | When]
 class UnitWriter:
     def __init__(self, unit: Unit, flow: Dataflow, values: Values, scratch: Scratch) -> None:
         self._unit, self._flow, self._values, self._scratch = unit, flow, values, scratch
-        self._own = 1 << unit.number
+        self._own = waiting_for(unit)
 
     def apply(self) -> Apply:
         unit, source, values = self._unit, self._unit.table, self._values

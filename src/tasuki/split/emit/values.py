@@ -11,13 +11,19 @@ from typing import cast
 
 from tasuki import p4
 from tasuki.split.carry import Part
-from tasuki.split.dataflow import Dataflow, Term, all_bits, in_order
+from tasuki.split.dataflow import Dataflow, Term, Unit, all_bits, in_order
 from tasuki.split.emit.control import Arithmetic, Group, Item, When
 from tasuki.split.parsing import PREFIX
 
 LOCALS = f"{PREFIX}values"
 ZERO, ONE = p4.Const(0), p4.Const(1)
 _DEEPEST_EXPRESSION = 6
+_BRANCH, _OTHER_RESULTS = 0b01, 0b10
+"""What a term waits for is a set with two bits for each unit, because a branch is known a stage sooner."""
+
+
+def waiting_for(unit: Unit) -> int:
+    return (_BRANCH | _OTHER_RESULTS) << 2 * unit.number
 
 
 def balanced(operator: p4.Operator, operands: Sequence[p4.Expression]) -> p4.Expression:
@@ -57,22 +63,25 @@ class Values:
         self._sized: dict[tuple[Term, int], p4.Field] = {}
         self._waits_for: dict[Term, int] = defaultdict(int)
         self._groups: dict[int, list[Item]] = defaultdict(list)
+        branches = {unit.branch for unit in part.units}
         for term in in_order(part.uses.keys() - self._received):
             for operand in term.operands:
                 self._waits_for[term] |= self._waits_for[operand]
             if term.kind == "result":
-                self._waits_for[term] = term.origins
+                self._waits_for[term] = (_BRANCH if term in branches else _OTHER_RESULTS) << 2 * (
+                    term.origins.bit_length() - 1
+                )
         self._compute_shared(part)
 
     def glue_after(self) -> dict[int, list[Group]]:
         """By the number of the unit that it follows, which is -1 for the segment's start."""
         after = defaultdict(list)
         for units in sorted(self._groups):
-            after[units.bit_length() - 1].append(Group(self._groups[units]))
+            after[(units.bit_length() - 1) // 2].append(Group(self._groups[units]))
         return after
 
     def expression(self, term: Term, *, inside: int = 0) -> p4.Expression:
-        """`inside` is the bit of the unit in whose action it will stand, before any glue on its results."""
+        """`inside` is `waiting_for` the unit in whose action it stands, before any glue on its results."""
         if term.kind == "const":
             return p4.Const(term.value)
         if term.kind == "result":
@@ -162,7 +171,7 @@ class Values:
         else:
             wanted = self._flow.departure.uses()
         pending = [(use.term, 0, 1) for use in wanted + part.incoming.facts()]
-        pending += [(term, 1 << u.number, 1) for u in part.units for term in {use.term for use in u.uses}]
+        pending += [(term, waiting_for(u), 1) for u in part.units for term in {use.term for use in u.uses}]
         while pending:
             term, inside, times = pending.pop()
             if term not in self._uses or term in self._received:

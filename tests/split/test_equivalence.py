@@ -1,0 +1,89 @@
+"""A chain of segments does what the program does, wherever it is cut and whichever passes are on."""
+
+import json
+import os
+from pathlib import Path
+from random import Random
+
+import pytest
+from hypothesis import HealthCheck, example, given, reject, settings
+from hypothesis import strategies as st
+
+from tasuki import p4
+from tasuki.errors import UnsupportedError
+from tasuki.fabric import needs_of
+from tasuki.fabric.packing import chain_stages
+from tasuki.split import ALL_PASSES
+from tasuki.split.carry import abstract, parts_of
+from tasuki.split.dataflow import lower
+from tasuki.split.emit import segment_program
+from tasuki.split.search.graph import Graph
+from tasuki.workload import RMT
+from tests.support.chains import differences, on_simple_switch, random_cuts, split_at_random
+from tests.support.drawing import draw
+from tests.support.ordinary_programs import ordinary_program
+from tests.support.simple_switch import interpret, needs_simple_switch
+from tests.support.strange_programs import strange_tenant_program
+
+CORPUS = os.environ.get("TASUKI_CORPUS")
+
+seeds = st.integers(0, 2**32)
+some_passes = st.just(ALL_PASSES) | st.frozensets(st.sampled_from(sorted(ALL_PASSES)))
+thorough = settings(max_examples=60, deadline=None, suppress_health_check=list(HealthCheck))
+
+
+def assert_equivalent(program, seed, passes):
+    entries, packets = draw(program, seed, count=24)
+    assert not differences(program, split_at_random(program, Random(seed), passes), entries, packets)
+
+
+@thorough
+@given(seeds, some_passes)
+def test_programs_with_branches_and_header_changes_survive_any_cuts(seed, passes):
+    assert_equivalent(ordinary_program(Random(seed)), seed, passes)
+
+
+@thorough
+@given(seeds, some_passes)
+@example(1757, ALL_PASSES)  # a lookahead sees bits that nothing else will read
+def test_programs_that_use_every_construct_survive_any_cuts(seed, passes):
+    try:
+        assert_equivalent(strange_tenant_program(seed), seed, passes)
+    except UnsupportedError:
+        reject()
+
+
+@thorough
+@given(seeds, some_passes)
+def test_a_segment_needs_no_more_than_the_search_allowed_for(seed, passes):
+    abstraction = abstract(lower(ordinary_program(Random(seed))), passes)
+    segments, graph = random_cuts(abstraction.problem, Random(seed)), Graph(abstraction.problem, RMT)
+    for units, part in zip(segments, parts_of(abstraction, segments), strict=True):
+        written, allowed = needs_of(segment_program(abstraction.flow, part)), graph.needs(units)
+        assert len(written.tables) <= len(allowed.tables)
+        assert sum(t.sram_blocks for t in written.tables) == sum(t.sram_blocks for t in allowed.tables)
+        depth = dict(zip((t.name for t in allowed.tables), chain_stages(allowed, RMT), strict=True))
+        for table, stages in zip(written.tables, chain_stages(written, RMT), strict=True):
+            assert stages <= depth.get(table.name, stages)
+
+
+@needs_simple_switch
+@pytest.mark.parametrize("seed", range(6))
+def test_segments_run_on_a_stock_simple_switch(seed):
+    program = ordinary_program(Random(seed))
+    entries, packets = draw(program, seed, ports=(1,))
+    expected = interpret(program, entries, packets)
+    split = split_at_random(program, Random(seed), ALL_PASSES)
+    found = on_simple_switch(program, split, entries, packets, {1, *(port for port, _ in expected)})
+    assert found == expected
+
+
+@pytest.mark.skipif(not CORPUS, reason="needs the corpus of real programs, as a workload at $TASUKI_CORPUS")
+def test_real_programs_survive_any_cuts_with_their_own_entries_and_packets():
+    for seed, path in enumerate(sorted(Path(CORPUS).glob("deployments/*-1.json"))):
+        deployment = json.loads(path.read_bytes())
+        program = p4.load_program((path.parent / deployment["program"]).read_bytes())
+        entries = p4.load_entries((path.parent / deployment["entries"]).read_bytes(), program)
+        vectors = json.loads((Path(CORPUS) / "vectors" / path.name).read_bytes())["packets"]
+        packets = [(vector["port"], bytes.fromhex(vector["in"])) for vector in vectors[:24]]
+        assert not differences(program, split_at_random(program, Random(seed), ALL_PASSES), entries, packets)
