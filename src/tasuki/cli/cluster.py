@@ -12,7 +12,7 @@ PANEL = "Run a cluster"
 
 app = typer.Typer()
 node_app = typer.Typer(no_args_is_help=True, help="Start and stop single processes on this machine.")
-fabric_app = typer.Typer(no_args_is_help=True, help="Make fabrics, and grow the running one.")
+fabric_app = typer.Typer(no_args_is_help=True, help="Grow the running fabric.")
 cluster_app = typer.Typer(no_args_is_help=True, help="Prepare a cluster of several machines.")
 store_app = typer.Typer(no_args_is_help=True, help="Back up and restore what was acknowledged.")
 
@@ -36,7 +36,7 @@ def up(
     machine: Annotated[str | None, typer.Option(help="Which machine of that file this is.")] = None,
     stop_with_stdin: Annotated[bool, typer.Option("--stop-with-stdin", hidden=True)] = False,
 ) -> None:
-    """Run a cluster, or this machine's share of one, until interrupted. An old state folder is resumed.
+    """Run a cluster, or this machine's share of one, until interrupted. An old DIR resumes.
 
     Examples:
       tasuki up fabric.json --state run
