@@ -139,7 +139,7 @@ def measure(fabric: Fabric, walks: Walks, pps: float, seconds: float) -> dict[st
     hosts = [
         fork.Process(target=run_host, args=(i, shares[i], start, start + seconds, out)) for i in range(HOSTS)
     ]
-    for process in nodes + hosts:
+    for process in hosts + nodes:  # The hosts first, while file descriptors are low enough for select.
         process.daemon = True
         process.start()
     time.sleep(start + 2 - time.monotonic())

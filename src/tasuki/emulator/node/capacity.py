@@ -3,7 +3,7 @@
 CATCH_UP_S = 1.0
 QUEUE_S = 0.05
 _SMALLEST_QUEUE_BYTES = 1 << 14
-_UPLINK_QUEUE_BYTES = 64 << 20
+_UPLINK_QUEUE_BYTES = 256 << 20
 
 
 class Capacity:
@@ -11,7 +11,8 @@ class Capacity:
 
     queue_bytes: float = 0
 
-    def credit_bytes(self, now: float) -> float:
+    def credit_bytes(self, now: float, *, stalled: bool) -> float:
+        """`stalled` says that packets have been waiting ever since the last call."""
         return _UPLINK_QUEUE_BYTES
 
     def spend(self, size_bytes: int) -> None:
@@ -27,6 +28,7 @@ class TokenBucket(Capacity):
 
     A process that is scheduled late sends a burst that real hardware would have spread out. The lull
     before such a burst has earned the credit for it, so only a lasting overload queues, and then drops.
+    While packets wait for a slow neighbour, all the capacity that they could not use is kept.
     """
 
     def __init__(self, mbps: float, catch_up_s: float, now: float) -> None:
@@ -35,8 +37,9 @@ class TokenBucket(Capacity):
         self._at = now
         self.queue_bytes = max(self._bytes_per_s * QUEUE_S, _SMALLEST_QUEUE_BYTES)
 
-    def credit_bytes(self, now: float) -> float:
-        self._credit_bytes = min(self._credit_bytes + (now - self._at) * self._bytes_per_s, self._most_bytes)
+    def credit_bytes(self, now: float, *, stalled: bool) -> float:
+        earned_bytes = self._credit_bytes + (now - self._at) * self._bytes_per_s
+        self._credit_bytes = earned_bytes if stalled else min(earned_bytes, self._most_bytes)
         self._at = now
         return self._credit_bytes
 

@@ -51,10 +51,11 @@ class Link:
         self._fence_s = fence_s
         self._reader = frames.FrameReader()
         self._unsent = bytearray()
+        self._stalled = False
         self._heard_at = self._spoke_at = -math.inf
 
     def begin(self, session: socket.socket) -> None:
-        self.session, self.silent_s = session, None
+        self.session, self.silent_s, self._stalled = session, None, False
         self._heard_at = self._spoke_at = time.monotonic()
 
     def end(self) -> None:
@@ -93,7 +94,8 @@ class Link:
     def flush(self, session: socket.socket, outbox: Outbox, now: float) -> float:
         """Sends what may be sent. Gives how long until capacity allows more, or 0 if it is no obstacle."""
         capacity, quiet = self._capacity, (now - self._heard_at) / self._fence_s
-        credit_bytes = capacity.credit_bytes(now)
+        credit_bytes = capacity.credit_bytes(now, stalled=self._stalled)
+        self._stalled = True
         if outbox.packet_bytes > (keep_bytes := max(credit_bytes, 0) + capacity.queue_bytes):
             self._machine.shed(self.neighbour, keep_bytes)
         if quiet > _PROBE:
@@ -106,7 +108,8 @@ class Link:
             capacity.spend(charged_bytes)
             for tap in self.taps:
                 tap(True, b"".join(item.records for item in items if isinstance(item, Batch)))
-        return capacity.wait_s() if outbox.items else 0
+        self._stalled = bool(outbox.items)
+        return capacity.wait_s() if self._stalled else 0
 
     def probe(self, session: socket.socket, now: float) -> None:
         if self.silent_s is None:

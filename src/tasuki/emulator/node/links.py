@@ -23,6 +23,8 @@ from tasuki.wire.directory import Directory
 _CHECKS_PER_FENCE = 6
 # A dial takes several turns of both processes, where a probe takes one.
 _FENCES_PER_DIAL = 3
+# On a full machine a silent neighbour is most likely waiting for a core, and patience costs only delay.
+_FENCES_WHEN_FULL = 4
 _ANSWER_TIMEOUT_S = 30
 _SHORTEST_WAIT_S = 0.001
 
@@ -128,11 +130,14 @@ class Links:
         """Silence is counted in checks, not read off the clock: a process that was not running made none."""
         self._next_check = None
         now, awaited = time.monotonic(), self._machine.awaited
+        check_s = self._fence_s / _CHECKS_PER_FENCE
+        if self._poller.pace.is_machine_full(now):
+            check_s /= _FENCES_WHEN_FULL
         for link in self.by_neighbour.values():
             if link.silent_s is not None:
                 patience_s = self._fence_s * (1 if link.session else _FENCES_PER_DIAL)
-                link.silent_s += self._fence_s / _CHECKS_PER_FENCE
-                if link.silent_s > patience_s * (1 - 0.5 / _CHECKS_PER_FENCE):
+                link.silent_s += check_s
+                if link.silent_s + check_s / 2 > patience_s:
                     self._fence(link)
                 self._check_soon()
             elif link.session and link.neighbour in awaited and link.is_overdue(now):

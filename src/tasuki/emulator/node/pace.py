@@ -47,26 +47,31 @@ def rest_for(load: float) -> float:
 class Pace:
     def __init__(self, now: float) -> None:
         self._last = _sample(now)
+        self._load = 0.0
         self._wakes = 0
         self._rest_s = 0.0
 
     def rest_s(self, now: float) -> float:
         """To be called at each wake-up that found work."""
         self._wakes += 1
-        if now - self._last.at > _WINDOW_S:
-            self._adapt(now)
+        self._adapt(now)
         return self._rest_s if self._rest_s >= _SHORTEST_REST_S else 0
 
+    def is_machine_full(self, now: float) -> bool:
+        self._adapt(now)
+        return self._load > _FULL
+
     def _adapt(self, now: float) -> None:
-        before, self._last = self._last, _sample(now)
-        window_s, wakes, self._wakes = now - before.at, self._wakes, 0
-        if wakes * LONGEST_REST_S < window_s / 2:
-            self._rest_s = 0  # Resting would merge hardly any wake-ups.
+        if (window_s := now - self._last.at) < _WINDOW_S:
             return
+        before, self._last = self._last, _sample(now)
         busy = 1 - (self._last.idle_s - before.idle_s) / (window_s * _CORES)
         wait_s = (self._last.waited_s - before.waited_s) / max(self._last.turns - before.turns, 1)
-        wanted_s = rest_for(max(busy, wait_s / _FULL_WAIT_S))
-        if wakes > _MOST_WAKES_PER_S * window_s:
-            wanted_s = max(wanted_s, 4 * _SHORTEST_REST_S)
-        # Halfway only, since every node on the machine reacts to the same load at once.
-        self._rest_s = (self._rest_s + wanted_s) / 2
+        self._load = max(busy, wait_s / _FULL_WAIT_S)
+        wakes_per_s, self._wakes = self._wakes / window_s, 0
+        wanted_s = max(rest_for(self._load), 4 * _SHORTEST_REST_S * (wakes_per_s > _MOST_WAKES_PER_S))
+        if wakes_per_s * LONGEST_REST_S < 0.5:
+            self._rest_s = 0  # Resting would merge hardly any wake-ups.
+        else:
+            # Halfway only, since every node on the machine reacts to the same load at once.
+            self._rest_s = (self._rest_s + wanted_s) / 2

@@ -20,7 +20,7 @@ class Poller:
         self._epoll = select.epoll()
         self._handlers: dict[int, Handler] = {}
         self._resting: asyncio.TimerHandle | None = None
-        self._pace = Pace(time.monotonic())
+        self.pace = Pace(time.monotonic())
         self._loop.add_reader(self._epoll.fileno(), self.poll)
 
     def add(self, fd: int, handler: Handler) -> None:
@@ -46,7 +46,7 @@ class Poller:
             if handler := self._handlers.get(fd):
                 unread |= handler(mask, now)
         self._after_events()
-        self._rest(self._pace.rest_s(now) if events and not unread else 0)
+        self._rest(self.pace.rest_s(now) if events and not unread else 0)
 
     def _rest(self, rest_s: float) -> None:
         if self._resting:
