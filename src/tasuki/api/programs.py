@@ -64,7 +64,10 @@ class Explanation(Document):
 
 
 class GraphTable(Document):
-    """A table of the source. One that is cheaper to repeat than to carry is in several segments."""
+    """A table of the source. One that is cheaper to repeat than to carry is in several segments.
+
+    Glue that the compiler has dissolved is in none.
+    """
 
     name: str
     segments: tuple[int, ...]
@@ -73,7 +76,7 @@ class GraphTable(Document):
 
 
 class GraphEdge(Document):
-    """`reader` depends on `writer`. A cut between them must carry these values."""
+    """`reader` depends on `writer`. `bits` is the whole fields of metadata between them."""
 
     writer: str
     reader: str
@@ -141,8 +144,8 @@ class Hop(Document):
     segment: int | None = None
     lookups: tuple[Lookup, ...] = ()
     carried: str = ""
-    values: dict[str, int | None] = Field(default_factory=dict)
-    """What the segment hands on, by name. A value that no field of the source holds is null."""
+    values: dict[str, int] = Field(default_factory=dict)
+    """What the segment hands on, by name. Bits that no later table needs are 0."""
 
 
 class Trace(Document):

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from tasuki.cli import cluster, place, traffic
+from tasuki.cli import cluster, place, remote, traffic
 from tasuki.cli.exits import ExitCode
 from tasuki.errors import TasukiError
 
@@ -14,6 +14,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     context_settings={"help_option_names": ["-h", "--help"]},
 )
+app.add_typer(remote.app)
 app.add_typer(place.app)
 app.add_typer(cluster.app)
 app.add_typer(traffic.app)

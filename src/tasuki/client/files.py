@@ -47,3 +47,11 @@ def _read_object(path: Path) -> Mapping[str, Any]:
         return parse_document(path.read_bytes(), str(path))
     except OSError as error:
         raise InputError(f"{path} cannot be read: {error.strerror}.") from None
+
+
+def read_switches(path: Path) -> list[str]:
+    """A maintenance case of a workload folder."""
+    try:
+        return msgspec.convert(_read_object(path).get("switches"), list[str])
+    except msgspec.ValidationError:
+        raise InputError(f"{path} must have a list of names under `switches`.") from None

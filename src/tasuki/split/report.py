@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from tasuki.fabric import Reason
 from tasuki.split.carry import Abstraction, Layout, Part
 from tasuki.split.dataflow import Term, Unit
+from tasuki.split.emit import received_fields
 from tasuki.split.result import CarriedValue, Limits
 
 
@@ -19,11 +20,14 @@ def carried_values(
         if isinstance(node, Unit) and node.number in to_come:
             for point in points:
                 readers[point].append(node.table.name)
-    values = [CarriedValue(str(field), bits, (), ("the parser",)) for field, bits in layout.restored]
+    values = [CarriedValue(str(field), bits, (), ("the parser",), field) for field, bits in layout.restored]
+    received = received_fields(layout, abstraction.flow.program)
     for coding in (value.coding for value in layout.values if value.coding.bits):
         term = coding.term
         writers = tuple(unit.table.name for unit in abstraction.flow.units if term.origins >> unit.number & 1)
-        values.append(CarriedValue(term.description, coding.bits, writers, tuple(readers[term])))
+        values.append(
+            CarriedValue(term.description, coding.bits, writers, tuple(readers[term]), received[term])
+        )
     return tuple(sorted(values, key=lambda value: -value.bits))
 
 

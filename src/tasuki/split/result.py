@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Literal, get_args
 
 from tasuki.fabric import Needs, SwitchModel
+from tasuki.p4 import Field
 
 Solver = Literal["default", "exact", "hermes", "source-order"]
 Pass = Literal["rename", "recompute", "repeat", "narrow", "hoist", "park", "overlay"]
@@ -29,12 +30,16 @@ class RegisterShape:
 
 @dataclass(frozen=True, slots=True)
 class CarriedValue:
-    """One value on a cut: its name in the source, its bits in the packet, and the tables concerned."""
+    """One value on a cut: its name in the source, its bits in the packet, and the tables concerned.
+
+    `received_as` is the field in which the next segment's program has it, once unpacked.
+    """
 
     name: str
     bits: int
     writers: tuple[str, ...]
     readers: tuple[str, ...]
+    received_as: Field | None = None
 
 
 @dataclass(frozen=True, slots=True)

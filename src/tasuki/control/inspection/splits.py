@@ -1,14 +1,17 @@
 """How a deployment's program was cut."""
 
 import asyncio
+from collections import defaultdict
+from functools import partial
 
-from tasuki import api
+from tasuki import api, p4
 from tasuki.control import views
+from tasuki.control.admission import read_request
 from tasuki.control.admission.builds import decode_split
 from tasuki.control.leader import Leader
 from tasuki.control.office import Office
-from tasuki.rollout import Deployment, Release, Situation
-from tasuki.split import Split
+from tasuki.rollout import Deployment, Release, Situation, version_key
+from tasuki.split import Edge, Split, dependency_graph
 
 
 async def split_of(leader: Leader, release: Release) -> Split:
@@ -18,3 +21,38 @@ async def split_of(leader: Leader, release: Release) -> Split:
 async def explain(office: Office, situation: Situation, deployment: Deployment) -> api.Explanation:
     release = situation.state.target(deployment)
     return views.explanation(situation, release, await split_of(office.leader, release))
+
+
+async def graph(
+    office: Office, situation: Situation, deployment: Deployment, tenant: str | None
+) -> api.Graph:
+    state, blobs = situation.state, office.leader.blobs
+    body = await blobs.get(state.versions[version_key(deployment.id, deployment.version)].document)
+    request = await asyncio.to_thread(read_request, deployment.name, body, situation.fabric)
+    split = await split_of(office.leader, state.target(deployment))
+    async with office.solvers.turn(tenant):
+        return await office.solvers.run(partial(_graph, deployment, request.program, split))
+
+
+def _graph(deployment: Deployment, program: bytes, split: Split) -> api.Graph:
+    """One edge for each pair of tables between which something flows. Mere ordering would bury those."""
+    found = dependency_graph(p4.load_program(program), split)
+    flows: dict[tuple[str, str], list[Edge]] = defaultdict(list)
+    for edge in found.edges:
+        if edge.bits or edge.kind == "match":
+            flows[edge.earlier, edge.later].append(edge)
+    return api.Graph(
+        name=deployment.name,
+        version=deployment.version,
+        carried_bytes=tuple(segment.carried_bytes for segment in split.segments),
+        tables=tuple(map(api.GraphTable.model_validate, found.tables)),
+        edges=tuple(
+            api.GraphEdge(
+                writer=writer,
+                reader=reader,
+                bits=sum(edge.bits for edge in edges),
+                values=tuple(field for edge in edges for field in edge.fields),
+            )
+            for (writer, reader), edges in flows.items()
+        ),
+    )

@@ -107,8 +107,22 @@ def _run(
         "segment": run.segment,
         "lookups": tuple(lookups),
         "carried": outcome.frame[: segment.carried_bytes].hex(),
+        "values": _handed_on(snapshot.split, run.segment, outcome.frame) if outcome.port is not None else {},
     }
     return hop.model_copy(update=details), outcome.port, outcome.frame
+
+
+def _handed_on(split: Split, index: int, packet: bytes) -> dict[str, int]:
+    """Values are packed, coded and parked, so the next segment is asked what it makes of them."""
+    if not split.segments[index].carried:
+        return {}
+    steps = (
+        p4.Interpreter(p4.load_program(split.segments[index + 1].program))
+        .process(0, packet, trace=True)
+        .trace
+    )
+    fields = steps[0].values if steps else {}
+    return {v.name: fields.get(v.received_as, 0) for v in split.segments[index].carried if v.received_as}
 
 
 def _lookup(table: p4.Table, step: p4.Step) -> api.Lookup:

@@ -1,5 +1,6 @@
 """Writes each part of a split as a program that a stock simple_switch runs."""
 
+from tasuki.split.emit.link import received_fields
 from tasuki.split.emit.segment import segment_program
 
-__all__ = ["segment_program"]
+__all__ = ["received_fields", "segment_program"]

@@ -35,6 +35,11 @@ def _lookup(key: p4.Expression, pairs: list[tuple[int, int]]) -> p4.Expression:
     return balanced("|", cases) if cases else ZERO
 
 
+def received_fields(layout: Layout, program: p4.Program) -> dict[Term, p4.Field]:
+    """Where a segment has the values that it is handed. They are the first fields that it adds."""
+    return Receiver(layout, program, Scratch()).fields
+
+
 class Receiver:
     """`fields` will hold the values, once the parser and then `unpack` have run."""
 

@@ -15,6 +15,12 @@ async def explain(name: str, visit: Visiting) -> api.Explanation:
     return await inspection.explain(visit.office, visit.situation, visit.find(name))
 
 
+@router.get("/graph")
+async def get_graph(name: str, visit: Visiting) -> api.Graph:
+    """The latest version's tables, the segments that they are in, and what flows between them."""
+    return await inspection.graph(visit.office, visit.situation, visit.find(name), visit.tenant)
+
+
 @router.get("/counters")
 async def read_counters(name: str, visit: Visiting) -> api.Counters:
     """The program's own counters, read from the switches now."""

@@ -1,0 +1,50 @@
+"""The API's documents, worded for a terminal. Each function yields what to print, and prints nothing."""
+
+from tasuki.cli.display.deployments import (
+    Overview,
+    deployment,
+    drops,
+    events,
+    overview,
+    plan,
+    refusal,
+    rollout,
+    versions,
+)
+from tasuki.cli.display.fabric import (
+    drain_progress,
+    endpoints,
+    maintenance,
+    maintenance_plan,
+    packets,
+    switch,
+    switches,
+    tenants,
+)
+from tasuki.cli.display.programs import counters, explanation, registers, trace
+from tasuki.cli.display.words import plain
+
+__all__ = [
+    "Overview",
+    "counters",
+    "deployment",
+    "drain_progress",
+    "drops",
+    "endpoints",
+    "events",
+    "explanation",
+    "maintenance",
+    "maintenance_plan",
+    "overview",
+    "packets",
+    "plain",
+    "plan",
+    "refusal",
+    "registers",
+    "rollout",
+    "switch",
+    "switches",
+    "tenants",
+    "trace",
+    "versions",
+]

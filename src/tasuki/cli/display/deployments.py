@@ -1,0 +1,211 @@
+"""Deployments, plans and rollouts."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from rich.text import Text
+
+from tasuki import api
+from tasuki.cli.display.words import (
+    Lines,
+    counted,
+    facts,
+    few,
+    indented,
+    moment,
+    plain,
+    reasons,
+    state,
+    table,
+)
+
+_MEANINGS = {
+    "program": "the program's own verdict",
+    "no_such_port": "the program chose a port that the deployment lacks",
+    "too_big": "longer than the tenant's MTU",
+    "no_path": "no path with all the program's segments was left",
+    "link_overload": "a link was full",
+    "switch_failure": "lost with a node that failed; an upper bound",
+    "unknown_vni": "no port at that endpoint has the VNI",
+    "unknown_tag": "its routes were gone",
+    "malformed": "not VXLAN, or cut short",
+    "endpoint_overload": "hosts sent faster than their endpoint could read",
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Overview:
+    """A tenant sees neither the cluster nor its maintenance."""
+
+    caller: api.Caller
+    cluster: api.Cluster | None
+    maintenance: Sequence[api.Maintenance]
+    deployments: Sequence[api.Deployment]
+
+
+def overview(shown: Overview) -> Lines:
+    if shown.cluster:
+        yield from _cluster(shown.cluster, shown.maintenance)
+    elif tenant := shown.caller.tenant:
+        yield f"Tenant {tenant.name} has {tenant.deployments} of its {tenant.most_deployments} deployments."
+    yield ""
+    if not shown.deployments:
+        yield "Nothing is deployed. Begin with `tasuki apply FILE`."
+        return
+    yield table(
+        ("NAME", "STATE", ">VERSION", ">SEGMENTS", ">BYTES", ">MTU", ">DELIVERED", ">DROPPED"),
+        (
+            (
+                d.name,
+                state(d.state),
+                _version(d),
+                d.segments,
+                d.metadata_bytes,
+                str(d.tenant_mtu_bytes),
+                d.delivered,
+                sum(d.drops.values()),
+            )
+            for d in shown.deployments
+        ),
+    )
+    for each in shown.deployments:
+        if each.waiting_for:
+            yield plain(f"{each.name} is waiting for {each.waiting_for}.", "yellow")
+        if each.stranded:
+            yield plain(f"{each.name} has no path for {counted(len(each.stranded), 'pair')} of ports.", "red")
+
+
+def _cluster(cluster: api.Cluster, maintenance: Sequence[api.Maintenance]) -> Lines:
+    alive = sum(controller.alive for controller in cluster.controllers)
+    states = (Text.assemble(f"{n:,} ", state(name)) for name, n in cluster.switches.items() if n)
+    yield facts(
+        ("fabric", f"{cluster.fabric}, with a budget of {cluster.budget_bytes} bytes"),
+        ("control", f"{cluster.leader} leads {alive} of {len(cluster.controllers)} controllers"),
+        ("switches", Text(", ").join(states)),
+        (
+            "endpoints",
+            (cluster.endpoints_down and plain(f"{few(cluster.endpoints_down)} down", "red")) or None,
+        ),
+        ("frozen", cluster.frozen and plain(cluster.frozen, "red")),
+        *(
+            (
+                "maintenance",
+                Text.assemble(
+                    plain(f"{m.name}: "), state(m.state), f", {len(m.drained)} of {len(m.switches)} drained"
+                ),
+            )
+            for m in maintenance
+        ),
+    )
+
+
+def _version(shown: api.Deployment) -> str:
+    if shown.live_version == shown.version:
+        return str(shown.version)
+    return f"{shown.live_version or 'none'} → {shown.version}"
+
+
+def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
+    yield facts(
+        ("name", shown.name),
+        ("tenant", shown.tenant),
+        ("state", state(shown.state)),
+        ("version", _version(shown)),
+        ("waiting for", shown.waiting_for),
+        ("adds", f"{shown.metadata_bytes} bytes, so frames may have {shown.tenant_mtu_bytes}"),
+        ("runs as", f"{counted(shown.segments, 'segment')}, on {', '.join(shown.hosts)}"),
+        ("ports", ", ".join(f"{port.port} at {port.endpoint} (VNI {port.vni})" for port in routes.ports)),
+        ("packets", f"{shown.entered:,} entered, {shown.delivered:,} delivered"),
+        ("dropped", ", ".join(f"{count:,} {reason}" for reason, count in shown.drops.items())),
+        (
+            "registers",
+            f"writes may have been lost {counted(shown.register_losses, 'time')}"
+            if shown.register_losses
+            else None,
+        ),
+    )
+    if carrying := [route for route in routes.routes if route.share]:
+        yield ""
+        heading = "DETOUR" if routes.detoured else "ROUTE"
+        rows = ((f"{r.from_port} → {r.to_port}", f"{r.share:.0%}", _path(r)) for r in carrying)
+        yield table(("PORTS", ">SHARE", f"{heading}, WITH [SEGMENTS]"), rows)
+    yield from reasons(shown.stranded)
+    yield from reasons(shown.warnings, "yellow")
+
+
+def _path(route: api.Route) -> Text:
+    visits = []
+    for at, switch in enumerate(route.path):
+        segments = ",".join(str(segment) for segment, where in enumerate(route.runs) if where == at)
+        visits.append(plain(f"{switch}[{segments}]", "bold") if segments else plain(switch))
+    return Text(" ").join(visits)
+
+
+def refusal(name: str, found: Sequence[api.Reason]) -> Lines:
+    yield plain(f"{name} is refused. Nothing has changed.", "bold red")
+    yield from reasons(found)
+
+
+def plan(shown: api.Plan) -> Lines:
+    if shown.after is None:
+        yield plain(f"{shown.name} would be refused.", "bold red")
+        yield from reasons(shown.reasons)
+        return
+    footprints = [each for each in (shown.before, shown.after) if each]
+
+    def change(figure: Callable[[api.Footprint], int]) -> str:
+        return " → ".join(str(figure(each)) for each in footprints)
+
+    yield plain(f"{shown.name} would go to version {shown.base_version + 1}.", "bold")
+    waves = f", after {counted(shown.waves, 'wave')} of reprogramming" if shown.waves else ""
+    yield indented(
+        facts(
+            (
+                "bytes added",
+                f"{change(lambda each: each.metadata_bytes)} of {shown.budget_bytes}",
+            ),
+            ("tenant MTU", change(lambda each: each.tenant_mtu_bytes)),
+            ("segments", change(lambda each: each.segments)),
+            ("switches to drain", few(shown.switches_to_drain) or "none"),
+            ("detoured", few(shown.detoured) or "nobody"),
+            ("live in", f"about {shown.expected_s:g} s{waves}"),
+        )
+    )
+    yield from reasons(shown.warnings, "yellow")
+    yield plain(
+        f"Nothing has changed. Go ahead with `tasuki apply FILE --base-version {shown.base_version}`.", "dim"
+    )
+
+
+def rollout(shown: api.Deployment, steps: Sequence[api.Event]) -> Lines:
+    yield table((">AFTER", "STEP"), ((f"{e.at_s - shown.acknowledged_s:.2f} s", e.message) for e in steps))
+    if shown.waiting_for:
+        yield plain(f"Version {shown.version} of {shown.name} is waiting for {shown.waiting_for}.", "yellow")
+    else:
+        yield plain(f"Version {shown.version} of {shown.name} is live on all its copies.", "green")
+
+
+def versions(found: Sequence[api.Version]) -> Lines:
+    yield table(
+        (">VERSION", "ACKNOWLEDGED", "BY", ">BYTES", ">LIVE AFTER"),
+        (
+            (
+                v.number,
+                moment(v.acknowledged_s),
+                v.author,
+                v.metadata_bytes,
+                f"{v.live_s - v.acknowledged_s:.2f} s" if v.live_s else None,
+            )
+            for v in found
+        ),
+    )
+
+
+def events(found: Sequence[api.Event]) -> Lines:
+    rows = [(moment(event.at_s), event.author, event.deployment, event.message) for event in found]
+    yield table(("WHEN", "WHO", "DEPLOYMENT", "WHAT"), rows) if rows else "Nothing has happened yet."
+
+
+def drops(found: Sequence[api.Drops]) -> Lines:
+    rows = [(row.deployment, row.reason, row.packets, _MEANINGS.get(row.reason)) for row in found]
+    yield table(("DEPLOYMENT", "REASON", ">PACKETS", "MEANING"), rows) if rows else "No packet was dropped."

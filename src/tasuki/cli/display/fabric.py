@@ -1,0 +1,128 @@
+"""Switches, endpoints, maintenance, captures and tenants."""
+
+from collections.abc import Mapping, Sequence
+
+from rich.text import Text
+
+from tasuki import api
+from tasuki.cli.display.words import Cell, Lines, counted, facts, few, indented, plain, reasons, state, table
+
+_HEADINGS: Mapping[api.Resource, str] = {
+    "stages": ">STAGES",
+    "table_slots": ">TABLES",
+    "sram_blocks": ">SRAM",
+    "tcam_blocks": ">TCAM",
+    "registers": ">ARRAYS",
+    "route_entries": ">ROUTES",
+}
+_TAG_DIGITS = 4
+
+
+def _use(use: api.Use) -> Text:
+    return Text.assemble(str(use.used), (f"/{use.limit}", "dim"))
+
+
+def switches(found: Sequence[api.Switch], *, with_idle: bool) -> Lines:
+    listed = [s for s in found if with_idle or s.deployments or s.state != "in_service"]
+    rows: list[list[Cell]] = [
+        [s.name, state(s.state), *(_use(s.resources[name]) for name in _HEADINGS), few(s.deployments, 3)]
+        for s in listed
+    ]
+    if rows:
+        yield table(("SWITCH", "STATE", *_HEADINGS.values(), "RUNS"), rows)
+    if idle := len(found) - len(listed):
+        yield Text(
+            f"{counted(idle, 'switch', 'switches')} in service with nothing to run: --all lists them.", "dim"
+        )
+
+
+def switch(shown: api.SwitchDetail) -> Lines:
+    retired = "; retired tables stay until it is next reprogrammed" if shown.resources["stages"].used else ""
+    yield facts(
+        ("name", f"{shown.name}, of model {shown.model}, in domain {shown.domain}"),
+        ("state", state(shown.state)),
+        ("P4Runtime", f"{shown.p4runtime}, device {shown.device_id}"),
+        ("reprogrammed", counted(shown.reprogram_count, "time")),
+        ("runs", ", ".join(shown.deployments) or ("nothing" + retired)),
+        ("routes", _use(shown.resources["route_entries"])),
+    )
+    yield from reasons(shown.blocked)
+    if shown.stages:
+        yield ""
+        rows: list[list[Cell]] = [[n, *map(_use, stage.values())] for n, stage in enumerate(shown.stages)]
+        yield table((">STAGE", *(_HEADINGS[name] for name in shown.stages[0])), rows)
+
+
+def endpoints(found: Sequence[api.Endpoint]) -> Lines:
+    rows = ((each.name, state(each.state), each.vxlan, ", ".join(each.switches)) for each in found)
+    yield table(("ENDPOINT", "STATE", "VXLAN", "SWITCHES"), rows)
+
+
+def drain_progress(shown: api.Maintenance) -> str:
+    settled = {*shown.drained, *(each.switch for each in shown.blocked)}
+    waiting = few([name for name in shown.switches if name not in settled], 3)
+    drained = f"{len(shown.drained)} of {len(shown.switches)} drained"
+    return f"{shown.name}: {drained}, waiting for traffic to leave {waiting}"
+
+
+def maintenance(shown: api.Maintenance) -> Lines:
+    progress = f": {len(shown.drained)} of {len(shown.switches)} drained."
+    yield Text.assemble(plain(f"Maintenance {shown.name} is "), state(shown.state), progress)
+    if shown.drained:
+        yield plain(f"May be powered off: {', '.join(shown.drained)}")
+    yield from _blocked(shown.blocked, "stays in service, and is tried again")
+    yield plain(f"End it with `tasuki undrain {shown.name}`.", "dim")
+
+
+def maintenance_plan(shown: api.MaintenancePlan) -> Lines:
+    total = len(shown.drained) + len(shown.blocked)
+    yield Text(f"{len(shown.drained)} of {counted(total, 'switch', 'switches')} would be drained.", "bold")
+    yield indented(
+        facts(("copies moved", few(shown.moved) or "none"), ("detoured", few(shown.detoured) or "nobody"))
+    )
+    yield from _blocked(shown.blocked, "would be blocked")
+    for name, why in shown.stuck.items():
+        yield plain(f"The copies of {name} have nowhere to go:", "yellow")
+        yield from reasons(why, "yellow")
+    for name, why in shown.stranded.items():
+        yield plain(f"{name} would drop the packets of {counted(len(why), 'pair')} of ports:", "red")
+        yield from reasons(why[:1])
+    yield Text("Nothing has changed.", "dim")
+
+
+def _blocked(found: Sequence[api.BlockedSwitch], verdict: str) -> Lines:
+    for each in found:
+        yield plain(f"{each.switch} {verdict}:", "red")
+        yield from reasons(each.reasons)
+
+
+def packets(found: Sequence[api.CapturedPacket]) -> Lines:
+    rows = [_packet(packet, found[0].time_s) for packet in found]
+    headings = (">SECONDS", "TO", "DEPLOYMENT", ">VERSION", ">TAG", "CARRIED", ">FRAME BYTES")
+    yield table(headings, rows) if rows else "No packet crossed the link."
+
+
+def _packet(packet: api.CapturedPacket, start_s: float) -> tuple[Cell, ...]:
+    frame_at = _TAG_DIGITS + 2 * packet.carried_bytes
+    return (
+        f"{packet.time_s - start_s:.6f}",
+        packet.receiver,
+        packet.deployment,
+        packet.version,
+        str(int(packet.data[:_TAG_DIGITS], 16)),
+        packet.data[_TAG_DIGITS:frame_at],
+        len(packet.data[frame_at:]) // 2,
+    )
+
+
+def tenants(found: Sequence[api.Tenant]) -> Lines:
+    rows = [
+        (
+            each.name,
+            f"{each.deployments}/{each.most_deployments}",
+            ", ".join(f"{vnis.first}-{vnis.last}" for vnis in each.vnis),
+            "any" if each.endpoints is None else few(each.endpoints),
+        )
+        for each in found
+    ]
+    yield table(("TENANT", ">DEPLOYMENTS", "VNIS", "ENDPOINTS"), rows) if rows else "There are no tenants."

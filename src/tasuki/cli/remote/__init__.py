@@ -1,0 +1,14 @@
+"""The commands that are clients of the HTTP API. They ask here, and `cli.display` words the answers."""
+
+import typer
+
+from tasuki.cli.remote import deployments, fabric, programs, rollout, tenants
+
+app = typer.Typer()
+app.add_typer(deployments.app)
+app.add_typer(rollout.app, name="rollout", rich_help_panel=deployments.PANEL)
+app.add_typer(programs.app)
+app.add_typer(fabric.app)
+app.add_typer(tenants.app, name="tenant", rich_help_panel=fabric.PANEL)
+
+__all__ = ["app"]

@@ -1,0 +1,207 @@
+"""`switches`, `endpoints`, `drain`, `undrain`, `capture` and `audit`."""
+
+from fnmatch import fnmatchcase
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tasuki.cli.exits import ExitCode
+from tasuki.cli.remote.options import Timeout, remote
+from tasuki.errors import ConflictError, NotFoundError
+
+if TYPE_CHECKING:
+    from tasuki import api
+    from tasuki.cli.remote.session import Session
+
+PANEL = "Operate the fabric"
+
+app = typer.Typer()
+
+Patterns = Annotated[
+    list[str] | None,
+    typer.Argument(metavar="SWITCH...", help="Names, patterns such as 'pod0-*', or domains."),
+]
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def switches(
+    session: "Session",
+    patterns: Patterns = None,
+    idle: Annotated[bool, typer.Option("--all", help="Also those in service that hold no tables.")] = False,
+) -> None:
+    """List switches with their use and limits. One switch is shown stage by stage.
+
+    Examples:
+      tasuki switches
+      tasuki switches 'pod0-*'
+      tasuki switches pod0-leaf1
+    """
+    from tasuki.cli import display
+
+    found = session.client.switches()
+    chosen = _matching(found, patterns) if patterns else found
+    if patterns == [chosen[0].name]:
+        session.show(session.client.switch(chosen[0].name), display.switch)
+    else:
+        session.show(chosen, lambda _: display.switches(chosen, with_idle=idle or bool(patterns)))
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def endpoints(session: "Session") -> None:
+    """List the endpoints, and where their hosts send VXLAN.
+
+    Example:
+      tasuki endpoints
+    """
+    from tasuki.cli import display
+
+    session.show(session.client.endpoints(), display.endpoints)
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def drain(
+    session: "Session",
+    patterns: Patterns = None,
+    file: Annotated[
+        Path | None, typer.Option("--file", "-f", help="Or a file with a list of `switches`.")
+    ] = None,
+    name: Annotated[
+        str | None, typer.Option(help="For `undrain`. A name in use gets the new switches.")
+    ] = None,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what would happen.")] = False,
+    allow_drops: Annotated[
+        bool, typer.Option("--allow-drops", help="Even if flows lose their last path.")
+    ] = False,
+    wait: Annotated[bool, typer.Option(help="Return only once all is drained or blocked.")] = True,
+    timeout_s: Timeout = 600,
+) -> None:
+    """Move all traffic off some switches, so that they can be powered off. Exits with 3 if any is blocked.
+
+    Examples:
+      tasuki drain 'plane0-*' --dry-run
+      tasuki drain pod0-agg0 pod1-agg0 --name optics
+      tasuki drain pod0 --allow-drops
+    """
+    from tasuki import api
+    from tasuki.cli import display
+    from tasuki.client.files import read_switches
+
+    patterns = [*(patterns or ()), *(read_switches(file) if file else ())]
+    if not patterns:
+        raise typer.BadParameter("name some switches, or give --file")
+    names = [switch.name for switch in _matching(session.client.switches(), patterns)]
+    wanted = api.MaintenanceRequest(switches=names, allow_drops=allow_drops)
+    name = name or _unused_name(session, file.stem if file else names[0], names)
+    outcome: api.Maintenance | api.MaintenancePlan
+    if dry_run:
+        with session.progress("Placing and routing without these switches"):
+            outcome = session.client.plan_drain(name, wanted)
+        session.show(outcome, display.maintenance_plan)
+    else:
+        outcome = session.client.drain(name, wanted)
+        if wait:
+            with session.progress(f"{name}: draining") as report:
+                outcome = session.client.wait_until_drained(
+                    name, timeout_s=timeout_s, on_progress=lambda now: report(display.drain_progress(now))
+                )
+        session.show(outcome, display.maintenance)
+    if outcome.blocked:
+        raise typer.Exit(ExitCode.REFUSED)
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def undrain(
+    session: "Session", name: Annotated[str, typer.Argument(help="The maintenance, as `status` lists it.")]
+) -> None:
+    """End a maintenance, and put its switches back in service.
+
+    Example:
+      tasuki undrain optics
+    """
+    known = {each.name: each for each in session.client.all_maintenance()}
+    if name not in known:
+        raise NotFoundError(f"There is no maintenance named {name}. There are: {', '.join(known) or 'none'}.")
+    session.client.undrain(name)
+    words = f"Maintenance {name} has ended, and its switches return to service."
+    session.say({"name": name, "switches": known[name].switches}, words)
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def capture(
+    session: "Session",
+    node: Annotated[str, typer.Argument(help="A switch or an endpoint.")],
+    neighbour: Annotated[str, typer.Argument(help="The link's other end.")],
+    file: Annotated[
+        Path | None, typer.Option("--write", "-w", help="Save as pcap, instead of listing.")
+    ] = None,
+    seconds: Annotated[float, typer.Option(min=0.01, max=60, help="Stop after so long.")] = 2,
+    count: Annotated[int, typer.Option("--count", "-c", min=1, max=50_000, help="Or after so many.")] = 1000,
+) -> None:
+    """Capture the packets on a link, in both directions, with their tags and carried values.
+
+    Examples:
+      tasuki capture pod0-leaf0 pod0-agg0 -c 10
+      tasuki capture pod0-leaf0 pod0-agg0 -w link.pcap
+    """
+    from tasuki import api
+    from tasuki.cli import display
+    from tasuki.client import pcap
+
+    wanted = api.CaptureRequest(node=node, neighbour=neighbour, duration_s=seconds, most_packets=count)
+    with session.progress(f"Capturing between {node} and {neighbour}"):
+        packets = session.client.capture(wanted)
+    if file is None:
+        session.show(packets, display.packets)
+        return
+    file.write_bytes(pcap.as_pcap(packets))
+    words = f"Wrote {len(packets)} packets. To read them:\n  wireshark -X lua_script:{pcap.DISSECTOR} {file}"
+    session.say({"file": file, "packets": len(packets), "dissector": pcap.DISSECTOR}, words)
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def audit(
+    session: "Session",
+    deployment: Annotated[str | None, typer.Argument(help="Only this deployment's.")] = None,
+    limit: Annotated[int, typer.Option(min=1, max=4096, help="Only the latest so many.")] = 50,
+    everything: Annotated[bool, typer.Option("--all", help="Also what the cluster did by itself.")] = False,
+) -> None:
+    """List who changed what, and when.
+
+    Examples:
+      tasuki audit
+      tasuki audit firewall --all
+    """
+    from tasuki.cli import display
+
+    found = session.client.events(deployment=deployment, limit=limit, audited=not everything)
+    session.show(found, display.events)
+
+
+def _matching(known: "list[api.Switch]", patterns: list[str]) -> "list[api.Switch]":
+    """A switch's own name means that switch alone, even if it is also the name of a domain."""
+    by_name = {switch.name: switch for switch in known}
+    chosen: dict[str, api.Switch] = {}
+    for pattern in patterns:
+        if pattern in by_name:
+            found = [by_name[pattern]]
+        else:
+            found = [s for s in known if fnmatchcase(s.name, pattern) or s.domain == pattern]
+        if not found:
+            raise NotFoundError(f"No switch or domain matches {pattern}. `tasuki switches --all` lists them.")
+        chosen.update((switch.name, switch) for switch in found)
+    return list(chosen.values())
+
+
+def _unused_name(session: "Session", name: str, switch_names: list[str]) -> str:
+    """Reusing a name by accident would put drained switches back in service, perhaps while they are off."""
+    for other in session.client.all_maintenance():
+        if other.name == name and not set(other.switches) <= set(switch_names):
+            raise ConflictError(f"A maintenance of other switches is already named {name}. Give --name.")
+    return name

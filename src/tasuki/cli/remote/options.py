@@ -1,0 +1,83 @@
+"""The options that every client command has, declared once."""
+
+import functools
+import inspect
+from collections.abc import Callable
+from enum import StrEnum
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Concatenate
+
+import typer
+
+if TYPE_CHECKING:
+    from tasuki.cli.remote.session import Session
+    from tasuki.client import Client
+
+_PANEL = "Finding the cluster"
+
+Name = Annotated[str, typer.Argument(help="The deployment.")]
+Timeout = Annotated[float, typer.Option("--timeout", min=0, metavar="SECONDS", help="How long to wait.")]
+
+
+class Output(StrEnum):
+    TEXT = "text"
+    JSON = "json"
+
+
+def _shared(
+    *,
+    output: Annotated[
+        Output, typer.Option("--output", "-o", help="For people, or for scripts.")
+    ] = Output.TEXT,
+    state: Annotated[
+        Path | None,
+        typer.Option(envvar="TASUKI_STATE", metavar="DIR", help="Its state folder.", rich_help_panel=_PANEL),
+    ] = None,
+    api: Annotated[
+        list[str] | None,
+        typer.Option(
+            envvar="TASUKI_API", metavar="URL", help="Or each orchestrator.", rich_help_panel=_PANEL
+        ),
+    ] = None,
+    token: Annotated[
+        str | None,
+        typer.Option(envvar="TASUKI_TOKEN", help="By default the state folder's.", rich_help_panel=_PANEL),
+    ] = None,
+    authority: Annotated[
+        Path | None,
+        typer.Option(envvar="TASUKI_AUTHORITY", metavar="PEM", help="Whom to trust.", rich_help_panel=_PANEL),
+    ] = None,
+) -> "Session":
+    from tasuki.cli.remote.session import Session
+
+    return Session(_client(state, api, token, authority), as_json=output is Output.JSON)
+
+
+def _client(
+    state: Path | None, urls: list[str] | None, token: str | None, authority: Path | None
+) -> "Client":
+    from tasuki.client import Client
+
+    if urls and token:
+        return Client(urls, token, authority=authority)
+    if state and not urls:
+        return Client.from_state(state, token=token)
+    raise typer.BadParameter(
+        "say which cluster: --state DIR (or $TASUKI_STATE), or else --api URL and --token"
+    )
+
+
+def remote(command: Callable[Concatenate["Session", ...], None]) -> Callable[..., None]:
+    """Shows typer the shared options in place of a command's first parameter, and makes that from them."""
+    shared = inspect.signature(_shared).parameters
+    parameters = [*list(inspect.signature(command).parameters.values())[1:], *shared.values()]
+
+    @functools.wraps(command)
+    def run(**given: Any) -> None:
+        session = _shared(**{name: given.pop(name) for name in shared})
+        with session.client:
+            command(session, **given)
+
+    run.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+    run.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
+    return run

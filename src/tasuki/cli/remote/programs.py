@@ -1,0 +1,159 @@
+"""`explain`, `graph`, `trace`, `counters`, `registers` and `drops`."""
+
+from collections.abc import Iterable
+from enum import StrEnum
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tasuki.cli.remote.options import Name, remote
+from tasuki.errors import NotFoundError
+
+if TYPE_CHECKING:
+    from tasuki.cli.remote.session import Session
+
+PANEL = "Look inside a deployment"
+
+app = typer.Typer()
+
+ArrayName = Annotated[
+    str | None, typer.Argument(help="Only this one, by its name in the source or its last part.")
+]
+
+
+class GraphFormat(StrEnum):
+    SVG = "svg"
+    DOT = "dot"
+    JSON = "json"
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def explain(session: "Session", name: Name) -> None:
+    """Show which values cross each cut, who writes and reads them, and what would save most bytes.
+
+    Example:
+      tasuki explain firewall
+    """
+    from tasuki.cli import display
+
+    session.show(session.client.explain(name), display.explanation)
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def graph(
+    session: "Session",
+    name: Name,
+    file: Annotated[Path | None, typer.Option("--write", "-w", help="Instead of standard output.")] = None,
+    form: Annotated[
+        GraphFormat | None, typer.Option("--format", help="By default the file's suffix, or else dot.")
+    ] = None,
+) -> None:
+    """Draw the tables' dependency graph, with bytes on its edges and the segments marked.
+
+    SVG needs no Graphviz.
+
+    Examples:
+      tasuki graph firewall -w firewall.svg
+      tasuki graph firewall | dot -Tpdf > firewall.pdf
+    """
+    from tasuki.client import graphs
+
+    by_suffix = {f".{each}": each for each in GraphFormat}.get(file.suffix) if file else None
+    form = form or by_suffix or (GraphFormat.JSON if session.as_json else GraphFormat.DOT)
+    with session.progress(f"{name}: reading the program"):
+        found = session.client.graph(name)
+    text = {"svg": graphs.as_svg, "dot": graphs.as_dot, "json": graphs.as_json}[form](found)
+    if file is None:
+        print(text)
+        return
+    file.write_text(text + "\n")
+    words = f"Wrote {file}: {len(found.tables)} tables in {len(found.carried_bytes)} segments."
+    session.say({"file": file, "format": form}, words)
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def trace(
+    session: "Session",
+    name: Name,
+    port: Annotated[int, typer.Option(min=0, max=510, help="Where the packet enters.")],
+    source: Annotated[str, typer.Option("--src", metavar="IP:PORT", help="Its source.")] = "10.0.0.1:49152",
+    destination: Annotated[
+        str | None, typer.Option("--dst", metavar="IP:PORT", help="Its destination.")
+    ] = None,
+    tcp: Annotated[bool, typer.Option("--tcp", help="A TCP SYN, instead of UDP.")] = False,
+    frame: Annotated[str | None, typer.Option(metavar="HEX", help="Or a whole Ethernet frame.")] = None,
+    misses: Annotated[bool, typer.Option("--misses", help="Also list the tables that missed.")] = False,
+) -> None:
+    """Follow one packet hop by hop, with the tables hit and the values carried. Nothing is sent.
+
+    Examples:
+      tasuki trace firewall --port 1 --src 10.0.1.1:4000 --dst 10.0.2.2:443 --tcp
+      tasuki trace firewall --port 1 --frame ffffffffffff02000000000108060001
+    """
+    from tasuki import api
+    from tasuki.cli import display
+    from tasuki.client import frames
+
+    if (frame is None) == (destination is None):
+        raise typer.BadParameter("give either --dst or --frame")
+    packet = frames.build(source, destination, tcp=tcp) if destination else frames.from_hex(frame or "")
+    with session.progress(f"{name}: tracing"):
+        found = session.client.trace(name, api.TraceRequest(port=port, frame=packet.hex()))
+    session.show(found, lambda _: display.trace(found, misses=misses))
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def counters(session: "Session", name: Name, array: ArrayName = None) -> None:
+    """Read the program's counters, summed over all copies and versions.
+
+    Example:
+      tasuki counters firewall blocked
+    """
+    from tasuki.cli import display
+
+    found = session.client.counters(name)
+    chosen = {each: found.arrays[each] for each in _chosen(found.arrays, array, "counter that has counted")}
+    session.show(found.model_copy(update={"arrays": chosen}), display.counters)
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def registers(session: "Session", name: Name, array: ArrayName = None) -> None:
+    """Read the program's registers from the switches that own them. Name one to see all its cells.
+
+    Example:
+      tasuki registers firewall connections
+    """
+    from tasuki.cli import display
+
+    found = {register.name: register for register in session.client.registers(name)}
+    chosen = [found[each] for each in _chosen(found, array, "register")]
+    session.show(chosen, lambda _: display.registers(chosen, in_full=array is not None))
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def drops(
+    session: "Session", name: Annotated[str | None, typer.Argument(help="Only this deployment.")] = None
+) -> None:
+    """List dropped packets, by deployment and reason.
+
+    Example:
+      tasuki drops
+    """
+    from tasuki.cli import display
+
+    only = session.client.deployment(name).name if name else None
+    session.show([row for row in session.client.drops() if only in (None, row.deployment)], display.drops)
+
+
+def _chosen(names: Iterable[str], wanted: str | None, kind: str) -> list[str]:
+    chosen = [name for name in names if wanted in (None, name) or name.endswith(f".{wanted}")]
+    if wanted and not chosen:
+        raise NotFoundError(f"No {kind} is named {wanted}. There are: {', '.join(names) or 'none'}.")
+    return chosen

@@ -1,0 +1,98 @@
+"""`rollout status`, `history`, `pause`, `resume` and `undo`."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tasuki.cli.exits import ExitCode
+from tasuki.cli.remote.deployments import Wait, submit
+from tasuki.cli.remote.options import Name, Timeout, remote
+from tasuki.errors import NotFoundError
+
+if TYPE_CHECKING:
+    from tasuki.cli.remote.session import Session
+
+app = typer.Typer(no_args_is_help=True, help="Follow, pause or undo the rollout of a version.")
+
+
+@app.command()
+@remote
+def status(session: "Session", name: Name, wait: Wait = False, timeout_s: Timeout = 300) -> None:
+    """Show the latest version's steps so far, and what it is waiting for.
+
+    Example:
+      tasuki rollout status firewall --wait
+    """
+    from tasuki.cli import display
+
+    deployment = session.client.deployment(name)
+    if wait:
+        deployment = session.wait_until_live(name, deployment.version, timeout_s)
+    steps = [e for e in session.client.events(deployment=name) if e.at_s >= deployment.acknowledged_s]
+    session.show({"deployment": deployment, "events": steps}, lambda _: display.rollout(deployment, steps))
+
+
+@app.command()
+@remote
+def history(session: "Session", name: Name) -> None:
+    """List the versions that can be restored.
+
+    Example:
+      tasuki rollout history firewall
+    """
+    from tasuki.cli import display
+
+    session.show(session.client.versions(name), display.versions)
+
+
+@app.command()
+@remote
+def pause(session: "Session", name: Name) -> None:
+    """Stay on the version that serves. New ones are acknowledged and wait; routes are still repaired.
+
+    Example:
+      tasuki rollout pause firewall
+    """
+    session.client.pause(name)
+    session.say({"name": name, "paused": True}, f"The rollout of {name} is paused.")
+
+
+@app.command()
+@remote
+def resume(session: "Session", name: Name, wait: Wait = False, timeout_s: Timeout = 300) -> None:
+    """Roll out the latest version.
+
+    Example:
+      tasuki rollout resume firewall --wait
+    """
+    session.client.resume(name)
+    words = f"The rollout of {name} is resumed."
+    if wait:
+        live = session.wait_until_live(name, session.client.deployment(name).version, timeout_s)
+        words += f" Version {live.live_version} is live."
+    session.say({"name": name, "paused": False}, words)
+
+
+@app.command()
+@remote
+def undo(
+    session: "Session",
+    name: Name,
+    to: Annotated[int | None, typer.Option(metavar="N", help="By default the one before the latest.")] = None,
+    wait: Wait = False,
+    timeout_s: Timeout = 300,
+) -> None:
+    """Submit an earlier version again, under a new number. Exits with 3 if it no longer fits.
+
+    Examples:
+      tasuki rollout undo firewall --wait
+      tasuki rollout undo firewall --to 2
+    """
+    from functools import partial
+
+    latest = session.client.deployment(name).version
+    if to is None and latest == 1:
+        raise NotFoundError(f"{name} has no earlier version.")
+    send = partial(session.client.restore, name, latest - 1 if to is None else to, base_version=latest)
+    if not submit(session, name, send, wait_s=timeout_s if wait else None):
+        raise typer.Exit(ExitCode.REFUSED)
