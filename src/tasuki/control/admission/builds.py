@@ -46,6 +46,7 @@ def decode_split(blob: bytes) -> Split:
 
 
 def compile_version(job: Job, time_limit_s: float) -> Compiled | Refusal:
+    """The limit is in processor time, so a busy machine delays an edit and does not refuse it."""
     source = digest(job.request.program)
     previous = decode_split(job.blobs[job.earlier[-1].split]) if job.earlier else None
     try:
@@ -58,7 +59,7 @@ def compile_version(job: Job, time_limit_s: float) -> Compiled | Refusal:
                 program,
                 job.limits,
                 time_limit_s=time_limit_s,
-                clock=time.monotonic,
+                clock=time.process_time,
                 previous=previous,
                 improve=job.improve,
             )

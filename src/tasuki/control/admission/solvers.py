@@ -113,7 +113,7 @@ def _begin(fabric: Any) -> None:
     os.nice(NICENESS)
     resource.setrlimit(resource.RLIMIT_DATA, (MOST_MEMORY_BYTES, resource.getrlimit(resource.RLIMIT_DATA)[1]))
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGALRM, _give_up)
+    signal.signal(signal.SIGPROF, _give_up)
     threading.Thread(target=_die_with_parent, daemon=True).start()
     if fabric is not None:
         _network = Network(load_fabric(fabric))
@@ -130,13 +130,13 @@ def _give_up(*_: object) -> None:
 
 
 def _bounded(job: Callable[[], Result]) -> Result:
-    signal.alarm(LONGEST_JOB_S)
+    signal.setitimer(signal.ITIMER_PROF, LONGEST_JOB_S)
     try:
         return job()
     except MemoryError:
         raise InputError("The deployment is too large: compiling it takes too much memory.") from None
     finally:
-        signal.alarm(0)
+        signal.setitimer(signal.ITIMER_PROF, 0)
 
 
 def _place(encoded: bytes) -> bytes | Refusal:
