@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from tasuki.errors import ConflictError
-from tasuki.fabric import Refusal
+from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Network, Placement, place
 from tasuki.rollout import (
     Build,
@@ -51,10 +51,14 @@ class World:
     leader_type = Leader
 
     def __init__(
-        self, seed: int, weather: Weather | None = None, log: Callable[[str], None] | None = None
+        self,
+        seed: int,
+        weather: Weather | None = None,
+        log: Callable[[str], None] | None = None,
+        fabric: Fabric | None = None,
     ) -> None:
         self.rng, self.weather, self._log = random.Random(seed), weather or Weather.of(seed), log
-        self.fabric = tenants.draw_fabric(self.rng)
+        self.fabric = fabric or tenants.draw_fabric(self.rng)
         self.network, self.store, self.promises = Network(self.fabric), Store(), Promises()
         self.wiring = Wiring(self.rng, self.fabric, self.promises)
         self.leader: Leader | None = None
@@ -72,7 +76,7 @@ class World:
             self.tick(self._storm)
         self.settle()
         sent = len(self.promises.packets)
-        self.tick(self._send_packets)
+        self.tick(self.send_packets)
         self.settle()
         expect(
             all(p.delivered for p in self.promises.packets[sent:]), NO_DROPS, "a healed fabric still drops"
@@ -139,7 +143,7 @@ class World:
         self._later.append((self.now_s + seconds, action))
 
     def _storm(self) -> None:
-        self._send_packets()
+        self.send_packets()
         if self.leader:
             self.leader.crash_rate = self.weather.control_faults / 8
         for chance, happening in (
@@ -153,7 +157,7 @@ class World:
 
     # Clients
 
-    def _send_packets(self) -> None:
+    def send_packets(self) -> None:
         """A port sends only while it is in the same place in every version that could take its packets."""
         for name, live in self.promises.live.items():
             if name in self.promises.acknowledged:

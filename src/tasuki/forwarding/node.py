@@ -99,7 +99,7 @@ class NodeReport:
     `counts` are totals since boot, by deployment: `entered`, `delivered`, and each drop reason.
     `idle_counters` has the nonzero (packets, bytes) cells of each loaded segment that no open entry
     runs, by segment and array, so that they can be saved before the switch is touched.
-    `rejected` says why the switch refused the latest config, if it did.
+    `rejected` says why the switch refused the config of `rejected_revision`, until it applies a later one.
     """
 
     boot: str
@@ -114,3 +114,4 @@ class NodeReport:
     counts: Mapping[str, Mapping[str, int]] = field(default_factory=dict)
     idle_counters: Mapping[str, Mapping[str, Mapping[int, tuple[int, int]]]] = field(default_factory=dict)
     rejected: str | None = None
+    rejected_revision: int = 0

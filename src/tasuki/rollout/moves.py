@@ -21,6 +21,8 @@ def switches_to_avoid(situation: Situation) -> frozenset[str]:
 def wanted_moves(situation: Situation) -> dict[str, frozenset[str]]:
     """For each deployment that should be placed again, the switches that it should keep off."""
     avoid, moves = switches_to_avoid(situation), {}
+    if not avoid and not any(node.blocked for node in situation.state.nodes.values()):
+        return {}
     for deployment in situation.state.deployments.values():
         target = situation.state.release(deployment.target)
         if target is None or (deployment.stuck and situation.now_s < deployment.stuck_s + RETRY_AFTER_S):

@@ -9,6 +9,7 @@ from tasuki.forwarding import LoadedSegment
 from tasuki.place import ChainSegment, Copy, Load, Occupancy
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Duty, Generation, Release, Stage, State
+from tasuki.rollout.sums import Sum
 
 CACHED_DEPLOYMENTS = 512
 """Releases and generations never change and compare by identity, so what follows from them is cached."""
@@ -54,21 +55,17 @@ def _wanted_by(serving: Release | None, target: Release | None) -> tuple[tuple[s
 
 def link_occupancy(state: State, *, besides: str | None) -> Occupancy:
     """The links and route entries that others hold. Each is charged its largest load, old or new."""
-    load: dict[tuple[str, str], float] = defaultdict(float)
-    spare_load: dict[tuple[str, str], float] = defaultdict(float)
-    entries: dict[str, int] = defaultdict(int)
-    for deployment in state.deployments.values():
-        if deployment.id == besides:
-            continue
-        generations = [g for g in state.generations_of(deployment.id) if g.stage is not Stage.CLOSED]
-        charge = _charge(tuple(releases_of(state, deployment)), tuple(generations))
-        for link, mbps in charge.load.items():
-            load[link] += mbps
-        for link, mbps in charge.spare_load.items():
-            spare_load[link] += mbps
-        for switch, count in charge.route_entries.items():
-            entries[switch] += count
-    return Occupancy(load=dict(load), spare_load=dict(spare_load), route_entries=dict(entries))
+    running: dict[str, list[Generation]] = defaultdict(list)
+    for generation in state.generations.values():
+        if generation.stage is not Stage.CLOSED:
+            running[generation.deployment].append(generation)
+    others = (d for d in state.deployments.values() if d.id != besides)
+    charges = [_charge(tuple(releases_of(state, d)), tuple(running[d.id])) for d in others]
+    return Occupancy(
+        load=Sum([charge.load for charge in charges]),
+        spare_load=Sum([charge.spare_load for charge in charges]),
+        route_entries=Sum([charge.route_entries for charge in charges]),
+    )
 
 
 @lru_cache(maxsize=CACHED_DEPLOYMENTS)

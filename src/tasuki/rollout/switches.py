@@ -80,7 +80,7 @@ def _finish_loading(situation: Situation, switch: str) -> None:
         situation.record(
             "reprogrammed", f"{switch} holds {len(ordered.segments)} segments.", switches=(switch,)
         )
-    elif report.rejected and not report.reprogramming:
+    elif report.rejected and not report.reprogramming and report.rejected_revision >= ordered.number:
         situation.update_node(switch, duty=Duty.LEAVING)
         _block(situation, switch, (Reason("rejected", report.rejected, subjects=(switch,)),))
         situation.record("rejected", f"{switch} rejected its pipeline: {report.rejected}", switches=(switch,))

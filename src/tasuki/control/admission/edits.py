@@ -33,9 +33,9 @@ from tasuki.rollout import (
 from tasuki.split import Limits
 
 EDIT_SEARCH_S = 1.0
-FIRST_SEARCH_S = 5.0
+FIRST_SEARCH_S = 3.0
 LAST_CHANCE_SEARCH_S = 8.0
-QUEUE_SEARCH_S = 10.0
+QUEUE_SEARCH_S = 5.0
 """However many first versions wait, their searches together should take about this long."""
 REFUSE_AFTER_S = 20.0
 MOST_CONFLICTS = 12

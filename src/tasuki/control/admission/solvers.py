@@ -89,7 +89,8 @@ class Solvers:
 
     async def place(self, job: PlaceJob) -> Placement | Refusal:
         # Pickling so many small records took longer than placing them, and in the leader's process.
-        answer = await self._run("place", partial(_place, msgspec.msgpack.encode(job)))
+        encoded = await asyncio.to_thread(msgspec.msgpack.encode, job, enc_hook=lambda m: dict(m.items()))
+        answer = await self._run("place", partial(_place, encoded))
         return answer if isinstance(answer, Refusal) else msgspec.msgpack.decode(answer, type=Placement)
 
     async def _run(self, kind: str, job: Callable[[], Result]) -> Result:

@@ -16,14 +16,15 @@ from tasuki.control.admission.solvers import Solvers
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.fabric import Refusal
-from tasuki.place import Occupancy, split_limits
+from tasuki.place import Chain, Occupancy, split_limits
 from tasuki.rollout import Deployment, Release, Situation, intent, version_key, wanted_moves
 
 LOOK_EVERY_S = 0.1
 QUIET_S = 20.0
 IMPROVE_SEARCH_S = 15.0
-WORTH_A_ROLLOUT = 0.04
-"""A better split reprograms most of its switches, so it must save this share of the bytes added."""
+WORTH_BYTES = 0.04
+WORTH_SEGMENTS = 0.2
+"""A better split reprograms most of its switches, so it must save this share of bytes or segments."""
 
 log = structlog.get_logger()
 
@@ -96,15 +97,23 @@ class Upkeep:
             compiled = await self._solvers.run(partial(compile_version, job, IMPROVE_SEARCH_S))
         if isinstance(compiled, Refusal):
             return
-        before, after = old.chain.metadata_bytes, compiled.build.chain.metadata_bytes
-        if after <= before * (1 - WORTH_A_ROLLOUT):
-            why = f"A better split adds {after} bytes instead of {before}."
+        if why := _gain(old.chain, compiled.build.chain):
             async with self._leader.blobs.holding(compiled.blobs, self._leader.state):
                 await self._admission.place_and_commit(
                     deployment.id,
                     compiled.build,
                     lambda placement, s: intent.rearrange(s, old, compiled.build, placement, why),
                 )
+
+
+def _gain(old: Chain, new: Chain) -> str | None:
+    if new.metadata_bytes <= old.metadata_bytes * (1 - WORTH_BYTES):
+        return f"A better split adds {new.metadata_bytes} bytes instead of {old.metadata_bytes}."
+    if new.metadata_bytes <= old.metadata_bytes and len(new.segments) < len(old.segments) * (
+        1 - WORTH_SEGMENTS
+    ):
+        return f"A better split has {len(new.segments)} segments instead of {len(old.segments)}."
+    return None
 
 
 async def _busy(marks: set[str], deployment: str, work: Coroutine[None, None, None]) -> None:

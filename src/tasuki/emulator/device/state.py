@@ -55,6 +55,7 @@ class Device:
         self._sequence = itertools.count(1)
         self._revision = 0
         self._rejected: str | None = None
+        self._rejected_revision = 0
         self._changing = asyncio.Lock()
         self._outage: asyncio.Task[None] | None = None
         self._reprogram_count = 0
@@ -90,6 +91,7 @@ class Device:
             counts=self.node.counts(),
             idle_counters={name: held for name, held in self._idle_counters.items() if any(held.values())},
             rejected=self._rejected,
+            rejected_revision=self._rejected_revision,
         )
 
     def newest_entries(self, segment: str) -> p4.Entries:
@@ -179,7 +181,7 @@ class Device:
             yield
         except InputError as error:
             authorise()
-            self._rejected = f"Revision {revision}: {error}"
+            self._rejected, self._rejected_revision = f"Revision {revision}: {error}", revision
             self.reporter.state_changed()
             raise
 

@@ -1,0 +1,115 @@
+"""Edits touch as little as they can, and lose nothing."""
+
+import random
+
+from tasuki.rollout import Duty, hosts_of, intent, packet_counts, store_is_behind, waiting_for
+from tests.rollout.scenario import Scenario, small_clos
+
+
+def test_an_edit_of_entries_reprograms_nothing():
+    cluster = Scenario()
+    cluster.deploy("a", "xY")
+    before = cluster.pipelines()
+    cluster.deploy("a", "xY", entries="new")
+    assert cluster.pipelines() == before
+    cluster.expect_nothing_lost()
+
+
+def test_an_edit_that_changes_nothing_touches_nothing():
+    cluster = Scenario()
+    cluster.deploy("a", "xY")
+    revisions = {name: process.revision for name, process in cluster.wiring.processes.items()}
+    cluster.deploy("a", "xY")
+    assert cluster.deployment("a").live_version == 2
+    assert {name: process.revision for name, process in cluster.wiring.processes.items()} == revisions
+
+
+def test_an_edit_of_one_segment_reprograms_only_its_copies():
+    cluster = Scenario()
+    cluster.deploy("a", "xyz")
+    before = cluster.pipelines()
+    cluster.deploy("a", "xwz")
+    assert len(cluster.pipelines().items() - before.items()) == 2
+    cluster.expect_nothing_lost()
+
+
+def test_registers_follow_their_segment():
+    cluster = Scenario()
+    for segments in ("Ax", "Bx", "Cy"):
+        cluster.deploy("a", segments)
+    cluster.expect_nothing_lost()
+    assert len(cluster.promises.seen["a:r0"]) == len(cluster.promises.packets)
+
+
+def test_a_paused_rollout_delays_no_other_and_goes_on_when_resumed():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    cluster.change(intent.pause, "a", "tenant", paused=True)
+    cluster.submit("a", "y")
+    cluster.submit("b", "x")
+    cluster.until(lambda: cluster.deployment("b").live_version)
+    assert cluster.deployment("a").live_version == 1
+    assert "resume" in waiting_for(cluster.situation, cluster.deployment("a"))
+    cluster.change(intent.pause, "a", "tenant", paused=False)
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    cluster.expect_nothing_lost()
+
+
+def test_a_rollout_stuck_on_a_frozen_switch_delays_no_other():
+    cluster = Scenario()
+    cluster.submit("a", "x", racks=(0, 0))
+    cluster.until(lambda: cluster.situation.on_duty(Duty.LOADING))
+    cluster.wiring.processes[cluster.situation.on_duty(Duty.LOADING)[0]].paused = True
+    cluster.submit("b", "x", racks=(-1, -1))
+    cluster.until(lambda: cluster.deployment("b").live_version, within_s=3)
+
+
+def test_a_deleted_deployment_leaves_no_routes_and_frees_its_room():
+    cluster = Scenario()
+    cluster.deploy("a", "xY")
+    del cluster.promises.acknowledged["a"]
+    cluster.change(intent.delete, "a", "tenant")
+    cluster.settle()
+    state = cluster.leader.state
+    assert not (state.deployments or state.releases or state.generations or state.versions)
+    assert not any(process.machine.progress() for process in cluster.wiring.processes.values())
+
+
+def test_two_hundred_edits_on_a_fabric_with_hardly_an_idle_switch():
+    cluster, rng = Scenario(small_clos(planes=3)), random.Random(1)
+    chains = {name: ["a", "B", "c"] for name in "abc"}
+    for rack, (name, chain) in enumerate(chains.items()):
+        cluster.deploy(name, "".join(chain), blocks=8, racks=(rack, rack + 1))
+    hosts = {host for name in chains for host in hosts_of(cluster.situation, cluster.deployment(name))}
+    assert len(cluster.fabric.switches) - len(hosts) <= 2
+    for _ in range(200):
+        rack, at = rng.randrange(3), rng.randrange(3)
+        name, letter = "abc"[rack], rng.choice("defghijklm")
+        chains[name][at] = letter.upper() if at == 1 else letter
+        cluster.deploy(name, "".join(chains[name]), blocks=8, racks=(rack, rack + 1))
+    cluster.expect_nothing_lost()
+    assert len(cluster.leader.state.releases) == len(cluster.leader.state.generations) == 3
+
+
+def test_a_killed_host_is_rebuilt_and_its_losses_are_counted():
+    cluster = Scenario()
+    cluster.deploy("a", "Xy")
+    owner = cluster.leader.state.current("a").routing.holders["a:r0"][0]
+    cluster.wait(1)
+    cluster.wiring.kill(owner)
+    cluster.until(lambda: owner not in hosts_of(cluster.situation, cluster.deployment("a")))
+    cluster.settle()
+    counts = packet_counts(cluster.leader.state)["a"]
+    assert (
+        counts["entered"] == counts["delivered"] + counts["switch_failure"] == len(cluster.promises.packets)
+    )
+    assert cluster.leader.state.totals["a"].register_losses
+
+
+def test_a_store_that_has_gone_back_is_noticed():
+    cluster = Scenario()
+    backup = cluster.leader.state
+    cluster.deploy("a", "x")
+    assert not store_is_behind(cluster.situation)
+    cluster.leader.state = backup
+    assert store_is_behind(cluster.situation)

@@ -1,0 +1,71 @@
+"""Maintenance is a request: what can be granted is, and the rest is explained."""
+
+from tasuki.rollout import hosts_of, intent, maintenance_progress, packet_counts
+from tests.rollout.scenario import Scenario
+
+
+def drain(cluster, switches, *, allow_drops=False):
+    def progress():
+        return maintenance_progress(cluster.situation, cluster.leader.state.maintenance["m"])
+
+    cluster.change(intent.request_maintenance, "m", tuple(switches), "operator", allow_drops=allow_drops)
+    cluster.until(lambda: progress().state != "draining")
+    return progress()
+
+
+def power_cycle_and_return(cluster, switches):
+    for switch in switches:
+        cluster.wiring.kill(switch)
+    cluster.wait(1)
+    for switch in switches:
+        cluster.wiring.start(switch)
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.wait(1)
+
+
+def test_both_copies_of_a_segment_are_replaced_before_they_are_granted():
+    cluster = Scenario()
+    cluster.deploy("a", "X")
+    holders = cluster.leader.state.current("a").routing.holders["a:r0"]
+    uplinks = [set(endpoint.switches) for endpoint in cluster.fabric.endpoints.values()]
+    switches = holders[:1] if set(holders) in uplinks else holders
+    assert drain(cluster, switches).state == "ready"
+    assert len(set(hosts_of(cluster.situation, cluster.deployment("a"))) - set(switches)) == 2
+    power_cycle_and_return(cluster, switches)
+    cluster.expect_nothing_lost()
+
+
+def test_an_endpoints_last_switch_is_blocked_and_the_rest_granted():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    rack = min(cluster.fabric.endpoints)
+    progress = drain(cluster, cluster.fabric.endpoints[rack].switches)
+    assert (progress.state, len(progress.drained)) == ("blocked", 1)
+    [[reason]] = progress.blocked.values()
+    assert reason.code == "no_path"
+    assert rack in reason.message
+    cluster.expect_nothing_lost()
+
+
+def test_allowed_drops_hit_only_the_cut_off_flows_and_are_counted():
+    cluster = Scenario()
+    cluster.deploy("a", "X", racks=(0, 1))
+    cluster.deploy("b", "x", racks=(1, 2))
+    switches = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches
+    assert drain(cluster, switches, allow_drops=True).state == "ready"
+    power_cycle_and_return(cluster, switches)
+    cluster.settle()
+    lost = [packet for packet in cluster.promises.packets if not packet.delivered]
+    assert {packet.deployment for packet in lost} == {"a"}
+    assert packet_counts(cluster.leader.state)["a"]["no_path"] == len(lost)
+    assert not cluster.leader.state.current("a").routing.stranded
+
+
+def test_edits_go_on_during_maintenance():
+    cluster = Scenario()
+    cluster.deploy("a", "Xy")
+    switches = hosts_of(cluster.situation, cluster.deployment("a"))[:1]
+    drain(cluster, switches)
+    cluster.deploy("a", "Zw")
+    power_cycle_and_return(cluster, switches)
+    cluster.expect_nothing_lost()
