@@ -1,13 +1,19 @@
-"""One slice of search on one program. It runs in a worker process."""
+"""Slices of search, each on one program, and the processes that run them."""
 
 import math
+import multiprocessing
 import os
+import queue
+import signal
 import time
+from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
+from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
 
-from tasuki.errors import UnsupportedError
+from tasuki.errors import TasukiError, UnsupportedError
 from tasuki.fabric import Reason, Refusal, parse_document
 from tasuki.offline.workload import Deployment, naming
 from tasuki.p4 import Entries, Program, load_entries, load_program
@@ -48,13 +54,56 @@ class Done:
     took_s: float
 
 
-def run_job(job: Job) -> Done:
+class Workers:
+    """Forked, so they start at once with everything imported. Leaving the block ends them, busy or not."""
+
+    def __init__(self, cores: int) -> None:
+        context = multiprocessing.get_context("fork")
+        self.cores = cores
+        self._done: queue.SimpleQueue[Done | BaseException] = queue.SimpleQueue()
+        self._started = context.Value("i", 0)
+        self._pool = context.Pool(cores, _start_worker, (self._started,))
+
+    def __enter__(self) -> "Workers":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._pool.terminate()
+
+    def submit(self, job: Job) -> None:
+        self._pool.apply_async(_run, (job,), callback=self._done.put, error_callback=self._done.put)
+
+    def collect(self, timeout_s: float) -> Iterator[Done]:
+        """The jobs that have finished. It waits only for the first."""
+        with suppress(queue.Empty):
+            done = self._done.get(timeout=timeout_s)
+            while not isinstance(done, BaseException):
+                yield done
+                done = self._done.get_nowait()
+            raise done
+
+    def lost_a_job(self) -> bool:
+        """The pool replaces a worker that dies, and says nothing of the job that it had."""
+        return bool(self._started.value > self.cores)
+
+
+def _start_worker(started: "Synchronized[int]") -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    with started.get_lock():
+        started.value += 1
+
+
+def _run(job: Job) -> Done:
     started_s = time.monotonic()
     try:
         with naming(job.deployment.file):
             result = _compile(job)
     except UnsupportedError as error:
         result = Refusal((Reason("unsupported", str(error), proven=True),))
+    except TasukiError:
+        raise
+    except Exception as error:  # A fault of ours on one program must not cost the others their plan.
+        result = Refusal((Reason("internal_error", f"The splitter failed with {error!r}."),))
     return Done(job, result, time.monotonic() - started_s)
 
 

@@ -5,14 +5,12 @@ would be submitted, and then again whenever one has a better split. So at the de
 left to do but to write the plan.
 """
 
-import multiprocessing
-import queue
 import time
-from multiprocessing.pool import Pool
 
+from tasuki.errors import UnavailableError
 from tasuki.fabric import TAG_BYTES, Refusal
 from tasuki.forwarding import Register
-from tasuki.offline.jobs import Compiled, Done, Job, available_cores, run_job
+from tasuki.offline.jobs import Compiled, Job, Workers, available_cores
 from tasuki.offline.plan import Plan, PlannedDeployment
 from tasuki.offline.tenant import Tenant
 from tasuki.offline.workload import Deployment, Workload
@@ -27,7 +25,7 @@ _SLICES = 8
 _LONGEST_SLICE_S = 4.0
 _SHORTEST_SLICE_S = 0.5
 _LAST_PLACING_S = 0.4
-_POLL_S = 0.02
+_POLL_S = 0.05
 _RETRIES = 3
 """Slices that a program gets, if the splitter refuses it without proof, before other limits are tried."""
 
@@ -42,29 +40,26 @@ def place_workload(
     overrun: bool = False,
 ) -> Plan:
     """Deployments that have no place when time is up are refused, unless it may `overrun` for them."""
-    deadline_s, cores = time.monotonic() + time_limit_s, cores or available_cores()
-    # Forked workers start at once, with everything imported. No thread exists yet.
-    with multiprocessing.get_context("fork").Pool(cores) as pool:
-        return _Schedule(workload, pool, cores, solver, seed, deadline_s).run(overrun=overrun)
+    deadline_s = time.monotonic() + time_limit_s
+    with Workers(cores or available_cores()) as workers:
+        return _Schedule(workload, workers, solver, seed, deadline_s).run(overrun=overrun)
 
 
 class _Schedule:
     def __init__(
-        self, workload: Workload, pool: Pool, cores: int, solver: Solver, seed: int, deadline_s: float
+        self, workload: Workload, workers: Workers, solver: Solver, seed: int, deadline_s: float
     ) -> None:
         self._network = Network(workload.fabric)
-        self._pool = pool
-        self._cores = cores
+        self._workers = workers
         self._solver: Solver = solver
         self._seed = seed
         self._deadline_s = deadline_s
         self._bookings = Bookings()
-        self._done: queue.SimpleQueue[Done | BaseException] = queue.SimpleQueue()
         self._tenants = {
             d.name: Tenant(d, next(split_limits(self._network, d.service, Occupancy(), frozenset())))
             for d in workload.deployments
         }
-        waves = max(1, -(-len(self._tenants) // cores))
+        waves = max(1, -(-len(self._tenants) // workers.cores))
         if solver == "default":
             self._slice_s = min(_LONGEST_SLICE_S, self._left_s() / _SLICES)
             self._first_slice_s = min(self._slice_s, _FIRST_PASS * self._left_s() / waves)
@@ -77,29 +72,20 @@ class _Schedule:
     def run(self, *, overrun: bool) -> Plan:
         tenants = self._tenants.values()
         while self._left_s() > 0 or (overrun and not all(tenant.settled for tenant in tenants)):
+            if self._left_s() < 0 and self._workers.lost_a_job():
+                raise UnavailableError("A process that was splitting died, perhaps for lack of memory.")
             self._dispatch()
-            if self._place_next():
-                self._collect(timeout_s=0.0)
-            elif any(tenant.running for tenant in tenants):
-                self._collect(timeout_s=max(_POLL_S, self._left_s()))
-            else:
+            placing = self._place_next()
+            if not placing and not any(tenant.running for tenant in tenants):
                 break
-        return self._plan()
-
-    def _collect(self, timeout_s: float | None) -> None:
-        try:
-            done = self._done.get(timeout=timeout_s)
-            while not isinstance(done, BaseException):
+            for done in self._workers.collect(timeout_s=0.0 if placing else _POLL_S):
                 self._tenants[done.job.deployment.name].learn(done)
-                done = self._done.get_nowait()
-        except queue.Empty:
-            return
-        raise done
+        return self._plan()
 
     def _dispatch(self) -> None:
         """Keeps a few jobs queued beyond the cores, so that none idles while this process is placing."""
-        tenants = self._tenants.values()
-        for _ in range(self._cores + self._cores // 8 + 1 - sum(tenant.running for tenant in tenants)):
+        tenants, cores = self._tenants.values(), self._workers.cores
+        for _ in range(cores + cores // 8 + 1 - sum(tenant.running for tenant in tenants)):
             if first := next((tenant for tenant in tenants if not tenant.jobs and not tenant.settled), None):
                 self._submit(first, self._first_slice_s)
             elif worst := max(filter(self._can_improve, tenants), key=Tenant.urgency, default=None):
@@ -124,7 +110,7 @@ class _Schedule:
         )
         tenant.jobs += 1
         tenant.running += 1
-        self._pool.apply_async(run_job, (job,), callback=self._done.put, error_callback=self._done.put)
+        self._workers.submit(job)
 
     def _place_next(self) -> bool:
         """Takes one step for the deployment whose turn it is, or else for one that has a better split."""
