@@ -50,6 +50,20 @@ def wan(seed, size=14):
     return graph_fabric(" ".join(f"s{a}-s{b}" for a, b in sorted(links)), endpoints, models=models)
 
 
+def without(fabric, switches, links):
+    def left(a, b):
+        return switches.isdisjoint((a, b)) and frozenset((a, b)) not in links
+
+    return replace(
+        fabric,
+        switches={name: switch for name, switch in fabric.switches.items() if name not in switches},
+        links=tuple(link for link in fabric.links if left(link.a, link.b)),
+        endpoints={
+            n: Endpoint(n, tuple(s for s in e.switches if left(n, s))) for n, e in fabric.endpoints.items()
+        },
+    )
+
+
 def placed(fabric, chain, occupancy=None, **options):
     occupancy = occupancy or Occupancy()
     placement = place(Network(fabric), chain, occupancy, **options)

@@ -15,6 +15,7 @@ from tests.place.chains import (
     segment,
     trips,
     wan,
+    without,
 )
 
 RACKS = ["pod0-rack0", "pod1-rack1", "pod2-rack0", "pod0-rack0"]
@@ -125,3 +126,33 @@ def test_backups_that_cannot_be_sized_are_a_warning():
     )
     placement = placed(fabric, chain_of([segment("s")], ["in", "out"], mbps=30, pairs=[(1, 2)]))
     assert [warning.code for warning in placement.warnings] == ["backup_capacity"]
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_in_any_outage_the_stranded_pairs_are_exactly_those_that_do_not_arrive(seed):
+    fabric, rng = wan(seed), random.Random(seed)
+    segments = [segment(f"s{i}", 600, rng.random() < 0.4) for i in range(rng.randint(1, 3))]
+    chain = chain_of(segments, list(fabric.endpoints), mbps=5, copies=rng.randint(2, 3))
+    placement = placed(fabric, chain)
+    before = routed(fabric, chain, placement)
+    dead, draining = (frozenset(rng.sample(sorted(fabric.switches), rng.randint(0, 2))) for _ in range(2))
+    links = frozenset(map(frozenset, rng.sample(failures_of(fabric)[len(fabric.switches) :], 2)))
+    holders = {
+        name: tuple(node for node in nodes if node not in dead) for name, nodes in before.holders.items()
+    }
+    routing = routed(fabric, chain, placement, outage=Outage(dead, links, draining - dead), holders=holders)
+    assert dead.isdisjoint(routing.entries) and draining.isdisjoint(routing.lasting)
+
+    left = without(fabric, dead | draining, links)
+    hosts = [set(copies) - dead - draining for copies in hosts_of(placement)]
+    lost = {
+        f"app: port {a} to port {b}"
+        for a, b in product(range(1, 5), repeat=2)
+        if not all(trip.arrived for trip in trips(routing, chain, a, b))
+    }
+    assert sorted(reason.subjects[0] for reason in routing.stranded) == sorted(lost)
+    whole = [island(left, switch, ()) for switch in left.switches]
+    needed = [*hosts, *(set(endpoint.switches) for endpoint in left.endpoints.values())]
+    if any(len(part) > 1 and all(part & switches for switches in needed) for part in whole):
+        assert not lost
+        check_every_failure(left, chain, hosts, routing)

@@ -1,6 +1,7 @@
 """`tasuki place`: a whole workload at once, with no cluster."""
 
 import enum
+import os
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -55,6 +56,8 @@ def place(
       tasuki place workload --out plan --time-limit 10 --down workload/maintenance/spines.json
     """
     started_s = time.monotonic()
+    # Nothing here multiplies matrices, and a thread for each core would spin for seconds at import.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from tasuki.offline import place_workload, read_switch_set, read_workload, write_plan
 
     given = read_workload(workload)

@@ -5,7 +5,11 @@ would be submitted, and then again whenever one has a better split. So at the de
 left to do but to write the plan.
 """
 
+import math
 import time
+from collections.abc import Iterator, Sequence
+from operator import itemgetter
+from pathlib import Path
 
 from tasuki.errors import UnavailableError
 from tasuki.fabric import TAG_BYTES, Refusal
@@ -15,19 +19,17 @@ from tasuki.offline.plan import Plan, PlannedDeployment
 from tasuki.offline.tenant import Tenant
 from tasuki.offline.workload import Deployment, Workload
 from tasuki.place import Bookings, Chain, ChainSegment, Network, Occupancy, gate, place, split_limits
-from tasuki.split import Solver
+from tasuki.split import Limits, Solver
 
-_FIRST_PASS = 0.3
-"""The part of the time that first splits take, where later slices can improve on them."""
+_FIRST_PASS = 0.4
+"""The part of the time that first splits may take, where later slices can improve on them."""
 
 _ONLY_PASS = 0.7
 _SLICES = 8
 _LONGEST_SLICE_S = 4.0
-_SHORTEST_SLICE_S = 0.5
+_SHORTEST_SLICE_S = 1.5
 _LAST_PLACING_S = 0.4
 _POLL_S = 0.05
-_RETRIES = 3
-"""Slices that a program gets, if the splitter refuses it without proof, before other limits are tried."""
 
 
 def place_workload(
@@ -59,77 +61,85 @@ class _Schedule:
             d.name: Tenant(d, next(split_limits(self._network, d.service, Occupancy(), frozenset())))
             for d in workload.deployments
         }
-        waves = max(1, -(-len(self._tenants) // workers.cores))
-        if solver == "default":
-            self._slice_s = min(_LONGEST_SLICE_S, self._left_s() / _SLICES)
-            self._first_slice_s = min(self._slice_s, _FIRST_PASS * self._left_s() / waves)
-        else:
-            self._slice_s = self._first_slice_s = _ONLY_PASS * self._left_s() / waves
+        self._slice_s = min(_LONGEST_SLICE_S, max(_SHORTEST_SLICE_S, self._left_s() / _SLICES))
+        first_pass_s = self._left_s() * (_FIRST_PASS if solver == "default" else _ONLY_PASS)
+        self._first_slices_s = _shares(workload.deployments, first_pass_s, workers.cores)
 
     def _left_s(self) -> float:
         return self._deadline_s - time.monotonic()
 
     def run(self, *, overrun: bool) -> Plan:
         tenants = self._tenants.values()
-        while self._left_s() > 0 or (overrun and not all(tenant.settled for tenant in tenants)):
+        while self._left_s() > 0 or (overrun and not all(tenant.is_settled for tenant in tenants)):
             if self._left_s() < 0 and self._workers.lost_a_job():
                 raise UnavailableError("A process that was splitting died, perhaps for lack of memory.")
-            self._dispatch()
-            placing = self._place_next()
+            self._dispatch(overrun=overrun)
+            placing = self._place_first() or self._place_again()
             if not placing and not any(tenant.running for tenant in tenants):
                 break
             for done in self._workers.collect(timeout_s=0.0 if placing else _POLL_S):
                 self._tenants[done.job.deployment.name].learn(done)
         return self._plan()
 
-    def _dispatch(self) -> None:
+    def _dispatch(self, *, overrun: bool) -> None:
         """Keeps a few jobs queued beyond the cores, so that none idles while this process is placing."""
         tenants, cores = self._tenants.values(), self._workers.cores
         for _ in range(cores + cores // 8 + 1 - sum(tenant.running for tenant in tenants)):
-            if first := next((tenant for tenant in tenants if not tenant.jobs and not tenant.settled), None):
-                self._submit(first, self._first_slice_s)
-            elif worst := max(filter(self._can_improve, tenants), key=Tenant.urgency, default=None):
-                self._submit(worst, self._slice_s)
+            if first := next((tenant for tenant in tenants if not tenant.jobs), None):
+                slice_s = self._first_slices_s[first.deployment.name]
+                self._submit(
+                    first, min(slice_s, self._slice_s) if self._solver == "default" else slice_s, overrun
+                )
+            elif worst := max(filter(self._wants_a_slice, tenants), key=Tenant.urgency, default=None):
+                self._submit(worst, self._slice_s, overrun)
 
-    def _can_improve(self, tenant: Tenant) -> bool:
-        in_time = self._left_s() > _SHORTEST_SLICE_S + _LAST_PLACING_S
+    def _wants_a_slice(self, tenant: Tenant) -> bool:
+        in_time = tenant.best is None or self._left_s() > 2 * _LAST_PLACING_S
         return self._solver == "default" and in_time and tenant.urgency() > 0
 
-    def _submit(self, tenant: Tenant, slice_s: float) -> None:
+    def _submit(self, tenant: Tenant, slice_s: float, overrun: bool) -> None:
         # Every other slice starts afresh, in case the best split is in a poor neighbourhood.
         previous = tenant.best.split if tenant.best and tenant.jobs % 2 else None
-        deadline_s = self._deadline_s - _LAST_PLACING_S
-        job = Job(
-            tenant.deployment,
-            tenant.limits,
-            self._solver,
-            previous,
-            self._seed + tenant.jobs,
-            slice_s,
-            deadline_s,
+        deadline_s = math.inf if overrun and not tenant.best else self._deadline_s - _LAST_PLACING_S
+        seed = self._seed + tenant.jobs
+        self._workers.submit(
+            Job(tenant.deployment, tenant.limits, self._solver, previous, seed, slice_s, deadline_s)
         )
         tenant.jobs += 1
         tenant.running += 1
-        self._workers.submit(job)
 
-    def _place_next(self) -> bool:
-        """Takes one step for the deployment whose turn it is, or else for one that has a better split."""
-        tenants = self._tenants.values()
-        if tenant := next((tenant for tenant in tenants if not tenant.settled), None):
-            if tenant.candidate:
-                if refusal := self._place(tenant, tenant.candidate):
-                    self._try_other_limits(tenant, refusal)
+    def _place_first(self) -> bool:
+        """Goes in name order, except that nobody waits for a deployment that must be split again."""
+        for tenant in (tenant for tenant in self._tenants.values() if not tenant.is_settled):
+            if tenant.awaits_first_split:
+                return False
+            if candidate := tenant.candidate:
+                if refusal := self._place(tenant, candidate):
+                    final = any(reason.proven for reason in refusal.reasons)
+                    others = () if final else self._other_limits(tenant)
+                    tenant.give_up_limits(refusal, len(candidate.split.segments), others)
                 return True
-            if tenant.unsplit and (
-                tenant.fruitless >= _RETRIES or not (tenant.running or self._can_improve(tenant))
-            ):
-                self._try_other_limits(tenant, tenant.unsplit)
-                return True
-        for tenant in tenants:
-            if tenant.placed and tenant.candidate:
-                self._place(tenant, tenant.candidate)
+            if tenant.unsplit and not tenant.running and not self._wants_a_slice(tenant):
+                tenant.give_up_limits(tenant.unsplit, 0, self._other_limits(tenant))
                 return True
         return False
+
+    def _other_limits(self, tenant: Tenant) -> Iterator[Limits]:
+        return split_limits(self._network, tenant.deployment.service, self._bookings.occupancy(), frozenset())
+
+    def _place_again(self) -> bool:
+        gains = [
+            (
+                tenant.placed.split.carried_bytes - tenant.candidate.split.carried_bytes,
+                tenant,
+                tenant.candidate,
+            )
+            for tenant in self._tenants.values()
+            if tenant.placed and tenant.candidate
+        ]
+        if gains:
+            self._place(*max(gains, key=itemgetter(0))[1:])
+        return bool(gains)
 
     def _place(self, tenant: Tenant, compiled: Compiled) -> Refusal | None:
         """If the split cannot be placed, the deployment keeps what it had."""
@@ -140,28 +150,12 @@ class _Schedule:
         if not isinstance(found, Refusal):
             if not (faults := gate(self._network.fabric, chain, found, occupancy)):
                 self._bookings.book(chain, found)
-                tenant.placed, tenant.settled = compiled, True
+                tenant.placed, tenant.fruitless = compiled, 0
                 return None
             found = Refusal(faults)
         if earlier:
             self._bookings.book(*earlier)
         return found
-
-    def _try_other_limits(self, tenant: Tenant, refusal: Refusal) -> None:
-        """Limits that the refused split already meets would only give that split again."""
-        tenant.refusals.append(refusal)
-        if tenant.other_limits is None:
-            occupancy = self._bookings.occupancy()
-            tenant.other_limits = split_limits(
-                self._network, tenant.deployment.service, occupancy, frozenset()
-            )
-        final = any(reason.proven for reason in refusal.reasons) and bool(tenant.best)
-        segments = len(tenant.best.split.segments) if tenant.best else 0
-        for limits in () if final else tenant.other_limits:
-            if limits.model != tenant.limits.model or (limits.max_segments or segments) < segments:
-                tenant.split_for(limits)
-                return
-        tenant.settled = True
 
     def _plan(self) -> Plan:
         placed, refused = [], {}
@@ -172,6 +166,16 @@ class _Schedule:
             else:
                 refused[name] = tenant.refusal()
         return Plan(tuple(placed), refused)
+
+
+def _shares(deployments: Sequence[Deployment], time_s: float, cores: int) -> dict[str, float]:
+    """Divides the cores' time by the size of the programs. The last to start must end in time too."""
+    sizes = {
+        d.name: 1 + (d.program.stat().st_size if isinstance(d.program, Path) else len(d.program))
+        for d in deployments
+    }
+    total = sum(sizes.values()) + (cores - 1) * max(sizes.values(), default=0)
+    return {name: time_s * cores * size / total for name, size in sizes.items()}
 
 
 def _chain(deployment: Deployment, compiled: Compiled) -> Chain:

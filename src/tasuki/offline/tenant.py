@@ -1,7 +1,7 @@
 """One deployment's progress: which limits it is split for, its best split, and what to try next."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from tasuki.fabric import Reason, Refusal
@@ -12,69 +12,87 @@ from tasuki.split import Limits
 _PATIENCE = 8
 """Slices in a row that find nothing better, after which a program is left alone."""
 
+_RETRIES = 3
+"""Slices that a program gets while the splitter refuses it without proof."""
+
+_MOST_LIMITS = 10
 _OUT_OF_TIME = Reason("time_limit", "No placement was found in time.", remedy="Raise --time-limit.")
 
 
 @dataclass(slots=True)
 class Tenant:
-    """`candidate` is a split that awaits placing, and `placed` the one in the plan.
+    """`placed` is the split in the plan, and `candidate` a better one that awaits placing.
 
-    `settled` means that it has had its turn: it is placed or refused, and later deployments may follow.
+    `unsplit` is the splitter's latest refusal under the present limits, while it has found no split.
+    `refusals` are those under the limits that have been given up.
     """
 
     deployment: Deployment
     limits: Limits
-    candidate: Compiled | None = None
     placed: Compiled | None = None
-    best: Compiled | None = None
-    lower_bound_bytes: int = 0
-    settled: bool = False
-    refusals: list[Refusal] = field(default_factory=list)
-    other_limits: Iterator[Limits] | None = None
+    candidate: Compiled | None = None
     unsplit: Refusal | None = None
-    running: int = 0
+    refusals: dict[Limits, Refusal] = field(default_factory=dict)
+    lower_bound_bytes: int = 0
     jobs: int = 0
+    running: int = 0
     fruitless: int = 0
     spent_s: float = 0.0
+
+    @property
+    def best(self) -> Compiled | None:
+        return self.candidate or self.placed
+
+    @property
+    def is_settled(self) -> bool:
+        """Placed, or refused with nothing left to try."""
+        return self.placed is not None or self.limits in self.refusals
+
+    @property
+    def awaits_first_split(self) -> bool:
+        return not (self.best or self.unsplit or self.refusals)
 
     def learn(self, done: Done) -> None:
         self.running -= 1
         self.spent_s += done.took_s
-        if done.job.limits != self.limits:
+        if done.job.limits != self.limits or self.limits in self.refusals:
             return
         self.fruitless += 1
         if isinstance(done.result, Refusal):
             self.unsplit = None if self.best else done.result
             return
-        self.unsplit = None
         self.lower_bound_bytes = max(self.lower_bound_bytes, done.result.split.lower_bound_bytes)
         if self.best is None or done.result.cost < self.best.cost:
-            self.best = self.candidate = done.result
-            self.fruitless = 0
-
-    def split_for(self, limits: Limits) -> None:
-        self.limits, self.best, self.candidate, self.unsplit = limits, None, None, None
-        self.jobs = self.fruitless = self.lower_bound_bytes = 0
+            self.candidate, self.unsplit = done.result, None
 
     def urgency(self) -> float:
         """What another slice may gain, for the time already spent. At zero it is not worth one."""
-        if self.fruitless >= _PATIENCE:
-            return 0.0
         if self.best is None:
-            hopeless = self.settled or self.unsplit is None or any(r.proven for r in self.unsplit.reasons)
-            return 0.0 if hopeless else 1e6 / (1 + self.running)
-        carried_bytes = self.best.split.carried_bytes
-        if carried_bytes <= self.lower_bound_bytes or (self.settled and self.placed is None):
+            hopeless = self.unsplit is None or any(reason.proven for reason in self.unsplit.reasons)
+            return 0.0 if hopeless or self.fruitless + self.running >= _RETRIES else math.inf
+        gap_bytes = self.best.split.carried_bytes - self.lower_bound_bytes
+        if gap_bytes <= 0 or self.fruitless + self.running >= _PATIENCE:
             return 0.0
-        gain = carried_bytes + (carried_bytes - self.lower_bound_bytes)
+        gain = self.best.split.carried_bytes + gap_bytes
         return gain / ((1 + self.running) * (1 + self.fruitless) * math.sqrt(1 + self.spent_s))
+
+    def give_up_limits(self, refusal: Refusal, segments: int, others: Iterable[Limits]) -> None:
+        """Moves on to limits that the refused split, of so many `segments`, does not already meet."""
+        self.refusals[self.limits], self.unsplit = refusal, None
+        models = {limits.model for limits in self.refusals}
+        for limits in others if len(self.refusals) < _MOST_LIMITS else ():
+            fewer = limits.model == self.limits.model and (limits.max_segments or segments) < segments
+            if limits not in self.refusals and (fewer or limits.model not in models):
+                self.limits = limits
+                self.jobs = self.fruitless = self.lower_bound_bytes = 0
+                return
 
     def refusal(self) -> Refusal:
         """The first attempt's reasons, and those of other kinds that later attempts met.
 
         What was proven under narrower limits than the first is no proof for the fabric.
         """
-        first, *later = self.refusals or [Refusal((_OUT_OF_TIME,))]
+        first, *later = self.refusals.values() or [self.unsplit or Refusal((_OUT_OF_TIME,))]
         reasons = list(first.reasons)
         for refusal in later:
             known = {reason.code for reason in reasons}

@@ -1,0 +1,146 @@
+import json
+import subprocess
+import sys
+from dataclasses import replace
+from itertools import pairwise
+
+import pytest
+
+from tasuki import p4
+from tasuki.fabric import dump_fabric
+from tasuki.workload import RMT, clos
+from tests.support import samples
+
+SHORT = replace(RMT, name="short", stages=4)
+FABRIC = clos(pods=3, model=SHORT)
+OUT = p4.Field("h", "out")
+
+
+def program(tables, *, max_size=16):
+    """Each table matches what the one before it wrote, so each needs a stage of its own."""
+    names = [f"t{i}" for i in range(tables)]
+    stages = []
+    for number, name in enumerate(names):
+        action = p4.Action(f"mark{number}", (), (p4.Assign(OUT, p4.Const(number + 1)),))
+        keys, then = (p4.Key("out", OUT, "exact"),), next(iter(names[number + 1 :]), None)
+        stages.append(
+            p4.Table(name, keys, (action, p4.Action("skip", (), ())), p4.Call("skip"), then, max_size)
+        )
+    return json.loads(p4.dump_program(samples.program(stages)))
+
+
+def deployment(vni, source, **more):
+    ports = [
+        {"port": 0, "endpoint": "pod0-rack0", "vni": vni},
+        {"port": 1, "endpoint": "pod1-rack0", "vni": vni + 1},
+    ]
+    rows = [
+        {
+            "table": table["name"],
+            "match": {"out": number},
+            "action_name": f"mark{number}",
+            "action_params": {},
+        }
+        for number, table in enumerate(source["pipelines"][0]["tables"])
+    ]
+    demand = [{"from": 1, "to": 0, "pps": 1000, "packet_bytes": 256}]
+    return {"program": source, "entries": {"table_entries": rows}, "ports": ports, "demand": demand} | more
+
+
+def place(folder, deployments, *options, fabric=FABRIC):
+    (folder / "deployments").mkdir()
+    (folder / "fabric.json").write_bytes(dump_fabric(fabric))
+    for name, document in deployments.items():
+        (folder / "deployments" / f"{name}.json").write_text(json.dumps(document))
+    command = [
+        sys.executable,
+        "-c",
+        "from tasuki.cli import main; main()",
+        "place",
+        folder,
+        "--out",
+        folder / "plan",
+    ]
+    done = subprocess.run([*command, "--cores", "1", *options], capture_output=True, text=True, check=False)
+    assert "Traceback" not in done.stderr
+    plan = folder / "plan" / "plan.json"
+    return done, json.loads(plan.read_text()) if plan.exists() else None
+
+
+def hosts(planned):
+    return {host["switch"] for segment in planned["segments"] for host in segment["hosts"]}
+
+
+@pytest.mark.parametrize("solver", ["default", "hermes"])
+def test_the_plan_names_segments_that_together_do_what_the_program_does(tmp_path, solver):
+    done, plan = place(tmp_path, {"long": deployment(10, program(10))}, "--solver", solver)
+    (planned,) = plan["deployments"]
+    assert (done.returncode, plan["refused"], len(planned["segments"])) == (0, [], 3)
+    assert planned["tag_bytes"] <= planned["lower_bound_bytes"] <= planned["metadata_bytes"]
+    port, frame = 1, samples.frame()
+    for segment in planned["segments"]:
+        part = p4.load_program((tmp_path / "plan" / segment["program"]).read_bytes())
+        entries = p4.load_entries((tmp_path / "plan" / segment["entries"]).read_bytes(), part)
+        outcome = p4.Interpreter(part, entries).process(port, frame)
+        port, frame = outcome.port, outcome.frame
+    assert samples.out_of(outcome) == 10
+    assert sum(route["share"] for route in planned["routes"]) == pytest.approx(1)
+    assert not set.intersection(*(set(route["path"]) for route in planned["routes"]))
+    assert all(
+        link in FABRIC.capacity_mbps for route in planned["routes"] for link in pairwise(route["path"])
+    )
+
+
+def test_a_refusal_is_written_beside_what_was_placed(tmp_path):
+    deployments = {
+        "big": deployment(10, program(2, max_size=1 << 24)),
+        "far": deployment(20, program(1), max_hops=3),
+        "good": deployment(30, program(1)),
+    }
+    done, plan = place(tmp_path, deployments)
+    assert (done.returncode, [d["name"] for d in plan["deployments"]]) == (3, ["good"])
+    refused = {r["name"]: {(why["code"], why["proven"]) for why in r["reasons"]} for r in plan["refused"]}
+    assert refused == {"big": {("sram", True)}, "far": {("max_hops", True)}}
+    assert "Raise max_hops to 5" in done.stdout
+
+
+def test_it_splits_again_when_the_large_switches_run_out(tmp_path):
+    large = {name: replace(FABRIC.switches[name], model=RMT) for name in ("pod0-agg0", "pod1-agg1")}
+    fabric = replace(FABRIC, switches={**FABRIC.switches, **large})
+    deployments = {f"d{i}": deployment(10 * i, program(12, max_size=100_000)) for i in range(2)}
+    done, plan = place(tmp_path, deployments, fabric=fabric)
+    assert done.returncode == 0
+    assert hosts(plan["deployments"][0]) == set(large) and len(plan["deployments"][1]["segments"]) == 3
+
+
+def test_switches_that_are_down_are_not_used(tmp_path):
+    down = ["pod0-leaf0", "pod0-agg0", "plane1-spine0"]
+    (tmp_path / "down.json").write_text(json.dumps({"switches": down}))
+    _, plan = place(tmp_path, {"d": deployment(10, program(6))}, "--down", tmp_path / "down.json")
+    (planned,) = plan["deployments"]
+    assert hosts(planned).union(*(route["path"] for route in planned["routes"])).isdisjoint(down)
+
+
+def test_with_no_time_it_still_writes_a_plan(tmp_path):
+    done, plan = place(tmp_path, {"d": deployment(10, program(6))}, "--time-limit", "0")
+    assert (done.returncode, plan["refused"][0]["reasons"][0]["code"]) == (3, "time_limit")
+
+
+@pytest.mark.parametrize(
+    ("spoiled", "message"),
+    [
+        ({"program": "missing.json"}, "b.json: deployment.program"),
+        ({"program": {"header_types": 7}}, "b.json: program"),
+        ({"entries": {"table_entries": [{"table": "t9", "action_name": "x"}]}}, "b.json: entries"),
+        (
+            {"ports": [{"port": 1, "endpoint": "pod0-rack0", "vni": 10}], "demand": []},
+            "VNI 10 is in use by a.json",
+        ),
+    ],
+)
+def test_bad_input_is_an_error_that_names_the_file(tmp_path, spoiled, message):
+    done, plan = place(
+        tmp_path, {"a": deployment(10, program(1)), "b": deployment(20, program(1), **spoiled)}
+    )
+    assert (done.returncode, plan) == (1, None)
+    assert message in done.stderr
