@@ -1,6 +1,9 @@
 """What an endpoint does with what hosts send."""
 
+import json
 import socket
+import subprocess
+import sys
 from collections import Counter
 
 import pytest
@@ -75,3 +78,14 @@ async def test_what_the_kernel_drops_is_counted(start_rig):
         rig.send_datagram(bytes(60_000))
     await until(lambda: rig.counts(NO_DEPLOYMENT).total() == datagrams)
     assert rig.counts(NO_DEPLOYMENT)["endpoint_overload"]
+
+
+def test_linux_finds_the_path_mtu_and_tcp_runs_through_flips():
+    probe = "unshare -rn sh -ec 'ip link add probe type vxlan id 1 dstport 1; ethtool probe; nsenter -V'"
+    if subprocess.run(probe, shell=True, capture_output=True).returncode:
+        pytest.skip("needs network namespaces, vxlan, iproute2 and ethtool")
+    command = ["unshare", "-rn", sys.executable, "-m", "tests.node.linux_hosts"]
+    seen = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+    assert seen["received"] == seen["sent"]
+    assert f"mtu {TENANT_MTU_BYTES - 14}" in seen["route"]
+    assert seen["counts"].keys() == {"entered", "delivered", "too_big"}
