@@ -82,7 +82,7 @@ def test_on_a_clos_no_single_failure_loses_a_packet(count, stateful):
     check_every_failure(fabric, chain, hosts_of(placement), routing)
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", [*range(60), 362, 1006, 1122])
 def test_on_any_graph_a_packet_that_has_a_path_arrives(seed):
     fabric, rng = wan(seed), random.Random(seed)
     segments = [
@@ -128,7 +128,7 @@ def test_backups_that_cannot_be_sized_are_a_warning():
     assert [warning.code for warning in placement.warnings] == ["backup_capacity"]
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", [*range(60), 985, 1498])
 def test_in_any_outage_the_stranded_pairs_are_exactly_those_that_do_not_arrive(seed):
     fabric, rng = wan(seed), random.Random(seed)
     segments = [segment(f"s{i}", 600, rng.random() < 0.4) for i in range(rng.randint(1, 3))]

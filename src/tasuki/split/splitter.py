@@ -56,11 +56,13 @@ def split(
         return Refusal((Reason("unsupported", message, remedy="Do without that, or shrink the program."),))
     fingerprints = _fingerprints(abstraction)
     start = _start(previous, fingerprints, improve=improve)
-    time_left_s = time_limit_s - (1 + _EMISSION_FACTOR) * (clock() - started_s)
+    analysis_s = clock() - started_s
+    # With no search at all most large programs are over the budget, and a busy machine would refuse them.
+    time_left_s = max(analysis_s, time_limit_s - (1 + _EMISSION_FACTOR) * analysis_s)
     solution = search.solve(
         abstraction.problem,
         limits,
-        time_limit_s=max(0.0, time_left_s),
+        time_limit_s=time_left_s,
         clock=clock,
         seed=seed,
         start=start,

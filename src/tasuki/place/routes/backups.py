@@ -107,16 +107,16 @@ class Protector:
                         if host == home
                         else self._stand_in(course, segment, host, failure)
                     )
-                    return (self._with_standby(course, segment, path, end, failure),)
+                    return self._with_standby(course, segment, path, end, failure)
         return self._to_standby(course, segment, start, failure)
 
-    def _with_standby(self, course: _Course, segment: int, path: Path, end: int, failure: _Failure) -> int:
+    def _with_standby(self, course: _Course, segment: int, path: Path, end: int, failure: _Failure) -> Way:
         """Follows a path, and turns to the standby if the failed neighbour is on it and proves dead."""
-        if not self._hosts[segment].standby or failure.neighbour not in path[2:]:
-            return self._graph.follow(path, end)
-        at = path.index(failure.neighbour, 2) - 1
+        if not self._hosts[segment].standby or failure.neighbour not in path[1:]:
+            return (self._graph.follow(path, end),)
+        at = path.index(failure.neighbour, 1) - 1
         way = (self._graph.follow(path[at:], end), *self._to_standby(course, segment, path[at], failure))
-        return self._graph.follow(path[: at + 1], self._graph.forward(path[at], way))
+        return (self._graph.follow(path[: at + 1], self._graph.forward(path[at], way)),) if at else way
 
     def _to_standby(self, course: _Course, segment: int, start: str, failure: _Failure) -> Way:
         standby = self._hosts[segment].standby

@@ -17,6 +17,7 @@ _LANE_FILL = 0.4
 _MOST_EVEN_LANES = 16
 _MOST_LANES = 64
 _NOTHING = 1e-12
+_IDLE_PAIR_MBPS = 1e-6
 
 _ATTEMPTS = (
     (Margin(fill=0.85, spares=True), 1.0),
@@ -145,10 +146,12 @@ class LaneLayer:
         ]
         return min(finished, key=itemgetter(0))[1] if finished else None
 
-    def _finish(self, port: int, hops_so_far: int, last_host: str, hops: _Hops) -> tuple[bool, float]:
-        """Whether the lane would pass `max_hops`, and its mean length. Idle pairs count for a little."""
+    def _finish(self, port: int, hops_so_far: int, last_host: str, hops: _Hops) -> tuple[float, ...]:
+        """A lane's flaws, worst first: the demand and the ports that it cannot reach, and its length."""
         row = self._traffic.mbps[port]
         tails = {to: hops(last_host, name) for to, name in self._traffic.endpoints.items()}
-        weights = {to: row.get(to, 0.0) + 1e-6 for to in tails}
+        lost = [row.get(to, 0.0) for to in tails if tails[to] >= FAR]
+        weights = {to: row.get(to, 0.0) + _IDLE_PAIR_MBPS for to in tails if tails[to] < FAR}
         too_long = any(hops_so_far + tails[to] - 1 > self._max_hops for to in row)
-        return too_long, hops_so_far + sum(tails[to] * weights[to] for to in tails) / sum(weights.values())
+        mean_tail = sum(tails[to] * weight for to, weight in weights.items()) / (sum(weights.values()) or 1)
+        return sum(lost), len(lost), too_long, hops_so_far + mean_tail
