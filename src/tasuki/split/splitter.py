@@ -47,7 +47,7 @@ def split(
     if reserved := [n for n in (*program.headers, *program.tables()) if n.startswith(PREFIX)]:
         message = f"Names that begin with {PREFIX} are the compiler's own."
         return Refusal((Reason("unsupported", message, subjects=tuple(reserved), remedy="Rename them."),))
-    if whole := _unsplit(program, limits):
+    if whole := _unsplit(program, limits, previous):
         return whole
     try:
         abstraction = abstract(lower(program), passes)
@@ -96,10 +96,13 @@ def compile_segments(abstraction: Abstraction, parts: Sequence[Part]) -> tuple[S
     return tuple(segments)
 
 
-def _unsplit(program: p4.Program, limits: Limits) -> Split | None:
-    """A program that fits one switch runs as it was written."""
+def _unsplit(program: p4.Program, limits: Limits, previous: Split | None) -> Split | None:
+    """A program that fits one switch runs as it was written. A tight fit is worth one thorough look."""
     needs = needs_of(program)
-    if needs.tables and pack(needs, limits.model, thorough=limits.max_segments == 1) is None:
+    if (
+        needs.tables
+        and pack(needs, limits.model, thorough=not previous or len(previous.segments) == 1) is None
+    ):
         return None
     return Split((_segment(program),), 0, 0, "any")
 

@@ -4,12 +4,13 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 
+from tasuki import p4
 from tasuki.fabric import array_need, needs_of, table_blocks
 from tasuki.fabric.cost import members
 from tasuki.split import search
 from tasuki.split.carry.points import Points, choose_points
 from tasuki.split.carry.slots import dead_slots, free_bits, known_slots
-from tasuki.split.dataflow import Dataflow, Demand, Term, Unit, Use, in_order, operand_uses
+from tasuki.split.dataflow import Dataflow, Demand, Term, Unit, Use, all_bits, in_order, operand_uses
 from tasuki.split.result import Pass
 
 Node = Unit | Term
@@ -62,9 +63,9 @@ class _Builder:
     def problem(self) -> search.Problem:
         codings = self.points.codings.values()
         known = known_slots(self._flow, codings) if "park" in self._passes else []
-        slots = [*dead_slots(self._flow, self.points.reused, {}), *known]
+        slots = [*dead_slots(self._flow, self.points.reused, {}, self.points.ahead), *known]
         restored_bits = sum(map(self._flow.program.bits, self._flow.parser_facts.restored))
-        parkable = {c.term for c in codings if any(slot.when in c.when for slot in slots)}
+        parkable = {c.term for c in codings if any(slot.suits(c) for slot in slots)}
         overhead = [restored_bits + bool(known) - free_bits(slots)]
         if slots and sum(c.bits for c in codings if c.term not in parkable) > _NEGLIGIBLE_BITS:
             overhead.append(restored_bits)
@@ -101,7 +102,7 @@ class _Builder:
         """A name is the same in the next version, which is how an edit starts from the last split."""
         seen: Counter[str] = Counter()
         tables = {unit.number: unit.table.name for unit in self._flow.units}
-        for i, node in enumerate(self.nodes):
+        for node in self.nodes:
             if isinstance(node, Unit):
                 yield node.table.name
                 continue
@@ -166,6 +167,12 @@ class _Builder:
         for reader, reads in enumerate([*self.reads, self._frontier(self._flow.departure.uses())]):
             for point, bits in reads.items():
                 wanted[point][reader] = bits
+        for field, deciders in self._ahead_deciders():
+            bits, parsed = self._flow.program.bits(field), self._flow.parsed[field]
+            if parsed in self.points.codings:
+                wanted[parsed] |= dict.fromkeys(deciders, all_bits(bits))
+            elif deciders:
+                yield search.Value(f"room for {field}", bits, (), deciders, classes=_WITH_SLOTS)
         for point, coding in self.points.codings.items():
             whole = coding.codes or ("narrow" not in self._passes)
             slices = {tuple(wanted[point]): coding.bits} if whole else _slices(wanted[point])
@@ -176,6 +183,13 @@ class _Builder:
                 if readers and bits:
                     units = tuple(reader for reader in readers if reader != at_end)
                     yield search.Value(name, bits, writers, units, at_end in readers, classes=classes)
+
+    def _ahead_deciders(self) -> Iterator[tuple[p4.Field, tuple[int, ...]]]:
+        """A header has no room to offer until the units have run that decide whether it is sent."""
+        index = {node.number: i for i, node in enumerate(self.nodes) if isinstance(node, Unit)}
+        for field in self.points.reused:
+            if fact := self.points.ahead.get(field.header):
+                yield field, tuple(index[number] for number in members(fact.origins) if number in index)
 
 
 def _slices(wanted: dict[int, int]) -> dict[tuple[int, ...], int]:

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from tasuki import p4
 from tasuki.split.carry.coding import Coding, coding_of
+from tasuki.split.carry.growth import headers_to_send_ahead
 from tasuki.split.carry.slots import overwritable_fields
 from tasuki.split.dataflow import Dataflow, Demand, Term, in_order
 from tasuki.split.parsing import CHECKSUM_ERROR
@@ -30,6 +31,7 @@ class Points:
     inputs: dict[Term, frozenset[Term]]
     overwritable: list[p4.Field]
     reused: list[p4.Field]
+    ahead: dict[str, Term]
 
 
 def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
@@ -39,8 +41,10 @@ def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
     users.update(operand for term in demand.uses for operand in set(term.operands))
     error = flow.program.intrinsic(CHECKSUM_ERROR)
     verifies = error is not None and flow.parsed[error] in demand.uses
-    overwritable = overwritable_fields(flow, verifies=verifies) if "park" in passes else []
-    reused = [field for field in overwritable if _is_reused(field, flow)]
+    ahead = headers_to_send_ahead(flow) if "ahead" in passes else {}
+    fields = overwritable_fields(flow, verifies=verifies)
+    overwritable = [field for field in fields if "park" in passes or field.header in ahead]
+    reused = [field for field in overwritable if _is_reused(field, flow, ahead)]
     occupying = {flow.parsed[field] for field in reused}
     codings: dict[Term, Coding] = {}
     share: dict[Term, float] = {}
@@ -61,12 +65,12 @@ def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
             chosen = "hoist" in passes and term.kind in ("+", "^") and gain_bits >= _LEAST_HOIST_GAIN_BITS
         if chosen:
             codings[term], share[term], inputs[term] = coding, coding.bits, frozenset({term})
-    return Points(codings, inputs, overwritable, reused)
+    return Points(codings, inputs, overwritable, reused, ahead)
 
 
-def _is_reused(field: p4.Field, flow: Dataflow) -> bool:
-    """Whether the field's new value is only wanted in packets that came with room for it."""
+def _is_reused(field: p4.Field, flow: Dataflow, ahead: Collection[str]) -> bool:
+    """Whether the field's new value is only wanted in packets that have room for it."""
     use = flow.departure.fields.get(field)
-    if use is None or flow.parsed[p4.valid(field.header)] not in use.care:
+    if use is None or not (field.header in ahead or flow.parsed[p4.valid(field.header)] in use.care):
         return False
     return bool(use.term.origins) or use.term.kind == "const"

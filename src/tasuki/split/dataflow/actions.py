@@ -14,6 +14,7 @@ Changes = MutableMapping[p4.Field, Term]
 
 EXITED = p4.Field("$control", "exited")
 _TEST = p4.Field("$control", "test")
+_LEAST_INDEX_GAIN_BITS = 4
 
 
 @dataclass(slots=True)
@@ -145,7 +146,7 @@ class ActionRun(Fields):
                 case p4.Truncate(length):
                     self._truncate(self.terms.mask(self._value(length), all_bits(64)))
                 case p4.WriteRegister() | p4.Count():
-                    self.steps.append(Step(statement, tuple(map(self._value, p4.operands(statement)))))
+                    self.steps.append(Step(statement, self._operands(statement)))
                 case p4.Hash():
                     self._hash(statement)
                 case p4.Random() | p4.ReadRegister() | p4.Meter():
@@ -155,6 +156,17 @@ class ActionRun(Fields):
 
     def _value(self, expression: p4.Expression) -> Term:
         return self.evaluate(expression, self._arguments)
+
+    def _operands(self, statement: p4.Statement) -> tuple[Term, ...]:
+        """Indices past an array's end are all alike, so a wide index has a narrow stand-in."""
+        terms, (first, *rest) = self.terms, map(self._value, p4.operands(statement))
+        for size in (self.program.arrays[name].size for name in p4.arrays(statement)):
+            if first.portable and first.origins and first.ones >> size.bit_length() + _LEAST_INDEX_GAIN_BITS:
+                within = terms.apply("<", first, terms.const(size))
+                first = terms.select(
+                    within, terms.mask(first, all_bits(size.bit_length())), terms.const(size)
+                )
+        return (first, *rest)
 
     def _stored(self, target: p4.Field, value: Term) -> Term:
         """The bits that the field keeps."""
@@ -194,7 +206,7 @@ class ActionRun(Fields):
 
     def _draw(self, statement: p4.Random | p4.ReadRegister | p4.Meter) -> None:
         """Each of these leaves its target alone where its operands are out of range."""
-        operands = tuple(map(self._value, p4.operands(statement)))
+        operands = self._operands(statement)
         if isinstance(statement, p4.Random):
             low, high = operands
             ones = all_bits(64 if high.ones == UNBOUNDED else high.ones.bit_length())

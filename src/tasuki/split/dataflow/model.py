@@ -90,12 +90,12 @@ class Unit:
 
     @property
     def is_repeatable(self) -> bool:
-        """Whether a second copy of it would yield the same results, and do nothing else."""
+        """Whether a second copy, without the direct counter, would yield the same and do nothing else."""
         varies = any(
             isinstance(step.statement, p4.Random) or any(term.kind == "local" for term in step.operands)
             for step in self.steps()
         )
-        return bool(self.results) and not self.has_effects and not varies
+        return bool(self.results) and not (varies or self.arrays or self.table.direct_meter)
 
     @property
     def truncates(self) -> bool:

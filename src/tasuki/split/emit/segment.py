@@ -8,11 +8,11 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from tasuki import p4
-from tasuki.split.carry import Layout, Part
+from tasuki.split.carry import Part
 from tasuki.split.dataflow import PRIORITY, Dataflow
 from tasuki.split.emit.control import Chain, Group, Item, When
 from tasuki.split.emit.departure import depart
-from tasuki.split.emit.link import INCOMING, OUTGOING, Receiver, carried_header, pack
+from tasuki.split.emit.link import Receiver, Sender
 from tasuki.split.emit.units import UnitWriter
 from tasuki.split.emit.values import LOCALS, ZERO, Scratch, Values
 from tasuki.split.parsing import CHECKSUM_ERROR, PREFIX, checksum_fields
@@ -31,8 +31,9 @@ class _Writer:
         self._scratch = Scratch()
         self._receiver = Receiver(part.incoming, flow.program, self._scratch)
         self._values = Values(flow, part, self._scratch, self._receiver.fields)
-        restored = part.outgoing.restored if part.outgoing else ()
-        self._restored = {field: self._scratch.field(field.name, bits) for field, bits in restored}
+        self._sender = (
+            Sender(part.outgoing, flow.program, self._values, self._scratch) if part.outgoing else None
+        )
 
     def program(self) -> p4.Program:
         part, source = self._part, self._source
@@ -40,8 +41,8 @@ class _Writer:
         chain = Chain()
         pipelines = {"egress": chain.pipeline(egress), "ingress": chain.pipeline(ingress)}
         deparser = source.deparser
-        if part.outgoing:
-            deparser = (OUTGOING,) * bool(part.outgoing.bytes) + self._flow.wire.order
+        if self._sender:
+            deparser = (*(header.name for header in self._sender.headers), *self._flow.wire.order)
         checksums = self._checksums()
         return replace(
             source,
@@ -59,9 +60,7 @@ class _Writer:
         part, values = self._part, self._values
         tables = [UnitWriter(unit, self._flow, values, self._scratch).apply() for unit in part.units]
         port = ZERO if part.outgoing else values.expression(self._flow.departure.port)
-        ending = Group(
-            self._handing_on(part.outgoing) if part.outgoing else depart(self._flow, values, self._scratch)
-        )
+        ending = Group(self._ending())
         glue = values.glue_after()
         ingress: list[Item] = [Group(list(self._receiver.unpack())), *glue[-1]]
         egress: list[Item] = []
@@ -78,27 +77,25 @@ class _Writer:
             if field and field in written:
                 yield p4.Assign(field, ZERO)
 
-    def _handing_on(self, layout: Layout) -> list[Item]:
-        items: list[Item] = [*pack(layout, self._restored, self._source, self._values, self._scratch)]
-        return items + [When(*step) for log in self._flow.wire.logs for step in log.write_out()]
+    def _ending(self) -> list[Item]:
+        if not self._sender:
+            return depart(self._flow, self._values, self._scratch)
+        return self._sender.pack() + [When(*step) for log in self._flow.wire.logs for step in log.write_out()]
 
     def _parser(self) -> p4.Parser:
-        wire, incoming = self._flow.wire, self._part.incoming
-        steps = self._receiver.first_steps()
-        steps += (p4.Assign(kept, field) for field, kept in self._restored.items())
-        checked = (checksum_fields(checksum, self._source) for checksum in self._checksums())
-        if incoming.bytes and (
-            self._reads(p4.PACKET_LENGTH) or any(p4.PACKET_LENGTH in some for some in checked)
-        ):
-            steps.append(p4.Assign(p4.PACKET_LENGTH, p4.op("-", p4.PACKET_LENGTH, incoming.bytes)))
+        wire = self._flow.wire
+        steps = self._sender.first_steps() if self._sender else []
         for name in sorted(name for name in wire.edited if not wire.headers[name].metadata):
             steps += [p4.SetValid(name), p4.SetInvalid(name)]  # clears what an earlier packet left
-        states = {name: self._receiver.restoring(state) for name, state in wire.parser.states.items()}
-        if not steps:
-            return p4.Parser(wire.parser.start, states)
-        return p4.Parser(
-            _START, {_START: p4.ParserState(_START, tuple(steps), default=wire.parser.start), **states}
-        )
+        states = [p4.ParserState(_START, tuple(steps), default=wire.parser.start)] if steps else []
+        start = _START if steps else wire.parser.start
+        checked = {
+            field for checksum in self._checksums() for field in checksum_fields(checksum, self._source)
+        }
+        fix_length = self._reads(p4.PACKET_LENGTH) or p4.PACKET_LENGTH in checked
+        first = self._receiver.first_states(start, fix_length=fix_length)
+        states += [*first, *map(self._receiver.restoring, wire.parser.states.values())]
+        return p4.Parser(first[0].name if first else start, {state.name: state for state in states})
 
     def _reads(self, field: p4.Field | None) -> bool:
         return field is not None and (
@@ -127,9 +124,8 @@ class _Writer:
             if header.metadata and name not in _SWITCH_HEADERS:
                 fields = {f: kind for f, kind in header.fields.items() if p4.Field(name, f) in used}
                 headers[name] = replace(header, fields=fields)
-        for name, layout in ((INCOMING, part.incoming), (OUTGOING, part.outgoing)):
-            if layout and layout.bytes:
-                headers[name] = carried_header(name, layout)
+        in_front = self._receiver.headers + (self._sender.headers if self._sender else [])
+        headers |= {header.name: header for header in in_front}
         if self._scratch.fields:
             headers[LOCALS] = p4.Header(LOCALS, self._scratch.fields, metadata=True)
         return headers | self._scratch.headers

@@ -166,11 +166,8 @@ class Values:
     def _users(self, part: Part) -> Counter[Term]:
         """How often each term is wanted, apart from within the actions whose results it is made of."""
         users: Counter[Term] = Counter()
-        if part.outgoing:
-            wanted = [value.coding.use for value in part.outgoing.values] + part.outgoing.facts()
-        else:
-            wanted = self._flow.departure.uses()
-        pending = [(use.term, 0, 1) for use in wanted + part.incoming.facts()]
+        wanted = (part.outgoing or self._flow.departure).uses()
+        pending = [(use.term, 0, 1) for use in wanted]
         pending += [(term, waiting_for(u), 1) for u in part.units for term in {use.term for use in u.uses}]
         while pending:
             term, inside, times = pending.pop()
