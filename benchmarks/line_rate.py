@@ -15,12 +15,15 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from tasuki import api
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Account, EditOutcome, Exercise
 from tasuki.emulator.traffic import Traffic, Version, processes_for
 
 PROGRESS_S = 5
 RAMP_STEP_S = 15
+TARGET_S = 5
+DRAIN_PATIENCE_S = 120
 
 
 class Meter:
@@ -46,12 +49,14 @@ class Meter:
         return time.monotonic() * os.sysconf("SC_CLK_TCK"), ticks
 
 
-def watch(traffic: Traffic, meter: Meter, seconds: float) -> None:
+def watch(exercise: Exercise, traffic: Traffic, meter: Meter, seconds: float) -> None:
     end, earlier = time.monotonic() + seconds, traffic.report()
     while (left_s := end - time.monotonic()) > 1:
         time.sleep(min(PROGRESS_S, left_s))
         report = traffic.report()
-        print(report.progress_since(earlier), "|", meter.cores(), flush=True)
+        drops = Account(report, exercise.drops()).drops_by_reason
+        drops.pop("program", None)
+        print(report.progress_since(earlier), drops or "", "|", meter.cores(), flush=True)
         earlier = report
 
 
@@ -62,23 +67,24 @@ def edit_on_time(
     outcomes = []
     for due, version in timed:
         time.sleep(max(0, due - time.monotonic()))
-        outcomes.append(exercise.edit(traffic, version))
+        outcomes.append(outcome := exercise.edit(traffic, version))
+        if (outcome.live_s or 0) > TARGET_S:
+            print(f"slow: {outcome}", flush=True)
     return outcomes
 
 
 def drain(exercise: Exercise, case: Path, after_s: float, hold_s: float) -> str:
     time.sleep(after_s)
     started = time.monotonic()
-    answer = exercise.ask("PUT", "maintenance/line-rate", case.read_bytes()).json()
-    while answer["state"] == "draining":
+    exercise.client.drain("line-rate", api.MaintenanceRequest.model_validate_json(case.read_bytes()))
+    while (answer := exercise.client.maintenance("line-rate")).state == "draining":
+        if time.monotonic() > started + DRAIN_PATIENCE_S:
+            break
         time.sleep(0.25)
-        answer = exercise.ask("GET", "maintenance/line-rate").json()
-    outcome = (
-        f"{answer['state']}, {len(answer['drained'])} switches out after {time.monotonic() - started:.1f} s"
-    )
+    outcome = f"{answer.state}, {len(answer.drained)} switches out after {time.monotonic() - started:.1f} s"
     print("drain:", outcome, flush=True)
     time.sleep(hold_s)
-    exercise.ask("DELETE", "maintenance/line-rate")
+    exercise.client.undrain("line-rate")
     return outcome
 
 
@@ -94,7 +100,7 @@ def hold(options: argparse.Namespace, exercise: Exercise, traffic: Traffic, mete
         draining = options.drain and pool.submit(
             drain, exercise, case, options.seconds / 3, options.seconds / 5
         )
-        watch(traffic, meter, options.seconds)
+        watch(exercise, traffic, meter, options.seconds)
     outcomes = [outcome for future in editing for outcome in future.result()]
     return [*describe_edits(exercise, outcomes), *([f"drain: {draining.result()}"] if draining else [])]
 
@@ -137,7 +143,7 @@ def run(options: argparse.Namespace, cluster: RunningCluster, exercise: Exercise
         meter, whole_run, lines = Meter(cluster, traffic), Meter(cluster, traffic), []
         for pps in options.ramp:
             traffic.set_scale(pps / exercise.demand_pps)
-            watch(traffic, meter, RAMP_STEP_S)
+            watch(exercise, traffic, meter, RAMP_STEP_S)
         if not options.ramp:
             lines = hold(options, exercise, traffic, meter)
         lines.append(f"cores: {whole_run.cores()}")
