@@ -5,11 +5,12 @@ there. That knows only each switch's totals, so the chain is then walked forward
 the best switch in which the segment really packs.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
+from tasuki.place.hosts.ends import Ends, Mbps, mean_ends, worst_ends
 from tasuki.place.hosts.prices import Prices
 from tasuki.place.hosts.room import Room
 from tasuki.place.model import Chain, Copy
@@ -88,17 +89,17 @@ class Chooser:
         self._traffic = Traffic(chain)
         self._copies: list[list[Copy]] = [[] for _ in chain.segments]
         self._second_wave = np.zeros(len(self._network.switches))
-        self._ends = self._hops_at_ends(self._traffic.mbps)
-        self._reachable = np.isfinite(self._from_ports(dict.fromkeys(self._traffic.endpoints, 1.0)))
+        self._mean_ends = mean_ends(view, self._traffic, self._traffic.mbps)
+        self._reachable = np.isfinite(mean_ends(view, self._traffic, {}).arrival)
 
     def choose(self) -> tuple[tuple[Copy, ...], ...] | Shortage:
-        if shortage := self._lay_chain(self._ends, self._price_in_chain):
+        if shortage := self._lay_chain(self._traffic.mbps, self._price_in_chain):
             return shortage
         for _ in range(1, self._tactics.chains):
-            self._lay_chain(self._ends, self._price_in_parallel_chain)
-        for port in self._traffic.mbps if self._tactics.hops_bind else ():
+            self._lay_chain(self._traffic.mbps, self._price_in_parallel_chain)
+        for port, row in self._traffic.mbps.items() if self._tactics.hops_bind else ():
             if self._is_too_far(port):
-                self._lay_chain(self._hops_at_ends({port: self._traffic.mbps[port]}), self._price_in_chain)
+                self._lay_chain({port: row}, self._price_in_chain)
         for segment, kept in enumerate(self._kept):
             for copy in kept:
                 self._take(segment, copy)
@@ -114,20 +115,21 @@ class Chooser:
             self._chain.service.max_hops or FAR
         )
 
-    def _from_ports(self, weights: Mapping[int, float]) -> Vector:
-        hops = np.array([self._view.hops_from_all(self._traffic.endpoints[port]) for port in weights])
-        mean: Vector = np.average(hops, axis=0, weights=[weight + 1e-9 for weight in weights.values()])
-        return 0.2 * mean + 0.8 * hops.max(axis=0) if self._tactics.hops_bind else mean
+    def _ends(self, mbps: Mbps, price: Callable[[int], Vector]) -> Ends:
+        if not self._tactics.hops_bind:
+            return self._mean_ends
+        first, *later = map(price, range(len(self._copies)))
 
-    def _hops_at_ends(self, mbps: Mapping[int, Mapping[int, float]]) -> tuple[Vector, Vector]:
-        """From the ports to each switch, and from each switch to the ports."""
-        sent = {port: sum(row.values()) for port, row in mbps.items() if row}
-        received = {to: sum(row.get(to, 0.0) for row in mbps.values()) for port in sent for to in mbps[port]}
-        every = dict.fromkeys(self._traffic.endpoints, 1.0)
-        return self._from_ports(sent or every), self._from_ports(received or every)
+        def cheapest_chain(ends: Ends) -> float:
+            onward = ends.departure
+            for costs in reversed(later):
+                onward = self._view.cheapest_onward(costs + onward)
+            return float((ends.arrival + first + onward).min())
 
-    def _lay_chain(self, ends: tuple[Vector, Vector], price: Callable[[int], Vector]) -> Shortage | None:
-        arrival, departure = ends
+        return min(worst_ends(self._view, self._traffic, mbps), key=cheapest_chain)
+
+    def _lay_chain(self, mbps: Mbps, price: Callable[[int], Vector]) -> Shortage | None:
+        arrival, departure = self._ends(mbps, price)
         count = len(self._copies)
         onward = [departure] * count
         for segment in range(count):
@@ -182,7 +184,7 @@ class Chooser:
 
     def _add_spare(self, segment: int) -> bool:
         """Near the hosts before and after, so that an escape is short."""
-        arrival, departure = self._ends
+        arrival, departure = self._mean_ends
         if segment:
             arrival = self._view.hops_from_all(self._copies[segment - 1][0].switch)
         if segment + 1 < len(self._copies):

@@ -68,7 +68,12 @@ class LaneLayer:
 
     def _is_usable(self, lane: Lane) -> bool:
         on_hosts = all(leg[-1] in hosts for leg, hosts in zip(lane.legs, self._hosts, strict=True))
-        return on_hosts and all(map(self._finder.is_intact, lane.paths()))
+        if not on_hosts or not all(map(self._finder.is_intact, lane.paths())):
+            return False
+        # In a fabric that has fallen apart, a lane in another part may reach more ports.
+        view = self._finder.view
+        attached = (name for name in self._traffic.endpoints.values() if view.beside(name))
+        return all(view.hops(lane.legs[-1][-1], name) < FAR for name in attached)
 
     def _larger(self, lanes: list[Lane], before: Load) -> Loads:
         load: Loads = {}

@@ -1,0 +1,54 @@
+"""The hops that a chain's first host adds on the way in, and its last host on the way out."""
+
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from tasuki.place.network import FAR, Vector, View
+from tasuki.place.routes import Traffic
+
+_MOST_PROFILES = 24
+_MEAN_AS_TIE_BREAK = 0.01
+
+Mbps = Mapping[int, Mapping[int, float]]
+
+
+class Ends(NamedTuple):
+    arrival: Vector
+    departure: Vector
+
+
+def mean_ends(view: View, traffic: Traffic, mbps: Mbps) -> Ends:
+    """Weighted by this demand. Where there is none, all ports count alike."""
+    sent = {port: sum(row.values()) for port, row in mbps.items() if row}
+    received = {to: sum(row.get(to, 0.0) for row in mbps.values()) for port in sent for to in mbps[port]}
+
+    def mean(weights: Mapping[int, float]) -> Vector:
+        hops = [view.hops_from_all(traffic.endpoints[port]) for port in weights]
+        return np.asarray(np.average(hops, axis=0, weights=[weight + 1e-9 for weight in weights.values()]))
+
+    every = dict.fromkeys(traffic.endpoints, 1.0)
+    return Ends(mean(sent or every), mean(received or every))
+
+
+def worst_ends(view: View, traffic: Traffic, mbps: Mbps) -> Iterator[Ends]:
+    """Bounds on the longest route, each of which is exact for some first hosts.
+
+    The longest route is not a sum of a term for the first host and one for the last. But it is once the
+    first host's *profile*, its distance from each sending port, is fixed, and good profiles are few.
+    """
+    mean = mean_ends(view, traffic, mbps)
+    hops = {port: view.hops_from_all(name) for port, name in traffic.endpoints.items()}
+    senders = [port for port, row in mbps.items() if row]
+    if not senders:
+        yield mean
+        return
+    distances = np.array([hops[port] for port in senders]).T
+    profiles = np.unique(np.minimum(distances, FAR), axis=0)
+    for profile in sorted(profiles, key=lambda profile: (profile.max(), profile.sum()))[:_MOST_PROFILES]:
+        routes = [first + hops[to] for port, first in zip(senders, profile, strict=True) for to in mbps[port]]
+        yield Ends(
+            (distances - profile).max(axis=1) + _MEAN_AS_TIE_BREAK * mean.arrival,
+            np.max(routes, axis=0) + _MEAN_AS_TIE_BREAK * mean.departure,
+        )
