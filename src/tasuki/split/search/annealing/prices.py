@@ -2,8 +2,8 @@
 
 Its *rank* decides which split is kept. It counts the worst cut's whole bytes, the segments, and after an
 edit the segments that changed. That is a staircase, on which a walk would be lost. So the walk descends a
-smooth *cost* instead, in which every cut counts, and counts for more the nearer it is to the worst.
-Both are in bits of the worst cut, the cost in fixed point.
+smooth *cost* instead. In that, each cut pays for its excess over a mark just below the present worst, by a
+rounded hinge, and a little for every bit. A rank is in bits of the worst cut, and a cost in fixed point.
 """
 
 from dataclasses import dataclass
@@ -30,12 +30,16 @@ _OVER_BUDGET_RANK_PER_BYTE = 1 << 12
 _OVER_LENGTH_RANK = 1 << 28
 
 _FIXED_POINT = 1024
-_POWER = 8
-_LEAST_SCALE_BITS = 24
+_AIM_BELOW_BITS = 4
+_SOFTNESS_BITS = 3.5
+_SOFTNESS_SHARE = 0.04
+_EXCESS_BIT_COST = 4
+_ANY_BIT_COST = 0.1
+_PRICED_BITS = 1024
 _SEGMENT_COST = 20
-_SIZE_COST = 40
-_CLOSED_COST = 1 << 11
-_OVER_LENGTH_COST = 1 << 14
+_SIZE_COST = 70
+_CLOSED_COST = 1 << 13
+_OVER_LENGTH_COST = 1 << 16
 _EXPONENTIAL_QUANTILES = -np.log((np.arange(256) + 0.5) / 256)
 
 Scale = NDArray[np.int64]
@@ -83,8 +87,6 @@ class Tariff:
         problem = graph.problem
         most_bits = sum(value.bits for value in problem.values) + max(0, *problem.overhead_bits)
         self._bits = np.arange(most_bits + 1)
-        self._parked_bits = max(0, -max(problem.overhead_bits))
-        self._budget_bits = 8 * limits.carried_budget_bytes
         whole_bytes = -(-self._bits // 8)
         over_budget = np.maximum(0, whole_bytes - limits.carried_budget_bytes)
         self._worst_rank = 8 * whole_bytes + _OVER_BUDGET_RANK_PER_BYTE * over_budget
@@ -99,10 +101,10 @@ class Tariff:
 
     def prices(self, worst_bits: int, temperature: float, thrift: float, kept: tuple[Kept, ...]) -> Prices:
         """For a walk whose worst cut is now `worst_bits`. `thrift` scales what it pays for segments."""
-        scale = max(_LEAST_SCALE_BITS, worst_bits + self._parked_bits)
-        relative = (self._bits[: 2 * scale + 1024] + self._parked_bits) / scale
-        steep = np.minimum(relative, 1.5)
-        cut_cost = scale * (steep**_POWER / _POWER + (relative - steep) * 1.5 ** (_POWER - 1))
+        softness_bits = _SOFTNESS_BITS + _SOFTNESS_SHARE * worst_bits
+        bits = self._bits[: 2 * worst_bits + _PRICED_BITS]
+        excess_bits = softness_bits * np.logaddexp(0, (bits - worst_bits + _AIM_BELOW_BITS) / softness_bits)
+        cut_cost = _EXCESS_BIT_COST * excess_bits + _ANY_BIT_COST * bits
         count_cost = thrift * _SEGMENT_COST * self._counts + _OVER_LENGTH_COST * self._over_length
         return Prices(
             cut_cost=_fixed(cut_cost - cut_cost[0]),

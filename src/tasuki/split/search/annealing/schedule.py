@@ -19,8 +19,8 @@ from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.orders import cut_source_order, fill_in_order
 from tasuki.split.search.problem import Solution, Start
 
-_HOT, _WARM, _COLD = 14.0, 4.0, 0.4
-_FIRST_MOVES_PER_UNIT = 200
+_HOT, _WARM, _COLD = 14.0, 5.0, 1.0
+_FIRST_MOVES_PER_UNIT = 300
 _MOST_MOVES_PER_UNIT = 2400
 _MOVES_PER_UNIT_IN_A_WINDOW = 80
 _WINDOW_WIDTHS = (0, 1, 2, 3, 5)
