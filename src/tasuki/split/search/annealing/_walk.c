@@ -6,7 +6,7 @@
 #include <string.h>
 
 enum { MAX_SLOTS = 63, MAX_CLASSES = 16, MAX_STAGES = 64, MEMO_SIZE = 1 << 12, NO_CUT = -1 };
-enum { RELUCTANCE = 32, RELUCTANCE_LEVELS = 6, EJECTIONS = 2, TOTAL_RANK_BITS = 20 };
+enum { RELUCTANCE = 32, RELUCTANCE_LEVELS = 6, SIZE_LEVELS = 4, EJECTIONS = 2, TOTAL_RANK_BITS = 20 };
 typedef uint64_t Slots;
 /* Row i of a ragged table t is t[t[i]] up to t[t[i + 1]]. */
 typedef const int32_t *Ragged;
@@ -261,7 +261,8 @@ static void join(Walk *w, int u, int target, int *queued) {
 
 static int shift(Walk *w, int seed, int target) {
     int source = w->place[seed].slot, direction = target > source ? 1 : -1, queued = 0;
-    int reluctance = RELUCTANCE << draw(w, RELUCTANCE_LEVELS), sram = w->model->stages * w->model->sram;
+    int reluctance = RELUCTANCE << draw(w, RELUCTANCE_LEVELS);
+    int sram = w->model->stages * w->model->sram >> draw(w, SIZE_LEVELS);
     if (target == source || target < 0 || target >= w->slots || w->kept[target].cost) return 0;
     join(w, seed, target, &queued);
     for (int i = 0; i < queued; i++) {

@@ -22,6 +22,7 @@ from tasuki.split.search.graph import Assignment, values_on
 
 _RELUCTANCE = 32
 _RELUCTANCE_LEVELS = 6
+_SIZE_LEVELS = 4
 _EJECTIONS = 2
 
 
@@ -147,13 +148,14 @@ class _State:
         return next((slot for slot in slots if self.units_in(slot)), slots.start)
 
     def _shift(self, seed: int, target: int, dice: _Dice) -> bool:
-        terrain, slot_of = self._terrain, self._slot_of
+        terrain, model, slot_of = self._terrain, self._graph.model, self._slot_of
         reluctance = _RELUCTANCE << dice.draw(_RELUCTANCE_LEVELS)
+        # Large groups take longest and mostly fail, so most moves give up well short of a whole switch.
+        sram_left = model.stages * model.sram_blocks_per_stage >> dice.draw(_SIZE_LEVELS)
         source = slot_of[seed]
         if target == source or not 0 <= target < self._slots or self._kept[target].cost:
             return False
         direction = 1 if target > source else -1
-        sram_left = self._graph.model.stages * self._graph.model.sram_blocks_per_stage
         group, slot_of[seed] = [seed], target
         for unit in group:
             if (sram_left := sram_left - terrain.total_sram[unit]) < 0:
