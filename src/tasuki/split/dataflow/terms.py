@@ -201,6 +201,9 @@ class Terms:
             make_rivals(fact, fact.opposite)
             if fact.kind == "among" and 0 in fact.values:
                 fact.opposite.support |= fact.operands[0].support
+            for operand in fact.operands if fact.kind == "or" else ():
+                if operand.opposite or operand.kind != "or":  # which bounds the recursion
+                    fact.opposite.support |= self.negate(operand).support
         return fact.opposite
 
     def both(self, first: Term, second: Term) -> Term:
