@@ -67,7 +67,9 @@ class _Draw:
             _select("v6", "v6", "next", {17: "note"} if chance() < 0.3 else {}),
             ParserState("note", (Extract("note"), *[p4.Advance(Const(8))] * (chance() < 0.1))),
         ]
-        return p4.Parser("start", {state.name: state for state in states})
+        by_port = Case((Masked(2, self._random.choice([2, 511])),), "tag")
+        states.append(ParserState("port", (), (p4.INGRESS_PORT,), (by_port,), "start"))
+        return p4.Parser("port" if chance() < 0.2 else "start", {state.name: state for state in states})
 
     def _pipeline(self, length: int) -> p4.Pipeline:
         first = len(self._nodes)
