@@ -1,5 +1,6 @@
 """The result of placing a workload, and its files."""
 
+from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,12 +25,10 @@ class PlannedDeployment:
 
     def pps_and_hops(self) -> list[tuple[float, int]]:
         """The packets a second that take each route, and its length."""
-        return [
-            (route.share * demand.pps, len(route.path))
-            for demand in self.chain.service.demand
-            for route in self.placement.routes
-            if (route.from_port, route.to_port) == (demand.from_port, demand.to_port)
-        ]
+        pps: dict[tuple[int, int], float] = defaultdict(float)
+        for demand in self.chain.service.demand:
+            pps[demand.from_port, demand.to_port] += demand.pps
+        return [(r.share * pps[r.from_port, r.to_port], len(r.path)) for r in self.placement.routes]
 
 
 @dataclass(frozen=True, slots=True)

@@ -41,8 +41,14 @@ def _shape_faults(fabric: Fabric, chain: Chain, placement: Placement) -> Iterato
         for copy in copies:
             for fault in layout_faults(segment.needs, copy.layout):
                 yield Reason("stages", f"On {copy.switch}, {fault}.", subjects=(copy.switch,))
+    uplinks = {port.port: fabric.endpoints[port.endpoint].switches for port in chain.service.ports}
     for route in placement.routes:
-        if not _is_a_route(fabric, chain, placement, route):
+        if not (
+            _meets_the_segments(chain, placement, route)
+            and route.path[0] in uplinks.get(route.from_port, ())
+            and route.path[-1] in uplinks.get(route.to_port, ())
+            and all(link in fabric.capacity_mbps for link in pairwise(route.path))
+        ):
             message = (
                 f"A route from port {route.from_port} to port {route.to_port} does not lead through the"
                 " segments."
@@ -50,22 +56,15 @@ def _shape_faults(fabric: Fabric, chain: Chain, placement: Placement) -> Iterato
             yield Reason("no_path", message, subjects=route.path)
 
 
-def _is_a_route(fabric: Fabric, chain: Chain, placement: Placement, route: Route) -> bool:
-    uplinks = {port.port: fabric.endpoints[port.endpoint].switches for port in chain.service.ports}
+def _meets_the_segments(chain: Chain, placement: Placement, route: Route) -> bool:
+    """In order, one in a visit, and where there are registers, on the owner unless it is a backup."""
     path, runs = route.path, route.runs
-    if (
-        route.share < 0
-        or len(runs) != len(chain.segments)
-        or any(a >= b for a, b in pairwise((-1, *runs, len(path))))
-    ):
+    if route.share < 0 or len(runs) != len(chain.segments):
         return False
-    for segment, copies, at in zip(chain.segments, placement.copies, runs, strict=True):
-        if path[at] not in [
-            copy.switch for copy in copies[: 1 if segment.registers and route.share else None]
-        ]:
-            return False
-    attached = path[0] in uplinks.get(route.from_port, ()) and path[-1] in uplinks.get(route.to_port, ())
-    return attached and all(link in fabric.capacity_mbps for link in pairwise(path))
+    return all(a < b for a, b in pairwise((-1, *runs, len(path)))) and all(
+        path[at] in [copy.switch for copy in (copies[:1] if segment.registers and route.share else copies)]
+        for segment, copies, at in zip(chain.segments, placement.copies, runs, strict=True)
+    )
 
 
 def _budget_faults(fabric: Fabric, chain: Chain) -> Iterator[Reason]:
@@ -138,10 +137,12 @@ def transition_faults(chain: Chain, placement: Placement, serving: Placed | None
 def routing_faults(
     fabric: Fabric, chain: Chain, placement: Placement, occupancy: Occupancy, serving: Placed | None
 ) -> Iterator[Reason]:
-    for pair in dict.fromkeys((demand.from_port, demand.to_port) for demand in chain.service.demand):
-        routes = [
-            route for route in placement.routes if (route.from_port, route.to_port) == pair and route.share
-        ]
+    carrying: dict[tuple[int, int], list[Route]] = {
+        (d.from_port, d.to_port): [] for d in chain.service.demand
+    }
+    for route in (route for route in placement.routes if route.share):
+        carrying.setdefault((route.from_port, route.to_port), []).append(route)
+    for pair, routes in carrying.items():
         flow, limit = f"port {pair[0]} to port {pair[1]}", chain.service.max_hops
         if abs(sum(route.share for route in routes) - 1) > _SHARE_TOLERANCE:
             yield Reason("no_path", f"The routes from {flow} do not carry all its demand.", subjects=(flow,))

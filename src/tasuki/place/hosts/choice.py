@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tasuki.place.hosts.ends import Ends, Mbps, mean_ends, worst_ends
+from tasuki.place.hosts.ends import Mbps, mean_ends, worst_ends
 from tasuki.place.hosts.prices import Prices
 from tasuki.place.hosts.room import Room
 from tasuki.place.model import Chain, Copy
@@ -24,7 +24,6 @@ _SECOND_WAVE = 1.5
 _SAME_DOMAIN = 1.5
 _SPARE_HOP = 0.25
 _SPARE_ON_HUB = 4.0
-_LOOK_AHEAD = 2
 _AFTER_A_MISS = 0.8
 _PRICE_WHEN_HOPS_BIND = 0.05
 
@@ -115,36 +114,36 @@ class Chooser:
             self._chain.service.max_hops or FAR
         )
 
-    def _ends(self, mbps: Mbps, price: Callable[[int], Vector]) -> Ends:
-        if not self._tactics.hops_bind:
-            return self._mean_ends
-        first, *later = map(price, range(len(self._copies)))
-
-        def cheapest_chain(ends: Ends) -> float:
-            onward = ends.departure
-            for costs in reversed(later):
-                onward = self._view.cheapest_onward(costs + onward)
-            return float((ends.arrival + first + onward).min())
-
-        return min(worst_ends(self._view, self._traffic, mbps), key=cheapest_chain)
-
     def _lay_chain(self, mbps: Mbps, price: Callable[[int], Vector]) -> Shortage | None:
-        arrival, departure = self._ends(mbps, price)
-        count = len(self._copies)
-        onward = [departure] * count
-        for segment in range(count):
-            # The first pass works out every step. Later ones allow for the room that has just been taken.
-            horizon = min(count - 1, segment + _LOOK_AHEAD) if segment else count - 1
-            for later in range(horizon, segment, -1):
-                if not np.isfinite(costs := price(later) + onward[later]).any():
-                    return Shortage(later, len(self._copies[later]))
-                onward[later - 1] = self._view.cheapest_onward(costs)
+        prices = [price(segment) for segment in range(len(self._copies))]
+        for segment, row in enumerate(prices):
+            if not np.isfinite(row).any():
+                return Shortage(segment, len(self._copies[segment]))
+        choices = (
+            worst_ends(self._view, self._traffic, mbps) if self._tactics.hops_bind else [self._mean_ends]
+        )
+        arrival, onward = min(
+            ((ends.arrival, self._costs_to_finish(prices, ends.departure)) for ends in choices),
+            key=lambda option: (option[0] + prices[0] + option[1][0]).min(),
+        )
+        for segment in range(len(onward)):
+            # The segments before have taken room. Working the rest out again pays only if every hop counts.
+            if segment and self._tactics.hops_bind:
+                rest = [price(later) for later in range(segment, len(onward))]
+                onward[segment:] = self._costs_to_finish(rest, onward[-1])
             host = self._take_best(segment, arrival + price(segment) + onward[segment])
             if host is None:
                 return Shortage(segment, len(self._copies[segment]))
             arrival = self._view.hops_from_all(host)
             arrival[self._network.index[host]] = 2 if self._view.beside(host) else np.inf
         return None
+
+    def _costs_to_finish(self, prices: Sequence[Vector], departure: Vector) -> list[Vector]:
+        """For each segment and each switch that might run it, the least that the rest would cost."""
+        costs = [departure]
+        for price in reversed(prices[1:]):
+            costs.append(self._view.cheapest_onward(price + costs[-1]))
+        return costs[::-1]
 
     def _price_in_chain(self, segment: int) -> Vector:
         """Copies that exist are free, and the first chain adds none to a segment that has enough."""

@@ -22,7 +22,8 @@ class Ends(NamedTuple):
 def mean_ends(view: View, traffic: Traffic, mbps: Mbps) -> Ends:
     """Weighted by this demand. Where there is none, all ports count alike."""
     sent = {port: sum(row.values()) for port, row in mbps.items() if row}
-    received = {to: sum(row.get(to, 0.0) for row in mbps.values()) for port in sent for to in mbps[port]}
+    receivers = sorted({to_port for row in mbps.values() for to_port in row})
+    received = {to_port: sum(row.get(to_port, 0.0) for row in mbps.values()) for to_port in receivers}
 
     def mean(weights: Mapping[int, float]) -> Vector:
         hops = [view.hops_from_all(traffic.endpoints[port]) for port in weights]
