@@ -6,7 +6,7 @@ A table that is repeated is drawn in each segment that runs it, and its readers 
 import json
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from graphlib import TopologicalSorter
 from typing import NamedTuple
 from xml.etree.ElementTree import Element, SubElement, tostring
@@ -17,12 +17,16 @@ _BOX_WIDTH, _BOX_HEIGHT = 132, 22
 _COLUMN_WIDTH, _ROW_HEIGHT = 180, 32
 _MARGIN, _HEADING_HEIGHT = 16, 44
 _LONGEST_LABEL = 19
-_INK, _FAINT, _CARRIED, _BAND = "#1f2933", "#9aa5b1", "#d9480f", "#f0f4f8"
+_INK, _FAINT, _CARRIED, _INLET, _BAND = "#1f2933", "#9aa5b1", "#d9480f", "#ffe8d9", "#f0f4f8"
+_LEGEND = "Orange: carried over a cut, from the outlined table to its shaded stand-in. Dashed: repeated."
 
 
 class _Box(NamedTuple):
+    """An inlet stands for a table of an earlier segment, whose results are carried into this one."""
+
     segment: int
     table: str
+    is_inlet: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,11 +37,12 @@ class _Arrow:
 
     @property
     def crosses_a_cut(self) -> bool:
-        return self.start.segment != self.end.segment
+        return self.start.is_inlet or self.start.segment != self.end.segment
 
     @property
     def label(self) -> str:
-        return f"{self.edge.bits / 8:g} B" if self.edge.bits else ""
+        bits = self.edge.bits
+        return f"{bits} bit" if bits % 8 else f"{bits // 8} B" if bits else ""
 
 
 def as_json(graph: api.Graph) -> str:
@@ -62,15 +67,22 @@ def as_dot(graph: api.Graph) -> str:
 
 def as_svg(graph: api.Graph) -> str:
     """Segments lie one above the other. In each, a table is to the right of all that it reads there."""
-    arrows = list(_arrows(graph))
-    columns = _columns(_boxes(graph), arrows)
-    width = _COLUMN_WIDTH * max([2, *map(len, columns.values())]) + 2 * _MARGIN
+    direct = list(_arrows(graph))
+    senders = {arrow.start for arrow in direct if arrow.crosses_a_cut}
+    arrows = [
+        replace(a, start=_Box(a.end.segment, a.start.table, True)) if a.crosses_a_cut else a for a in direct
+    ]
+    columns = _columns([*(arrow.start for arrow in arrows if arrow.crosses_a_cut), *_boxes(graph)], arrows)
+    width = _COLUMN_WIDTH * max([4, *map(len, columns.values())]) + 2 * _MARGIN
     svg = Element(
         "svg", {"xmlns": "http://www.w3.org/2000/svg", "font-family": "sans-serif", "font-size": "11"}
     )
     _add(svg, "rect", width="100%", height="100%", fill="white")
+    _add(
+        svg, "text", f"{graph.name}, version {graph.version}. {_LEGEND}", x=_MARGIN, y=_MARGIN + 4, fill=_INK
+    )
     corners: dict[_Box, tuple[int, int]] = {}
-    top = _MARGIN
+    top = 2 * _MARGIN
     for segment in range(len(graph.carried_bytes)):
         height = _HEADING_HEIGHT + _ROW_HEIGHT * max(map(len, columns[segment]), default=0)
         _add(svg, "rect", x=_MARGIN, y=top, width=width - 2 * _MARGIN, height=height, rx=8, fill=_BAND)
@@ -85,7 +97,7 @@ def as_svg(graph: api.Graph) -> str:
         _draw_arrow(svg, arrow, corners[arrow.start], corners[arrow.end])
     tables = {table.name: table for table in graph.tables}
     for box, corner in corners.items():
-        _draw_table(svg, tables[box.table], *corner)
+        _draw_table(svg, tables[box.table], corner, is_inlet=box.is_inlet, is_sender=box in senders)
     svg.attrib |= {"width": str(width), "height": str(top), "viewBox": f"0 0 {width} {top}"}
     return tostring(svg, encoding="unicode")
 
@@ -121,8 +133,7 @@ def _columns(boxes: Sequence[_Box], arrows: Sequence[_Arrow]) -> Mapping[int, li
     """Each segment's columns. A table sits near the mean row of its writers, which saves crossings."""
     writers: dict[_Box, list[_Box]] = {box: [] for box in boxes}
     for arrow in arrows:
-        if not arrow.crosses_a_cut:
-            writers[arrow.end].append(arrow.start)
+        writers[arrow.end].append(arrow.start)
     depths: dict[_Box, int] = {}
     columns: dict[int, list[list[_Box]]] = defaultdict(list)
     for box in TopologicalSorter(writers).static_order():
@@ -139,11 +150,9 @@ def _columns(boxes: Sequence[_Box], arrows: Sequence[_Arrow]) -> Mapping[int, li
 
 def _draw_arrow(svg: Element, arrow: _Arrow, start: tuple[int, int], end: tuple[int, int]) -> None:
     x1, y1, x2, y2 = start[0] + _BOX_WIDTH, start[1] + _BOX_HEIGHT // 2, end[0], end[1] + _BOX_HEIGHT // 2
-    bend, colour = (60, _CARRIED) if arrow.crosses_a_cut else (24, _FAINT)
+    bend, colour = (_COLUMN_WIDTH - _BOX_WIDTH) // 2, _CARRIED if arrow.crosses_a_cut else _FAINT
     curve = f"M{x1},{y1} C{x1 + bend},{y1} {x2 - bend},{y2} {x2},{y2} m-5,-3 l5,3 l-5,3"
-    path = _add(
-        svg, "path", d=curve, fill="none", stroke=colour, stroke_width=1.5 if arrow.crosses_a_cut else 1
-    )
+    path = _add(svg, "path", d=curve, fill="none", stroke=colour, stroke_opacity=0.6)
     _add(path, "title", f"{arrow.edge.writer} to {arrow.edge.reader}: {', '.join(arrow.edge.values)}")
     if arrow.label:
         _add(
@@ -158,10 +167,12 @@ def _draw_arrow(svg: Element, arrow: _Arrow, start: tuple[int, int], end: tuple[
         )
 
 
-def _draw_table(svg: Element, table: api.GraphTable, x: int, y: int) -> None:
-    group = _add(svg, "g")
+def _draw_table(
+    svg: Element, table: api.GraphTable, corner: tuple[int, int], *, is_inlet: bool, is_sender: bool
+) -> None:
+    (x, y), group = corner, _add(svg, "g")
     _add(group, "title", f"{table.name}: {table.sram_blocks} SRAM and {table.tcam_blocks} TCAM blocks")
-    dashes = "4 2" if len(table.segments) > 1 else "none"
+    dashes = "4 2" if len(table.segments) > 1 and not is_inlet else "none"
     _add(
         group,
         "rect",
@@ -170,8 +181,8 @@ def _draw_table(svg: Element, table: api.GraphTable, x: int, y: int) -> None:
         width=_BOX_WIDTH,
         height=_BOX_HEIGHT,
         rx=4,
-        fill="white",
-        stroke=_INK,
+        fill=_INLET if is_inlet else "white",
+        stroke=_CARRIED if is_inlet or is_sender else _INK,
         stroke_dasharray=dashes,
     )
     label = table.name if len(table.name) <= _LONGEST_LABEL else "…" + table.name[1 - _LONGEST_LABEL :]

@@ -1,7 +1,6 @@
 """Who is asking, and whether this orchestrator may answer. Both are settled before the body is read."""
 
 import asyncio
-import contextlib
 import hmac
 import secrets
 from collections.abc import Callable, Coroutine
@@ -134,7 +133,7 @@ class GuardedRoute(APIRoute):
             visit = request.scope["visit"] = await admit(request)
             if visit.tenant and not self.for_tenants:
                 raise ForbiddenError("Only the operator may do this.")
-            with visit.desk.serving(visit.tenant) if visit.tenant else contextlib.nullcontext():
+            with visit.desk.serving(visit.tenant):
                 if request.method in ("PUT", "POST"):
                     request = _with_json(request, await _read_body(request, self.largest_body_bytes))
                 return await handle(request)

@@ -5,6 +5,7 @@ import asyncio
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from tasuki.control.http.access import LARGEST_DEPLOYMENT_BYTES
+from tasuki.control.http.problems import problem
 
 LARGEST_HEAD_BYTES = 64 << 10
 HEAD_TIMEOUT_S = 15.0
@@ -46,6 +47,12 @@ class BoundedConnection(HttpToolsProtocol):
         if not self.pipeline:
             self._expect_a_request()
         super().on_response_complete()
+
+    def send_400_response(self, msg: str) -> None:
+        answer = problem(400, "The request is not valid HTTP.", headers={"Connection": "close"})
+        headers = b"".join(b"%s: %s\r\n" % header for header in answer.raw_headers)
+        self.transport.write(b"HTTP/1.1 400 Bad Request\r\n%s\r\n%s" % (headers, answer.body))
+        self.transport.close()
 
     def _expect_a_request(self) -> None:
         self._cancel_deadline()

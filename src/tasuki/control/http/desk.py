@@ -25,12 +25,12 @@ class Desk:
         self._refusals: dict[str | None, deque[api.Refusal]] = defaultdict(
             lambda: deque(maxlen=KEPT_REFUSALS)
         )
-        self._requests: Counter[str] = Counter()
+        self._requests: Counter[str | None] = Counter()
         self._submissions: dict[str, list[str]] = defaultdict(list)
 
     @contextlib.contextmanager
-    def serving(self, tenant: str) -> Iterator[None]:
-        if self._requests[tenant] >= MOST_REQUESTS_AT_ONCE:
+    def serving(self, tenant: str | None) -> Iterator[None]:
+        if tenant and self._requests[tenant] >= MOST_REQUESTS_AT_ONCE:
             detail = f"A tenant may have {MOST_REQUESTS_AT_ONCE} requests under way at once."
             raise HTTPException(429, detail, {"Retry-After": "1"})
         self._requests[tenant] += 1

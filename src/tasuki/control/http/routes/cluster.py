@@ -103,7 +103,9 @@ async def get_metrics(
     if local and desk.seat.office is None and access.is_operator(request):
         found = list(metrics.of_orchestrator(desk.metrics, leads=False))
     else:
-        found = await _leaders_metrics(await access.admit(request))
+        visit = await access.admit(request)
+        with desk.serving(visit.tenant):
+            found = await _leaders_metrics(visit)
     return Response(await asyncio.to_thread(metrics.render, found), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
 

@@ -1,0 +1,35 @@
+# promtool test rules alerts_test.yml
+rule_files:
+  - alerts.yml
+evaluation_interval: 1m
+
+tests:
+  - name: a new leader reports old drops, and that is no news
+    interval: 1m
+    input_series:
+      - series: tasuki_deployment_packets_dropped_total{instance="a", deployment="fw", reason="switch_failure"}
+        values: 9 9 9 stale
+      - series: tasuki_deployment_packets_dropped_total{instance="b", deployment="fw", reason="switch_failure"}
+        values: _ _ _ 9 9 9 9 12 12
+    alert_rule_test:
+      - {eval_time: 6m, alertname: TasukiPacketsWereLost, exp_alerts: []}
+      - eval_time: 8m
+        alertname: TasukiPacketsWereLost
+        exp_alerts:
+          - exp_labels: {deployment: fw, reason: switch_failure, severity: warning}
+            exp_annotations: {summary: fw lost packets to switch_failure.}
+
+  - name: a rollout is stuck only if it is not paused
+    interval: 1m
+    input_series:
+      - {series: 'tasuki_deployment_acknowledged_timestamp_seconds{deployment="fw"}', values: 0x10}
+      - {series: 'tasuki_deployment_version{deployment="fw"}', values: 2x10}
+      - {series: 'tasuki_deployment_live_version{deployment="fw"}', values: 1x10}
+      - {series: 'tasuki_deployment_paused{deployment="fw"}', values: 1x7 0x2}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: TasukiRolloutIsStuck, exp_alerts: []}
+      - eval_time: 9m
+        alertname: TasukiRolloutIsStuck
+        exp_alerts:
+          - exp_labels: {deployment: fw, severity: warning}
+            exp_annotations: {summary: "`tasuki rollout status fw` says what it has waited 5 minutes for."}

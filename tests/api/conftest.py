@@ -1,0 +1,15 @@
+import pytest
+
+from tests.api.rig import running_rig
+
+
+@pytest.fixture(scope="package")
+def shared_rig(tmp_path_factory):
+    with running_rig(tmp_path_factory.mktemp("cluster")) as rig:
+        yield rig
+
+
+@pytest.fixture
+def rig(shared_rig):
+    yield shared_rig
+    shared_rig.clear()

@@ -1,0 +1,141 @@
+"""The commands as a person or a script runs them. docs/tutorial.md runs the rest."""
+
+import json
+import os
+import shlex
+import subprocess
+import sys
+from xml.etree import ElementTree
+
+import pytest
+import typer.main
+import yaml
+from typer.testing import CliRunner
+
+from tasuki.cli import remote
+from tasuki.cli.display import plain
+from tasuki.cli.root import app
+from tasuki.errors import ConflictError
+from tests.api.rig import FABRIC, RACKS, deployment, eventually
+from tests.support import samples
+
+
+@pytest.fixture
+def tasuki(rig):
+    def run(line, *, exits=0):
+        arguments = [*shlex.split(line), "--state", str(rig.cluster.state.path)]
+        result = CliRunner().invoke(app, arguments, catch_exceptions=False)
+        assert result.exit_code == exits, result.output
+        return result.stdout
+
+    return run
+
+
+def write(folder, name, keys):
+    """As YAML, with its program and entries in files of their own."""
+    (folder / "parts").mkdir(exist_ok=True)
+    for key in ("program", "entries"):
+        if not isinstance(keys[key], str):
+            (folder / "parts" / f"{key}.json").write_text(json.dumps(keys[key]))
+            keys[key] = f"parts/{key}.json"
+    (folder / f"{name}.yaml").write_text(yaml.safe_dump(keys))
+    return folder / f"{name}.yaml"
+
+
+def commands(group):
+    for command in group.commands.values():
+        yield from commands(command) if hasattr(command, "commands") else [command]
+
+
+def test_every_command_has_an_example_and_json():
+    for command in commands(typer.main.get_command(remote.app)):
+        assert "  tasuki " in command.help
+        assert "output" in [parameter.name for parameter in command.params]
+
+
+def test_every_reading_command_speaks_to_people_and_to_scripts(rig, tasuki, tmp_path):
+    file = write(tmp_path, "app", deployment(vni := rig.vni()))
+    assert "acknowledged and live" in tasuki(f"apply {file} --wait")
+    rig.add_tenant("acme", rig.vni())
+    rig.send(vni, samples.frame(a=1, b=1))
+    eventually(lambda: rig.client.deployment("app").drops)
+    host = rig.client.deployment("app").hosts[0]
+    for line, expected in {
+        "status": "app",
+        "status app": "1 → 2",
+        f"plan {file}": "would go to version 2",
+        "explain app": "m.step",
+        "graph app": "cluster_1",
+        f"trace app --port 1 --frame {samples.frame(a=1).hex()}": "set(to=1001)",
+        "trace app --port 1 --dst 10.0.0.2:80 --misses": "miss",
+        "counters app seen": "ingress.seen",
+        "registers app latest": "4 cells of 16 bits",
+        "drops app": "program",
+        "switches": host,
+        f"switches {host}": "P4Runtime",
+        "endpoints": RACKS[0],
+        f"drain {host} --dry-run": "would be drained",
+        f"capture {RACKS[2]} pod0-leaf4 --seconds 0.01": "No packet",
+        "rollout status app": "flips to version 1",
+        "rollout history app": "operator",
+        "audit": "Tenant acme is added",
+        "tenant list": "acme",
+    }.items():
+        assert expected in tasuki(line), line
+        json.loads(tasuki(f"{line} -o json"))
+
+
+def test_a_graph_is_an_svg_with_every_table(rig, tasuki, tmp_path):
+    rig.deploy("drawn", rig.vni())
+    tasuki(f"graph drawn -w {tmp_path / 'graph.svg'}")
+    words = set(ElementTree.parse(tmp_path / "graph.svg").getroot().itertext())
+    assert words >= {"2 B", *(table.name for table in rig.client.graph("drawn").tables)}
+
+
+def test_a_refusal_exits_with_3(rig, tasuki, tmp_path):
+    file = write(tmp_path, "huge", deployment(rig.vni(), size=1 << 26))
+    assert "would be refused" in tasuki(f"plan {file}", exits=3)
+    assert json.loads(tasuki(f"apply {file} -o json", exits=3))["reasons"]
+
+
+def test_a_paused_rollout_waits_and_an_undo_brings_back_the_old_entries(rig, tasuki, tmp_path):
+    def mark():
+        traced = json.loads(tasuki(f"trace app --port 1 --frame {samples.frame(a=1).hex()} -o json"))
+        return bytes.fromhex(traced["frame"])[12]
+
+    rig.deploy("app", vni := rig.vni(), mark=7)
+    file = write(tmp_path, "app", deployment(vni, mark=8))
+    tasuki("rollout pause app")
+    tasuki(f"apply {file} --base-version 1")
+    with pytest.raises(ConflictError):
+        tasuki(f"apply {file} --base-version 1")
+    assert "waiting for someone to resume it" in tasuki("rollout status app")
+    assert mark() == 7
+    tasuki("rollout resume app --wait")
+    assert mark() == 8
+    assert "version 3" in tasuki("rollout undo app --wait")
+    assert mark() == 7
+
+
+def test_a_blocked_drain_exits_with_3_and_its_name_is_not_reused_by_accident(rig, tasuki):
+    rig.deploy("app", rig.vni())
+    first, second = FABRIC.endpoints[RACKS[0]].switches
+    assert "no_path" in tasuki(f"drain {first} {second}", exits=3)
+    with pytest.raises(ConflictError):
+        tasuki(f"drain {first} plane0")
+    tasuki(f"undrain {first}")
+    assert rig.client.all_maintenance() == []
+
+
+def test_p4_source_without_p4c_says_what_to_do(rig, tmp_path):
+    file = write(tmp_path, "app", deployment(rig.vni(), program="app.p4"))
+    environment = os.environ | {"PATH": str(tmp_path), "TASUKI_STATE": str(rig.cluster.state.path)}
+    done = subprocess.run(
+        [sys.executable, "-m", "tasuki", "apply", file], env=environment, capture_output=True
+    )
+    assert done.returncode == 1
+    assert b"p4c-bm2-ss app.p4 -o app.json" in done.stderr
+
+
+def test_a_name_cannot_steer_the_terminal():
+    assert plain("table\x1b[2J[bold]").plain == "table?[2J[bold]"

@@ -1,0 +1,122 @@
+"""What outside tools rely on, asked in plain HTTP."""
+
+import httpx
+import pytest
+
+from tasuki.control.http.access import LARGEST_BODY_BYTES
+from tests.api.rig import FABRIC, RACKS, body, eventually
+from tests.support import samples
+
+
+def assert_problem(response, status):
+    assert response.status_code == status, response.text
+    assert response.headers["Content-Type"] == "application/problem+json"
+    assert response.json()["status"] == status
+    assert response.json()["detail"]
+
+
+def test_a_deployment_is_created_edited_and_deleted(rig):
+    http, vni = rig.http(), rig.vni()
+    first = http.put("/v1/deployments/one", content=body(vni))
+    second = http.put("/v1/deployments/one", content=body(vni, mark=8))
+    assert (first.status_code, second.status_code) == (201, 200)
+    assert (first.json()["version"], second.json()["version"]) == (1, 2)
+
+    eventually(lambda: http.get("/v1/deployments/one").json()["live_version"] == 2)
+    rig.send(vni, samples.frame(b=1), count=3)
+    eventually(lambda: http.get("/v1/deployments/one").json()["drops"] == {"program": 3})
+    shown = http.get("/v1/deployments/one").json()
+    assert shown["tenant_mtu_bytes"] == FABRIC.mtu_bytes - shown["metadata_bytes"]
+    assert shown["metadata_bytes"] == second.json()["metadata_bytes"]
+
+    switch = http.get(f"/v1/switches/{shown['hosts'][0]}").json()
+    assert switch.keys() >= {"state", "p4runtime", "device_id", "reprogram_count"}
+    assert all(use["used"] <= use["limit"] for use in switch["resources"].values())
+    assert switch["deployments"] == ["one"]
+
+    assert http.delete("/v1/deployments/one").status_code == 204
+    assert_problem(http.get("/v1/deployments/one"), 404)
+
+
+def test_the_same_key_finds_out_the_same_acknowledgement(rig):
+    http, vni, key = rig.http(), rig.vni(), {"Idempotency-Key": "k"}
+    answers = [http.put("/v1/deployments/keyed", content=body(vni), headers=key).json() for _ in range(2)]
+    assert answers[0] == answers[1]
+    assert_problem(http.put("/v1/deployments/keyed", content=body(vni, mark=9), headers=key), 422)
+    assert rig.client.deployment("keyed").version == 1
+
+
+def test_a_refusal_gives_reasons_is_remembered_and_changes_nothing(rig):
+    http, vni = rig.http(), rig.vni()
+    rig.deploy("kept", vni)
+    refused = http.put("/v1/deployments/kept", content=body(vni, size=1 << 26))
+    assert_problem(refused, 409)
+    assert refused.json()["reasons"][0].keys() >= {"code", "needed", "available", "proven", "message"}
+    assert rig.client.deployment("kept").version == 1
+    assert rig.client.refusals()[-1].deployment == "kept"
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "content", "status"),
+    [
+        ("GET", "/v1/nothing", None, 404),
+        ("GET", "/v1/switches/nothing", None, 404),
+        ("GET", f"/v1/switches/{RACKS[0]}", None, 404),
+        ("GET", "/v1/endpoints/pod0-agg0", None, 404),
+        ("DELETE", "/v1/maintenance/nothing", None, 404),
+        ("PATCH", "/v1/deployments/x", None, 405),
+        ("PUT", "/v1/deployments/x", b"{", 422),
+        ("PUT", "/v1/deployments/x?base_version=3", body(10), 412),
+        ("PUT", "/v1/deployments/x", body(10, deliver_to="192.0.2.1:9"), 422),
+        ("PUT", "/v1/maintenance/x", b'{"switches": ["nothing"]}', 422),
+        ("PUT", "/v1/maintenance/x", b'{"switches": [], "allow_drop": true}', 422),
+        ("PUT", "/v1/maintenance/x", b'{"switches": ["\\ud800"]}', 422),
+    ],
+    ids=lambda value: "" if isinstance(value, bytes) else None,
+)
+def test_every_error_is_a_problem_document(rig, method, path, content, status):
+    assert_problem(rig.http().request(method, path, content=content), status)
+
+
+def test_405_names_every_method_that_the_path_has(rig):
+    assert rig.http().patch("/v1/deployments/x").headers["Allow"] == "DELETE, GET, PUT"
+
+
+def test_another_orchestrator_redirects_those_with_a_token_and_no_others(rig):
+    (follower,) = set(rig.cluster.api) - {rig.leader}
+    redirect = rig.http().get(f"{follower}/v1/events?limit=1")
+    assert (redirect.status_code, redirect.headers["Location"]) == (307, f"{rig.leader}/v1/events?limit=1")
+    assert_problem(rig.http("wrong").get(f"{follower}/v1/events"), 401)
+
+
+def test_a_drain_is_blocked_where_flows_would_lose_their_path_unless_drops_are_allowed(rig):
+    http, leaves = rig.http(), list(FABRIC.endpoints[RACKS[0]].switches)
+    rig.deploy("drained", rig.vni())
+    assert http.put("/v1/maintenance/m", json={"switches": leaves}).status_code == 202
+    blocked = eventually(lambda: (m := http.get("/v1/maintenance/m").json())["state"] == "blocked" and m)
+    assert {*blocked["drained"], *(each["switch"] for each in blocked["blocked"])} == set(leaves)
+    assert blocked["blocked"][0]["reasons"][0]["code"] == "no_path"
+
+    http.put("/v1/maintenance/m", json={"switches": leaves, "allow_drops": True})
+    eventually(lambda: http.get("/v1/maintenance/m").json()["state"] == "ready")
+    assert http.get(f"/v1/switches/{leaves[0]}").json()["state"] == "drained"
+
+
+def test_a_body_is_bounded_whether_or_not_its_length_is_declared(rig):
+    large = bytes(LARGEST_BODY_BYTES + 1)
+    assert_problem(rig.http().put("/v1/maintenance/x", content=large), 413)
+    assert_problem(rig.http().put("/v1/maintenance/x", content=iter([large])), 413)
+
+
+def test_a_stranger_is_answered_before_sending_any_body(rig):
+    with rig.connect() as connection:
+        connection.sendall(b"PUT /v1/deployments/x HTTP/1.1\r\nHost: x\r\nContent-Length: 1000\r\n\r\n")
+        assert connection.recv(1000).startswith(b"HTTP/1.1 401")
+
+
+def test_headers_without_end_are_cut_off(rig):
+    with rig.connect() as connection, pytest.raises(ConnectionError):
+        connection.sendall(b"GET /healthz HTTP/1.1\r\nPadding: ")
+        for _ in range(1000):
+            connection.sendall(b"x" * (1 << 16))
+    assert httpx.get(f"{rig.leader}/healthz", trust_env=False).is_success

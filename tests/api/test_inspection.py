@@ -1,0 +1,161 @@
+"""What the API says of a deployment, held against what its packets really do."""
+
+import shutil
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tasuki import api
+from tasuki.client import frames, pcap
+from tests.api.rig import DEPTH, FABRIC, RACKS, body, eventually
+from tests.support import samples
+
+FRAME = samples.frame(a=1, rest=bytes(45))
+
+
+def captured(rig, vni, node, neighbour):
+    wanted = api.CaptureRequest(node=node, neighbour=neighbour, duration_s=60, most_packets=4)
+    with ThreadPoolExecutor() as pool:
+        capture = pool.submit(rig.client.capture, wanted)
+        eventually(lambda: rig.send(vni, FRAME) or capture.done())
+    return capture.result()
+
+
+def settle(rig, name):
+    """Until its routes have come home, and so stay as they are."""
+    eventually(lambda: not (rig.client.deployment(name).waiting_for or rig.client.routes(name).detoured))
+
+
+def trace(rig, name, frame=FRAME):
+    return rig.client.trace(name, api.TraceRequest(port=1, frame=frame.hex()))
+
+
+def test_a_trace_ends_as_the_real_packet_does(rig):
+    with socket.socket(type=socket.SOCK_DGRAM) as host:
+        host.bind(("127.0.0.1", 0))
+        host.settimeout(60)
+        rig.deploy("traced", vni := rig.vni(), deliver_to="{}:{}".format(*host.getsockname()))
+        rig.send(vni, FRAME)
+        delivered = host.recv(2000)[8:]
+    found = trace(rig, "traced")
+    assert (found.out_port, found.frame) == (2, delivered.hex())
+    assert (found.hops[0].node, found.hops[-1].node) == RACKS[:2]
+    hit = {lookup.table for hop in found.hops for lookup in hop.lookups if lookup.hit}
+    assert hit == {f"step{i}" for i in range(DEPTH)}
+    carried = {name: value for hop in found.hops for name, value in hop.values.items()}
+    steps = {name: value for name, value in carried.items() if name.startswith("m.step")}
+    assert steps
+    assert (
+        steps.items() <= ({f"m.step{i}": 1001 + i for i in range(DEPTH)} | {f"m.step{DEPTH - 1}": 7}).items()
+    )
+    assert trace(rig, "traced", samples.frame(b=1)).drop == "program"
+    assert trace(rig, "traced", FRAME + bytes(FABRIC.mtu_bytes)).drop == "too_big"
+
+
+def test_a_capture_shows_the_tag_and_the_values_that_a_trace_foretells(rig):
+    rig.deploy("tapped", vni := rig.vni())
+    settle(rig, "tapped")
+    hops = trace(rig, "tapped").hops
+    at = next(i for i, hop in enumerate(hops) if hop.carried and hops[i + 1].node != hop.node)
+    packets = captured(rig, vni, hops[at].node, hops[at + 1].node)
+    expected = f"{hops[at + 1].tag:04x}{hops[at].carried}"
+    packet = next(
+        each for each in packets if each.receiver == hops[at + 1].node and each.data.startswith(expected)
+    )
+    assert (packet.deployment, packet.version) == ("tapped", 1)
+    assert len(packet.data) // 2 == 2 + packet.carried_bytes + len(FRAME)
+
+
+@pytest.mark.skipif(not shutil.which("tshark"), reason="needs tshark")
+def test_wireshark_finds_the_tenants_frame_behind_the_carried_values(tmp_path):
+    frame = frames.build("10.0.0.1:4000", "10.0.0.2:4001", tcp=True)
+    packets = [
+        api.CapturedPacket(
+            time_s=1.5,
+            sender="a",
+            receiver="b",
+            data=f"0102aabbcc{frame.hex()}",
+            deployment="fw",
+            version=4,
+            carried_bytes=3,
+        ),
+        api.CapturedPacket(time_s=2, sender="b", receiver="a", data=f"0007{frame.hex()}"),
+    ]
+    (tmp_path / "link.pcap").write_bytes(pcap.as_pcap(packets))
+    names = [
+        "tasuki.deployment",
+        "tasuki.version",
+        "tasuki.tag",
+        "tasuki.carried",
+        "ip.dst",
+        "tcp.checksum.status",
+    ]
+    command = ["tshark", "-r", tmp_path / "link.pcap", "-X", f"lua_script:{pcap.DISSECTOR}", "-T", "fields"]
+    command += ["-o", "tcp.check_checksum:TRUE", *(f"-e{name}" for name in names)]
+    lines = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()
+    assert [line.split("\t") for line in lines] == [
+        ["fw", "4", "258", "aabbcc", "10.0.0.2", "1"],
+        ["", "0", "7", "", "10.0.0.2", "1"],
+    ]
+
+
+def test_counters_and_registers_outlive_the_switches_that_held_them(rig):
+    def seen():
+        return sum(cell.packets for cell in rig.client.counters("counted").arrays.get("ingress.seen", ()))
+
+    rig.deploy("counted", vni := rig.vni())
+    rig.send(vni, FRAME, count=5)
+    eventually(lambda: seen() == 5)
+    (register,) = rig.client.registers("counted")
+    assert (register.name, register.cells) == ("ingress.latest", {3: 7})
+
+    rig.client.drain("m", api.MaintenanceRequest(switches=[register.owner]))
+    eventually(lambda: rig.client.maintenance("m").state == "ready")
+    rig.cluster.stop(register.owner)
+    try:
+        assert seen() == 5
+    finally:
+        rig.cluster.start(register.owner)
+    (moved,) = rig.client.registers("counted")
+    assert (moved.owner != register.owner, moved.cells) == (True, {3: 7})
+    rig.send(vni, FRAME, count=2)
+    eventually(lambda: seen() == 7)
+
+
+def test_a_plan_changes_nothing_and_tells_entries_from_tables(rig):
+    deployed = rig.deploy("planned", vni := rig.vni())
+    settle(rig, "planned")
+    of_entries, of_tables = (
+        rig.client.plan("planned", body(vni, **edit)) for edit in ({"mark": 8}, {"size": 99})
+    )
+    assert (of_entries.switches_to_drain, of_entries.before) == ((), of_entries.after)
+    assert of_tables.switches_to_drain
+    assert of_tables.expected_s > of_entries.expected_s
+    assert rig.client.plan("planned", body(vni, size=1 << 26)).reasons
+    assert rig.client.deployment("planned").version == deployed.version
+
+
+def test_a_dry_run_of_a_drain_foretells_what_is_blocked(rig):
+    deployed = rig.deploy("moved", rig.vni())
+    settle(rig, "moved")
+    leaves = FABRIC.endpoints[RACKS[0]].switches
+    wanted = api.MaintenanceRequest(switches=list({*leaves, deployed.hosts[0]}))
+    planned = rig.client.plan_drain("m", wanted)
+    assert (planned.moved, len(planned.blocked), rig.client.all_maintenance()) == (("moved",), 1, [])
+    assert rig.client.plan_drain("m", wanted.model_copy(update={"allow_drops": True})).stranded.keys() == {
+        "moved"
+    }
+    rig.client.drain("m", wanted)
+    eventually(lambda: len(rig.client.wait_until_drained("m").drained) == len(planned.drained))
+
+
+def test_the_explanation_accounts_for_every_byte_added(rig):
+    deployed = rig.deploy("explained", rig.vni())
+    shown = rig.client.explain("explained")
+    assert shown.tag_bytes + max(each.carried_bytes for each in shown.segments) == deployed.metadata_bytes
+    assert {host.switch for each in shown.segments for host in each.hosts} == set(deployed.hosts)
+    assert shown.savings[-1].metadata_bytes_after < shown.metadata_bytes
+    edges = {(edge.writer, edge.reader): edge.bits for edge in rig.client.graph("explained").edges}
+    assert edges["step0", "step1"] == 16

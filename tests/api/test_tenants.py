@@ -1,0 +1,124 @@
+"""A tenant sees and changes what is its own, and learns nothing of the rest."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import pytest
+
+from tasuki.control.http.desk import MOST_REQUESTS_AT_ONCE
+from tasuki.errors import ConflictError
+from tests.api.rig import RACKS, body, eventually
+from tests.support import samples
+
+TENANTS_MAY = re.compile(
+    r"/v1/(deployments|endpoints|events|drops|refusals|caller)|/metrics|/healthz|/readyz"
+)
+
+
+def operations(rig):
+    paths = rig.http().get("/openapi.json").json()["paths"]
+    return [(method.upper(), path) for path, methods in paths.items() for method in methods]
+
+
+def test_no_request_but_the_health_checks_is_answered_without_a_token(rig):
+    for token in ("wrong", "tenant-wrong"):
+        http = rig.http(token)
+        answered = {path for method, path in operations(rig) if http.request(method, path).status_code != 401}
+        assert answered == {"/healthz", "/readyz"}
+
+
+def test_all_else_is_the_operators(rig):
+    http = rig.http(rig.add_tenant("acme", rig.vni()))
+    for method, path in operations(rig):
+        assert (http.request(method, path).status_code == 403) != bool(TENANTS_MAY.match(path)), path
+
+
+def test_no_answer_to_one_tenant_mentions_another(rig):
+    ours, theirs = rig.vni(), rig.vni()
+    acme, secret = rig.http(rig.add_tenant("acme", ours)), rig.http(rig.add_tenant("secret", theirs))
+    assert secret.put(
+        "/v1/deployments/app", content=body(theirs), headers={"Idempotency-Key": "k"}
+    ).is_success
+    assert secret.put("/v1/deployments/app", content=body(theirs, size=1 << 26)).status_code == 409
+    rig.client.wait_until_live("secret.app", 1)
+    rig.send(theirs, samples.frame(b=1))
+    eventually(lambda: rig.client.deployment("secret.app").drops)
+
+    planned = acme.post("/v1/deployments/app/plan", content=body(ours))
+    created = acme.put("/v1/deployments/app", content=body(ours), headers={"Idempotency-Key": "k"})
+    assert (planned.status_code, created.status_code) == (200, 201)
+    reads = [acme.get(path.replace("{name}", "app")) for method, path in operations(rig) if method == "GET"]
+    assert not [answer.url for answer in [planned, *reads] if "secret" in answer.text]
+    assert [each["name"] for each in acme.get("/v1/deployments").json()] == ["acme.app"]
+    assert [each.name for each in rig.client.deployments()] == ["acme.app", "secret.app"]
+
+
+def test_anothers_deployment_cannot_be_told_from_one_that_does_not_exist(rig):
+    rig.add_tenant("other", theirs := rig.vni())
+    rig.deploy("other.app", theirs)
+    acme = rig.http(rig.add_tenant("acme", rig.vni()))
+    for method, path in operations(rig):
+        if path.startswith("/v1/deployments/{name}"):
+            real, unreal = (
+                acme.request(method, path.format(name=name, number=1), content=body(theirs))
+                for name in ("other.app", "other.nil")
+            )
+            assert not real.is_success
+            assert real.text.replace("other.app", "other.nil") == unreal.text
+    assert rig.client.deployment("other.app").state == "live"
+
+
+def test_ports_must_be_at_its_own_endpoints_with_its_own_vnis(rig):
+    vni = rig.vni()
+    acme = rig.http(rig.add_tenant("acme", vni, endpoints=[RACKS[0]]))
+    assert RACKS[1] in acme.put("/v1/deployments/app", content=body(vni)).json()["detail"]
+    assert acme.get(f"/v1/endpoints/{RACKS[1]}").status_code == 404
+    acme = rig.http(rig.add_tenant("acme", vni))
+    assert acme.put("/v1/deployments/app", content=body(vni + 9)).status_code == 403
+    with pytest.raises(ConflictError, match="belong to acme"):
+        rig.add_tenant("other", vni + 5)
+
+
+def test_a_token_ends_with_its_replacement_or_its_tenant(rig):
+    vni = rig.vni()
+    old, new = rig.http(rig.add_tenant("acme", vni)), rig.http(rig.add_tenant("acme", vni))
+    assert (old.get("/v1/caller").status_code, new.get("/v1/caller").status_code) == (401, 200)
+    rig.client.remove_tenant("acme")
+    assert new.get("/v1/caller").status_code == 401
+
+
+def test_a_new_tenant_inherits_nothing_from_an_old_one_of_its_name(rig):
+    vni, key = rig.vni(), {"Idempotency-Key": "k"}
+    assert (
+        rig.http(rig.add_tenant("acme", vni))
+        .put("/v1/deployments/a", content=body(vni), headers=key)
+        .is_success
+    )
+    with pytest.raises(ConflictError, match="still has deployments"):
+        rig.client.remove_tenant("acme")
+    rig.clear()
+    heir = rig.http(rig.add_tenant("acme", vni := rig.vni()))
+    assert heir.get("/v1/events").json() == []
+    assert heir.put("/v1/deployments/a", content=body(vni), headers=key).status_code == 201
+
+
+def test_deployments_are_bounded_even_if_submitted_side_by_side(rig):
+    vni = rig.vni()
+    acme = rig.http(rig.add_tenant("acme", vni, most_deployments=1))
+    with ThreadPoolExecutor() as pool:
+        answers = pool.map(lambda i: acme.put(f"/v1/deployments/app{i}", content=body(vni + 2 * i)), range(3))
+    assert sorted(answer.status_code for answer in answers) == [201, 429, 429]
+
+
+def test_a_tenant_that_holds_its_requests_open_starves_only_itself(rig):
+    token, other = rig.add_tenant("acme", rig.vni()), rig.add_tenant("other", rig.vni())
+    acme = rig.http(token)
+    stalled = f"PUT /v1/deployments/x HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n"
+    stalled += "Content-Length: 9\r\n\r\n"
+    with ExitStack() as held:
+        for _ in range(MOST_REQUESTS_AT_ONCE + 2):
+            held.enter_context(rig.connect()).sendall(stalled.encode())
+        eventually(lambda: acme.get("/v1/caller").status_code == 429)
+        assert rig.http(other).get("/v1/caller").is_success
+    eventually(lambda: acme.get("/v1/caller").is_success)
