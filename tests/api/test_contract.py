@@ -46,6 +46,17 @@ def test_the_same_key_finds_out_the_same_acknowledgement(rig):
     assert rig.client.deployment("keyed").version == 1
 
 
+def test_a_vni_can_be_taken_as_soon_as_it_is_given_up_but_not_from_a_paused_rollout(rig):
+    http, vni = rig.http(), rig.vni()
+    rig.deploy("first", vni)
+    http.delete("/v1/deployments/first")
+    assert http.put("/v1/deployments/second", content=body(vni)).status_code == 201
+    rig.client.wait_until_live("second", 1)
+    rig.client.pause("second")
+    rig.client.apply("second", body(rig.vni()))
+    assert_problem(http.put("/v1/deployments/third", content=body(vni)), 422)
+
+
 def test_a_refusal_gives_reasons_is_remembered_and_changes_nothing(rig):
     http, vni = rig.http(), rig.vni()
     rig.deploy("kept", vni)

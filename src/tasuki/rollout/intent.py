@@ -56,6 +56,7 @@ def check_vnis(state: State, deployment: str, service: Service) -> None:
     wanted = {port.vni: port for port in service.ports}
     running = {(g.deployment, g.release) for g in state.generations.values() if g.stage is not Stage.CLOSED}
     targets = {(d.id, d.target) for d in state.deployments.values()}
+    targets.update((d.id, d.serving) for d in state.deployments.values() if d.paused)
     for owner, serial in [*targets, *running - targets]:
         release = state.release(serial) if owner != deployment else None
         for vni in wanted.keys() & {port.vni for port in release.chain.service.ports} if release else ():

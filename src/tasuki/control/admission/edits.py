@@ -38,6 +38,8 @@ LAST_CHANCE_SEARCH_S = 8.0
 QUEUE_SEARCH_S = 5.0
 """However many first versions wait, their searches together should take about this long."""
 REFUSE_AFTER_S = 20.0
+RELEASE_WAIT_S = 10.0
+RELEASE_POLL_S = 0.05
 MOST_CONFLICTS = 12
 
 log = structlog.get_logger()
@@ -139,7 +141,7 @@ class Admission:
     ) -> AsyncGenerator[Compiled | Refusal, None]:
         """The best split first. Each later one gives up bytes to suit the room that is left."""
         check_deliveries(request.service, self._deliver_to_networks)
-        intent.check_vnis(self._leader.state, edit.deployment, request.service)
+        await self._await_vnis(edit, request)
         deadline_s, situation = time.monotonic() + REFUSE_AFTER_S, self._leader.situation()
         room = await asyncio.to_thread(occupancy, situation, besides=edit.deployment)
         choices = split_limits(situation.network, request.service, room, switches_to_avoid(situation))
@@ -162,6 +164,17 @@ class Admission:
                 isinstance(compiled, Refusal) and _is_final(compiled, situation)
             ):
                 return
+
+    async def _await_vnis(self, edit: intent.Edit, request: Request) -> None:
+        """Whoever deletes a deployment and applies it again should not have to ask twice."""
+        deadline_s = time.monotonic() + RELEASE_WAIT_S
+        while True:
+            try:
+                return intent.check_vnis(self._leader.state, edit.deployment, request.service)
+            except UnavailableError:
+                if time.monotonic() > deadline_s:
+                    raise
+            await asyncio.sleep(RELEASE_POLL_S)
 
     async def job(self, deployment: str, version: int, request: Request, limits: Limits) -> Job:
         state = self._leader.state
