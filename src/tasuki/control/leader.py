@@ -23,6 +23,7 @@ from tasuki.store import Term
 from tasuki.wire.directory import Directory
 
 TICK_S = 0.25
+LONGEST_PAUSE_S = 0.5
 SAVE_COUNTS_EVERY_S = 2.0
 SWEEP_EVERY_S = 60.0
 
@@ -44,6 +45,7 @@ class Leader:
         self.frozen: str | None = None
         self._saved_s = 0.0
         self._configured = False
+        self._waiting = 0
         self._observer = Observer(network.fabric.neighbours)
         self._lock = asyncio.Lock()
         self._news = asyncio.Event()
@@ -59,9 +61,12 @@ class Leader:
         """Returns once the decided state is durable. A caller who gives up does not cut it short."""
         if self.frozen:
             raise UnavailableError(self.frozen)
-        decision = await asyncio.shield(self._change(decide))
-        self._news.set()
-        return decision
+        self._waiting += 1
+        try:
+            return await asyncio.shield(self._change(decide))
+        finally:
+            self._waiting -= 1
+            self._news.set()
 
     async def run(self) -> None:
         async with self.fleet, asyncio.TaskGroup() as tasks:
@@ -76,7 +81,14 @@ class Leader:
             tick.cancel()
             self._news.clear()
             if not await self._is_frozen() and self.has_heard_of_all:
+                began_s = time.monotonic()
                 await asyncio.shield(self._change(step))
+                await self._let_intent_gather(time.monotonic() - began_s)
+
+    async def _let_intent_gather(self, step_s: float) -> None:
+        """While requests queue up they get as long as the planner took, and then share its next wave."""
+        if self._waiting:
+            await asyncio.sleep(min(step_s, LONGEST_PAUSE_S))
 
     async def _is_frozen(self) -> bool:
         ahead = store_is_behind(self.situation()) or (self.fleet.ahead and "A node")

@@ -14,7 +14,7 @@ from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Duty, Generation, Stage, version_key
 
 INSTALL_TIMEOUT_S = 30.0
-SETTLE_S = 2.0
+SETTLE_S = 5.0
 
 
 def advance(situation: Situation, deployment: Deployment) -> None:
@@ -137,9 +137,11 @@ def _is_outworn(situation: Situation, current: Generation) -> bool:
     if _is_damaged(situation, current):
         return True
     away = {m for m in current.missing if m in situation.state.shunned or _is_away(situation, m)}
-    gained = away != current.missing or situation.hosts(release) != current.hosts
-    urgent = not away or bool(current.routing.stranded)
-    return gained and (urgent or situation.now_s > current.created_s + SETTLE_S)
+    if situation.hosts(release) != current.hosts:
+        return True
+    # A mere detour is harmless, and in a busy spell the next wave may well need it again.
+    flawed = bool(current.routing.stranded) or len(current.routing.warnings) > len(release.placement.warnings)
+    return away != current.missing and (flawed or situation.now_s > current.created_s + SETTLE_S)
 
 
 def _is_away(situation: Situation, name: str) -> bool:
