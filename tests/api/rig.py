@@ -121,8 +121,8 @@ class Rig:
         wanted = api.TenantRequest(vnis=[api.VniRange(first=vni, last=vni + 9)], **rights)
         return self.client.put_tenant(name, wanted).token
 
-    def send(self, vni: int, frame: bytes, count: int = 1) -> None:
-        host, port = self.client.endpoint(RACKS[0]).vxlan.split(":")
+    def send(self, vni: int, frame: bytes, count: int = 1, *, endpoint: str = RACKS[0]) -> None:
+        host, port = self.client.endpoint(endpoint).vxlan.split(":")
         with socket.socket(type=socket.SOCK_DGRAM) as sender:
             for _ in range(count):
                 sender.sendto(b"\x08\0\0\0" + vni.to_bytes(3) + b"\0" + frame, (host, int(port)))

@@ -1,0 +1,83 @@
+"""What a tenant sees of a real cluster, from outside."""
+
+import json
+import signal
+import socket
+from itertools import pairwise
+
+import pytest
+from scapy.layers.inet import ICMP, IP, UDP
+from scapy.layers.l2 import Ether
+
+from tasuki.client import Client
+from tasuki.cluster import Role, running_cluster
+from tasuki.errors import InputError, NotFoundError
+from tasuki.fabric import TAG_BYTES
+from tests.api.rig import FABRIC, Rig, body, eventually
+from tests.api.test_inspection import FRAME, captured, settle, trace
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory):
+    state = tmp_path_factory.mktemp("cluster")
+    with running_cluster(FABRIC, state) as cluster, Client.from_state(state) as client:
+        yield Rig(cluster, client)
+
+
+@pytest.fixture
+def host():
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        receiver.settimeout(60)
+        yield receiver
+
+
+def address(host) -> str:
+    return f"127.0.0.1:{host.getsockname()[1]}"
+
+
+def test_the_bytes_on_the_links_are_what_metadata_bytes_says(rig):
+    deployment = rig.deploy("measured", vni := rig.vni())
+    settle(rig, "measured")
+    nodes = [hop.node for hop in trace(rig, "measured").hops]
+    links = {frozenset(pair) for pair in pairwise(nodes) if len(set(pair)) == 2}
+    added = {len(p.data) // 2 - len(FRAME) for link in links for p in captured(rig, vni, *link)}
+    assert max(added) == deployment.metadata_bytes > TAG_BYTES
+
+
+def test_a_packet_too_big_for_its_version_is_answered_and_counted(rig, host):
+    request = json.loads(body(vni := rig.vni()))
+    request["ports"][0]["deliver_to"] = address(host)
+    rig.client.wait_until_live("big", rig.client.apply("big", json.dumps(request).encode()).version)
+    room_bytes = rig.client.deployment("big").tenant_mtu_bytes
+    headers = Ether() / IP(src="10.0.0.1", dst="10.0.0.2", flags="DF") / UDP()
+    rig.send(vni, bytes(headers / bytes(room_bytes - len(headers))))
+    rig.send(vni, bytes(headers / bytes(room_bytes - len(headers) + 1)))
+    answer = Ether(host.recv(2048)[8:])[ICMP]
+    assert (answer.type, answer.code, answer.nexthopmtu) == (3, 4, room_bytes - len(Ether()))
+    assert eventually(lambda: rig.client.deployment("big").drops.get("too_big")) == 1
+
+
+def test_a_deleted_deployment_carries_nothing_and_frees_its_vnis(rig, host):
+    rig.deploy("first", vni := rig.vni(), deliver_to=address(host))
+    rig.send(vni, FRAME)
+    first = host.recv(2048)
+    with pytest.raises(InputError, match="in use"):
+        rig.client.apply("second", body(vni))
+    rig.client.delete("first")
+    with pytest.raises(NotFoundError):
+        rig.client.deployment("first")
+    rig.deploy("second", vni, mark=9, deliver_to=address(host))
+    rig.send(vni, FRAME)
+    assert host.recv(2048) != first
+
+
+def test_an_acknowledged_edit_survives_kill_9_and_goes_live(rig, host):
+    rig.deploy("durable", vni := rig.vni(), deliver_to=address(host))
+    rig.send(vni, FRAME)
+    before = host.recv(2048)
+    version = rig.client.apply("durable", body(vni, mark=9, size=128, deliver_to=address(host))).version
+    rig.cluster.signal(signal.SIGKILL, *rig.cluster.processes(Role.ORCHESTRATOR, Role.CONTROLLER))
+    assert rig.client.wait_until_live("durable", version).version == version == 2
+    rig.send(vni, FRAME)
+    assert host.recv(2048) != before
