@@ -3,7 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
-_COUNTS_INTERVAL_S = 0.5
+# Counts may be 5 s behind, and a report costs as much as several wake-ups for packets.
+_COUNTS_INTERVAL_S = 2.0
 
 
 class Reporter:

@@ -23,8 +23,6 @@ FENCE_S = 0.9
 
 # As shares of the fence time: when a receiver speaks unasked, a sender probes, and a sender holds packets.
 _VOLUNTEER, _PROBE, _TRUST = 0.11, 0.15, 0.19
-# And how long a link whose silence matters may stay quiet before it is probed.
-_WATCH = 0.5
 _ENDED = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
 
 # Shared by all links of a process. Mapped, so that only the pages that traffic touches take memory.
@@ -52,11 +50,11 @@ class Link:
         self._reader = frames.FrameReader()
         self._unsent = bytearray()
         self._stalled = False
-        self._heard_at = self._spoke_at = -math.inf
+        self.heard_at = self._spoke_at = -math.inf
 
     def begin(self, session: socket.socket) -> None:
         self.session, self.silent_s, self._stalled = session, None, False
-        self._heard_at = self._spoke_at = time.monotonic()
+        self.heard_at = self._spoke_at = time.monotonic()
 
     def end(self) -> None:
         if self.session:
@@ -76,7 +74,7 @@ class Link:
         if not events & select.EPOLLIN:
             return False
         size = session.recv_into(_BUFFER)
-        self._heard_at, self.silent_s = now, None
+        self.heard_at, self.silent_s = now, None
         answer = now - self._spoke_at > _VOLUNTEER * self._fence_s
         asked = False
         for kind, body in self._reader.feed(_BUFFER[:size]):
@@ -93,7 +91,7 @@ class Link:
 
     def flush(self, session: socket.socket, outbox: Outbox, now: float) -> float:
         """Sends what may be sent. Gives how long until capacity allows more, or 0 if it is no obstacle."""
-        capacity, quiet = self._capacity, (now - self._heard_at) / self._fence_s
+        capacity, quiet = self._capacity, (now - self.heard_at) / self._fence_s
         credit_bytes = capacity.credit_bytes(now, stalled=self._stalled)
         self._stalled = True
         if outbox.packet_bytes > (keep_bytes := max(credit_bytes, 0) + capacity.queue_bytes):
@@ -115,9 +113,6 @@ class Link:
         if self.silent_s is None:
             self.silent_s = 0
             self._write(session, frames.PROBE_FRAME, now)
-
-    def is_overdue(self, now: float) -> bool:
-        return now - self._heard_at > _WATCH * self._fence_s
 
     def _write(self, session: socket.socket, data: bytes, now: float) -> None:
         self._spoke_at = now

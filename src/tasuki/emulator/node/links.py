@@ -17,10 +17,11 @@ from tasuki.emulator.node.handshake import Handshake, listen, prepare
 from tasuki.emulator.node.link import SESSION_ERRORS, Link
 from tasuki.emulator.node.poller import Poller
 from tasuki.fabric import Fabric
-from tasuki.forwarding import NodeMachine
+from tasuki.forwarding import NodeMachine, Outbox
 from tasuki.wire.directory import Directory
 
 _CHECKS_PER_FENCE = 6
+_WATCHES_PER_FENCE = 2
 # A dial takes several turns of both processes, where a probe takes one.
 _FENCES_PER_DIAL = 3
 # On a full machine a silent neighbour is most likely waiting for a core, and patience costs only delay.
@@ -53,7 +54,9 @@ class Links:
         self.add_links(fabric, directory)
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._answers: set[asyncio.Task[None]] = set()
+        self._asked: set[Link] = set()
         self._next_check: asyncio.TimerHandle | None = None
+        self._next_watch: asyncio.TimerHandle | None = None
         self._next_credit: asyncio.TimerHandle | None = None
         self._listeners = listen(directory.nodes[name].link)
         for listener in self._listeners:
@@ -74,7 +77,7 @@ class Links:
         for listener in self._listeners:
             self._loop.remove_reader(listener)
             listener.close()
-        for pending in (*self._answers, self._next_check, self._next_credit):
+        for pending in (*self._answers, self._next_check, self._next_watch, self._next_credit):
             if pending:
                 pending.cancel()
         for neighbour in self.by_neighbour:
@@ -87,22 +90,33 @@ class Links:
         self.by_neighbour[neighbour].end()
 
     def flush(self) -> None:
-        now, watchful = time.monotonic(), bool(self._machine.awaited)
-        for neighbour, outbox in list(self._machine.waiting.items()):
-            link = self.by_neighbour[neighbour]
-            if link.session is None:
-                self._dial(link)
-            else:
-                try:
-                    wait_s = link.flush(link.session, outbox, now)
-                except SESSION_ERRORS as error:
-                    self._fail(link, error)
-                    continue
-                if wait_s and not self._next_credit:
-                    self._next_credit = self._loop.call_later(max(wait_s, _SHORTEST_WAIT_S), self._on_credit)
-            watchful |= link.silent_s is not None
-        if watchful:
-            self._check_soon()
+        if self._machine.waiting:
+            now = time.monotonic()
+            for neighbour, outbox in list(self._machine.waiting.items()):
+                self._flush(self.by_neighbour[neighbour], outbox, now)
+        if self._asked:
+            self._asked = {link for link in self._asked if link.silent_s is not None}
+            if self._asked and not self._next_check:
+                self._next_check = self._loop.call_later(self._fence_s / _CHECKS_PER_FENCE, self._check)
+            elif not self._asked and self._next_check:
+                self._next_check.cancel()
+                self._next_check = None
+        if not self._next_watch and self._machine.awaited:
+            self._next_watch = self._loop.call_later(self._fence_s / _WATCHES_PER_FENCE, self._watch)
+
+    def _flush(self, link: Link, outbox: Outbox, now: float) -> None:
+        if link.session is None:
+            self._dial(link)
+            return
+        try:
+            wait_s = link.flush(link.session, outbox, now)
+        except SESSION_ERRORS as error:
+            self._fail(link, error)
+            return
+        if wait_s and not self._next_credit:
+            self._next_credit = self._loop.call_later(max(wait_s, _SHORTEST_WAIT_S), self._on_credit)
+        if link.silent_s is not None:
+            self._asked.add(link)
 
     def _on_credit(self) -> None:
         self._next_credit = None
@@ -122,26 +136,27 @@ class Links:
 
     # Fencing
 
-    def _check_soon(self) -> None:
-        if not self._next_check:
-            self._next_check = self._loop.call_later(self._fence_s / _CHECKS_PER_FENCE, self._check)
+    def _watch(self) -> None:
+        """Probes the idle links whose silence matters. One end's probe serves both."""
+        self._next_watch = None
+        lately = time.monotonic() - self._fence_s / _WATCHES_PER_FENCE / 2
+        for neighbour in self._machine.awaited:
+            link = self.by_neighbour[neighbour]
+            if link.session and link.heard_at < lately:
+                self._probe(link, link.session)
+        self._pump()
 
     def _check(self) -> None:
         """Silence is counted in checks, not read off the clock: a process that was not running made none."""
         self._next_check = None
-        now, awaited = time.monotonic(), self._machine.awaited
         check_s = self._fence_s / _CHECKS_PER_FENCE
-        if self._poller.pace.is_machine_full(now):
+        if self._poller.pace.is_machine_full(time.monotonic()):
             check_s /= _FENCES_WHEN_FULL
-        for link in self.by_neighbour.values():
+        for link in list(self._asked):
             if link.silent_s is not None:
-                patience_s = self._fence_s * (1 if link.session else _FENCES_PER_DIAL)
                 link.silent_s += check_s
-                if link.silent_s + check_s / 2 > patience_s:
+                if link.silent_s + check_s / 2 > self._fence_s * (1 if link.session else _FENCES_PER_DIAL):
                     self._fence(link)
-                self._check_soon()
-            elif link.session and link.neighbour in awaited and link.is_overdue(now):
-                self._probe(link, link.session)
         self._pump()
 
     def _fence(self, link: Link) -> None:
@@ -155,7 +170,7 @@ class Links:
             link.probe(session, time.monotonic())
         except SESSION_ERRORS as error:
             self._fail(link, error)
-        self._check_soon()
+        self._asked.add(link)
 
     # Opening sessions
 
@@ -163,7 +178,7 @@ class Links:
         if link.neighbour not in self._dials:
             link.silent_s = 0
             self._dials[link.neighbour] = self._loop.create_task(self._keep_dialling(link))
-            self._check_soon()
+            self._asked.add(link)
 
     async def _keep_dialling(self, link: Link) -> None:
         while link.session is None:

@@ -15,6 +15,8 @@ _CALM, _FULL = 0.25, 0.85
 # A mean wait for a core that counts as full, for where a quota or an affinity hides the idle cores.
 _FULL_WAIT_S = 0.004
 _MOST_WAKES_PER_S = 4000
+# Rests begin where one would merge this many wake-ups, and end once this share of them find work.
+_WORTH_MERGING, _FEWEST_BUSY_RESTS = 2, 0.4
 _CORES = os.cpu_count() or 1
 
 
@@ -70,8 +72,13 @@ class Pace:
         self._load = max(busy, wait_s / _FULL_WAIT_S)
         wakes_per_s, self._wakes = self._wakes / window_s, 0
         wanted_s = max(rest_for(self._load), 4 * _SHORTEST_REST_S * (wakes_per_s > _MOST_WAKES_PER_S))
-        if wakes_per_s * LONGEST_REST_S < 0.5:
-            self._rest_s = 0  # Resting would merge hardly any wake-ups.
+        resting = self._rest_s >= _SHORTEST_REST_S
+        if (
+            wakes_per_s * self._rest_s < _FEWEST_BUSY_RESTS
+            if resting
+            else wakes_per_s * wanted_s < _WORTH_MERGING
+        ):
+            self._rest_s = 0
         else:
             # Halfway only, since every node on the machine reacts to the same load at once.
             self._rest_s = (self._rest_s + wanted_s) / 2
