@@ -21,6 +21,9 @@ from tasuki.split import Limits, Solver, Split, segment_entries, split
 
 _CPU_QUOTA = Path("/sys/fs/cgroup/cpu.max")
 
+Cost = tuple[int, int]
+"""Carried bytes, and then segments."""
+
 
 @dataclass(frozen=True, slots=True)
 class Compiled:
@@ -30,18 +33,26 @@ class Compiled:
     entries: tuple[bytes, ...]
 
     @property
-    def cost(self) -> tuple[int, int]:
-        return self.split.carried_bytes, len(self.split.segments)
+    def cost(self) -> Cost:
+        return _cost(self.split)
+
+
+def _cost(found: Split) -> Cost:
+    return found.carried_bytes, len(found.segments)
 
 
 @dataclass(frozen=True, slots=True)
 class Job:
-    """It searches for `slice_s`, on from `previous` if given, and stops sooner at `deadline_s`."""
+    """It searches for `slice_s`, on from `previous` if given, and stops sooner at `deadline_s`.
+
+    A split that does not beat `to_beat` is not sent back, since the one process that places must read it.
+    """
 
     deployment: Deployment
     limits: Limits
     solver: Solver
     previous: Split | None
+    to_beat: Cost | None
     seed: int
     slice_s: float
     deadline_s: float
@@ -50,7 +61,7 @@ class Job:
 @dataclass(frozen=True, slots=True)
 class Done:
     job: Job
-    result: Compiled | Refusal
+    result: Compiled | Refusal | None
     took_s: float
 
 
@@ -107,7 +118,7 @@ def _run(job: Job) -> Done:
     return Done(job, result, time.monotonic() - started_s)
 
 
-def _compile(job: Job) -> Compiled | Refusal:
+def _compile(job: Job) -> Compiled | Refusal | None:
     program, entries = _load(job.deployment.program, job.deployment.entries)
     found = split(
         program,
@@ -119,7 +130,11 @@ def _compile(job: Job) -> Compiled | Refusal:
         previous=job.previous,
         improve=job.previous is not None,
     )
-    return found if isinstance(found, Refusal) else Compiled(found, segment_entries(program, found, entries))
+    if isinstance(found, Refusal):
+        return found
+    if job.to_beat and job.to_beat <= _cost(found):
+        return None
+    return Compiled(found, segment_entries(program, found, entries))
 
 
 @lru_cache(maxsize=8)

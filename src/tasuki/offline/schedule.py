@@ -7,9 +7,11 @@ left to do but to write the plan.
 
 import math
 import time
+from collections import deque
 from collections.abc import Iterator, Sequence
 from operator import itemgetter
 from pathlib import Path
+from statistics import fmean
 
 from tasuki.errors import UnavailableError
 from tasuki.fabric import TAG_BYTES, Refusal
@@ -30,6 +32,7 @@ _LONGEST_SLICE_S = 4.0
 _SHORTEST_SLICE_S = 1.5
 _LAST_PLACING_S = 0.4
 _POLL_S = 0.05
+_CAUTION = 2.0
 
 
 def place_workload(
@@ -57,6 +60,8 @@ class _Schedule:
         self._seed = seed
         self._deadline_s = deadline_s
         self._bookings = Bookings()
+        self._placing_s: deque[float] = deque(maxlen=8)
+        self._backlog_s = 0.0
         self._tenants = {
             d.name: Tenant(d, next(split_limits(self._network, d.service, Occupancy(), frozenset())))
             for d in workload.deployments
@@ -84,6 +89,9 @@ class _Schedule:
     def _dispatch(self, *, overrun: bool) -> None:
         """Keeps a few jobs queued beyond the cores, so that none idles while this process is placing."""
         tenants, cores = self._tenants.values(), self._workers.cores
+        # If this process may not get through first placements in time, the workers leave it the machine.
+        waiting = sum(not tenant.is_settled for tenant in tenants)
+        self._backlog_s = _CAUTION * waiting * fmean(self._placing_s or [0.0])
         for _ in range(cores + cores // 8 + 1 - sum(tenant.running for tenant in tenants)):
             if first := next((tenant for tenant in tenants if not tenant.jobs), None):
                 slice_s = self._first_slices_s[first.deployment.name]
@@ -94,17 +102,18 @@ class _Schedule:
                 self._submit(worst, self._slice_s, overrun)
 
     def _wants_a_slice(self, tenant: Tenant) -> bool:
-        in_time = tenant.best is None or self._left_s() > 2 * _LAST_PLACING_S
+        in_time = tenant.best is None or self._left_s() > 2 * _LAST_PLACING_S + self._backlog_s
         return self._solver == "default" and in_time and tenant.urgency() > 0
 
     def _submit(self, tenant: Tenant, slice_s: float, overrun: bool) -> None:
         # Every other slice starts afresh, in case the best split is in a poor neighbourhood.
         previous = tenant.best.split if tenant.best and tenant.jobs % 2 else None
         deadline_s = math.inf if overrun and not tenant.best else self._deadline_s - _LAST_PLACING_S
-        seed = self._seed + tenant.jobs
-        self._workers.submit(
-            Job(tenant.deployment, tenant.limits, self._solver, previous, seed, slice_s, deadline_s)
+        to_beat, seed = tenant.best.cost if tenant.best else None, self._seed + tenant.jobs
+        job = Job(
+            tenant.deployment, tenant.limits, self._solver, previous, to_beat, seed, slice_s, deadline_s
         )
+        self._workers.submit(job)
         tenant.jobs += 1
         tenant.running += 1
 
@@ -114,10 +123,12 @@ class _Schedule:
             if tenant.awaits_first_split:
                 return False
             if candidate := tenant.candidate:
+                started_s = time.monotonic()
                 if refusal := self._place(tenant, candidate):
                     final = any(reason.proven for reason in refusal.reasons)
                     others = () if final else self._other_limits(tenant)
                     tenant.give_up_limits(refusal, len(candidate.split.segments), others)
+                self._placing_s.append(time.monotonic() - started_s)
                 return True
             if tenant.unsplit and not tenant.running and not self._wants_a_slice(tenant):
                 tenant.give_up_limits(tenant.unsplit, 0, self._other_limits(tenant))

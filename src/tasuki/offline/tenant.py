@@ -33,7 +33,6 @@ class Tenant:
     candidate: Compiled | None = None
     unsplit: Refusal | None = None
     refusals: dict[Limits, Refusal] = field(default_factory=dict)
-    lower_bound_bytes: int = 0
     jobs: int = 0
     running: int = 0
     fruitless: int = 0
@@ -60,9 +59,7 @@ class Tenant:
         self.fruitless += 1
         if isinstance(done.result, Refusal):
             self.unsplit = None if self.best else done.result
-            return
-        self.lower_bound_bytes = max(self.lower_bound_bytes, done.result.split.lower_bound_bytes)
-        if self.best is None or done.result.cost < self.best.cost:
+        elif done.result and (self.best is None or done.result.cost < self.best.cost):
             self.candidate, self.unsplit = done.result, None
 
     def urgency(self) -> float:
@@ -70,7 +67,7 @@ class Tenant:
         if self.best is None:
             hopeless = self.unsplit is None or any(reason.proven for reason in self.unsplit.reasons)
             return 0.0 if hopeless or self.fruitless + self.running >= _RETRIES else math.inf
-        gap_bytes = self.best.split.carried_bytes - self.lower_bound_bytes
+        gap_bytes = self.best.split.carried_bytes - self.best.split.lower_bound_bytes
         if gap_bytes <= 0 or self.fruitless + self.running >= _PATIENCE:
             return 0.0
         gain = self.best.split.carried_bytes + gap_bytes
@@ -84,7 +81,7 @@ class Tenant:
             fewer = limits.model == self.limits.model and (limits.max_segments or segments) < segments
             if limits not in self.refusals and (fewer or limits.model not in models):
                 self.limits = limits
-                self.jobs = self.fruitless = self.lower_bound_bytes = 0
+                self.jobs = self.fruitless = 0
                 return
 
     def refusal(self) -> Refusal:

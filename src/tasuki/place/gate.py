@@ -5,7 +5,16 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from tasuki.fabric import Fabric, Reason, StageUse, layout_faults, overuse, stage_use, sum_stage_use
+from tasuki.fabric import (
+    Fabric,
+    Reason,
+    StageUse,
+    SwitchModel,
+    layout_faults,
+    overuse,
+    stage_use,
+    sum_stage_use,
+)
 from tasuki.place.model import TOLERANCE_MBPS, Chain, Copy, Occupancy, Placed, Placement, Route
 
 _Link = tuple[str, str]
@@ -88,12 +97,6 @@ def _stage_faults(
     old = _copies_by_switch(serving)
     for switch, copies in _copies_by_switch((chain, placement)).items():
         model = fabric.switches[switch].model
-        limits = (
-            model.tables_per_stage,
-            model.sram_blocks_per_stage,
-            model.tcam_blocks_per_stage,
-            model.registers_per_stage,
-        )
         if any(
             name in old[switch] and old[switch][name][0].layout != copy.layout
             for name, (copy, _) in copies.items()
@@ -105,10 +108,19 @@ def _stage_faults(
             staying = [use for name, (_, use) in old[switch].items() if name not in evicted]
             # Another deployment that replaces copies in turn is counted twice, which is no fault of this one.
             there = sum_stage_use([occupancy.stages.get(switch, ()), *staying])
-            capped = tuple(StageUse(*map(min, stage, limits)) for stage in there)
+            capped = tuple(_capped(stage, model) for stage in there)
             if faults := overuse(model, sum_stage_use([capped, *(use for _, use in loaded)])):
                 yield Reason("stages", f"On {switch}, {'; '.join(faults)}.", subjects=(switch,))
                 break
+
+
+def _capped(use: StageUse, model: SwitchModel) -> StageUse:
+    return StageUse(
+        min(use.tables, model.tables_per_stage),
+        min(use.sram_blocks, model.sram_blocks_per_stage),
+        min(use.tcam_blocks, model.tcam_blocks_per_stage),
+        min(use.arrays, model.registers_per_stage),
+    )
 
 
 def transition_faults(chain: Chain, placement: Placement, serving: Placed | None) -> Iterator[Reason]:
