@@ -14,7 +14,7 @@ if TYPE_CHECKING:
     from tasuki.offline import Plan
 
 DEFAULT_TIME_LIMIT_S = 30.0
-START_AND_EXIT_S = 0.9
+START_AND_EXIT_S = 1.3
 """What the interpreter takes before this command's clock starts, and to print and exit."""
 
 WRITING_S_PER_DEPLOYMENT = 0.006

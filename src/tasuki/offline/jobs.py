@@ -1,16 +1,8 @@
-"""Slices of search, each on one program, and the processes that run them."""
+"""One slice of search on one program. It runs in a worker process."""
 
-import math
-import multiprocessing
-import os
-import queue
-import signal
 import time
-from collections.abc import Iterator
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
-from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
 
 from tasuki.errors import TasukiError, UnsupportedError
@@ -18,8 +10,6 @@ from tasuki.fabric import Reason, Refusal, parse_document
 from tasuki.offline.workload import Deployment, naming
 from tasuki.p4 import Entries, Program, load_entries, load_program
 from tasuki.split import Limits, Solver, Split, segment_entries, split
-
-_CPU_QUOTA = Path("/sys/fs/cgroup/cpu.max")
 
 Cost = tuple[int, int]
 """Carried bytes, and then segments."""
@@ -65,46 +55,7 @@ class Done:
     took_s: float
 
 
-class Workers:
-    """Forked, so they start at once with everything imported. Leaving the block ends them, busy or not."""
-
-    def __init__(self, cores: int) -> None:
-        context = multiprocessing.get_context("fork")
-        self.cores = cores
-        self._done: queue.SimpleQueue[Done | BaseException] = queue.SimpleQueue()
-        self._started = context.Value("i", 0)
-        self._pool = context.Pool(cores, _start_worker, (self._started,))
-
-    def __enter__(self) -> "Workers":
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self._pool.terminate()
-
-    def submit(self, job: Job) -> None:
-        self._pool.apply_async(_run, (job,), callback=self._done.put, error_callback=self._done.put)
-
-    def collect(self, timeout_s: float) -> Iterator[Done]:
-        """The jobs that have finished. It waits only for the first."""
-        with suppress(queue.Empty):
-            done = self._done.get(timeout=timeout_s)
-            while not isinstance(done, BaseException):
-                yield done
-                done = self._done.get_nowait()
-            raise done
-
-    def lost_a_job(self) -> bool:
-        """The pool replaces a worker that dies, and says nothing of the job that it had."""
-        return bool(self._started.value > self.cores)
-
-
-def _start_worker(started: "Synchronized[int]") -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    with started.get_lock():
-        started.value += 1
-
-
-def _run(job: Job) -> Done:
+def run_job(job: Job) -> Done:
     started_s = time.monotonic()
     try:
         with naming(job.deployment.file):
@@ -146,13 +97,3 @@ def _load(program_source: Path | bytes, entries_source: Path | bytes | None) -> 
 
 def _read(source: Path | bytes) -> bytes:
     return source.read_bytes() if isinstance(source, Path) else source
-
-
-def available_cores() -> int:
-    """A container may be given fewer cores' worth of time than it can see."""
-    cores = len(os.sched_getaffinity(0))
-    try:
-        quota, period = _CPU_QUOTA.read_text().split()
-        return min(cores, math.ceil(int(quota) / int(period)))
-    except (OSError, ValueError):
-        return cores

@@ -13,12 +13,12 @@ from operator import itemgetter
 from pathlib import Path
 from statistics import fmean
 
-from tasuki.errors import UnavailableError
 from tasuki.fabric import TAG_BYTES, Refusal
 from tasuki.forwarding import Register
-from tasuki.offline.jobs import Compiled, Job, Workers, available_cores
+from tasuki.offline.jobs import Compiled, Job
 from tasuki.offline.plan import Plan, PlannedDeployment
 from tasuki.offline.tenant import Tenant
+from tasuki.offline.workers import Workers, available_cores
 from tasuki.offline.workload import Deployment, Workload
 from tasuki.place import Bookings, Chain, ChainSegment, Network, Occupancy, gate, place, split_limits
 from tasuki.split import Limits, Solver
@@ -76,8 +76,6 @@ class _Schedule:
     def run(self, *, overrun: bool) -> Plan:
         tenants = self._tenants.values()
         while self._left_s() > 0 or (overrun and not all(tenant.is_settled for tenant in tenants)):
-            if self._left_s() < 0 and self._workers.lost_a_job():
-                raise UnavailableError("A process that was splitting died, perhaps for lack of memory.")
             self._dispatch(overrun=overrun)
             placing = self._place_first() or self._place_again()
             if not placing and not any(tenant.running for tenant in tenants):
@@ -87,12 +85,11 @@ class _Schedule:
         return self._plan()
 
     def _dispatch(self, *, overrun: bool) -> None:
-        """Keeps a few jobs queued beyond the cores, so that none idles while this process is placing."""
-        tenants, cores = self._tenants.values(), self._workers.cores
+        tenants = self._tenants.values()
         # If this process may not get through first placements in time, the workers leave it the machine.
         waiting = sum(not tenant.is_settled for tenant in tenants)
         self._backlog_s = _CAUTION * waiting * fmean(self._placing_s or [0.0])
-        for _ in range(cores + cores // 8 + 1 - sum(tenant.running for tenant in tenants)):
+        for _ in range(self._workers.idle):
             if first := next((tenant for tenant in tenants if not tenant.jobs), None):
                 slice_s = self._first_slices_s[first.deployment.name]
                 self._submit(

@@ -1,0 +1,103 @@
+"""Processes that run jobs, and that can be ended at any moment.
+
+The standard pools cannot: one waits for its jobs, and the other can deadlock if it is terminated while
+a worker is writing to the queue that they share. Here each worker has a pipe of its own.
+"""
+
+import math
+import multiprocessing
+import os
+import signal
+from collections.abc import Iterator
+from contextlib import suppress
+from multiprocessing.connection import Connection, wait
+from multiprocessing.process import BaseProcess
+from pathlib import Path
+
+from tasuki.errors import TasukiError
+from tasuki.fabric import Reason, Refusal
+from tasuki.offline.jobs import Done, Job, run_job
+
+_CPU_QUOTA = Path("/sys/fs/cgroup/cpu.max")
+_DIED = Refusal(
+    (Reason("internal_error", "The process that was splitting died, perhaps for lack of memory."),)
+)
+
+
+def available_cores() -> int:
+    """A container may be given fewer cores' worth of time than it can see."""
+    cores = len(os.sched_getaffinity(0))
+    try:
+        quota, period = _CPU_QUOTA.read_text().split()
+        return min(cores, math.ceil(int(quota) / int(period)))
+    except (OSError, ValueError):
+        return cores
+
+
+class Workers:
+    """They are forked as they are needed, so they start at once with everything imported."""
+
+    def __init__(self, cores: int) -> None:
+        self.cores = cores
+        self._processes: dict[Connection, BaseProcess] = {}
+        self._jobs: dict[Connection, Job] = {}
+
+    def __enter__(self) -> "Workers":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for process in self._processes.values():
+            process.kill()
+        for pipe in list(self._processes):
+            self._bury(pipe)
+
+    @property
+    def idle(self) -> int:
+        return self.cores - len(self._jobs)
+
+    def submit(self, job: Job) -> None:
+        pipe = next((pipe for pipe in self._processes if pipe not in self._jobs), None) or self._start()
+        self._jobs[pipe] = job
+        with suppress(ConnectionError):  # Collecting finds that it has died.
+            pipe.send(job)
+
+    def collect(self, timeout_s: float) -> Iterator[Done]:
+        """The jobs that have finished. It waits only for the first."""
+        ready = wait(self._jobs, timeout_s)
+        for pipe in [pipe for pipe in self._jobs if pipe in ready]:
+            job = self._jobs.pop(pipe)
+            try:
+                outcome = pipe.recv()
+            except (EOFError, OSError):
+                self._bury(pipe)
+                outcome = _DIED, 0.0
+            if isinstance(outcome, TasukiError):
+                raise outcome
+            yield Done(job, *outcome)
+
+    def _start(self) -> Connection:
+        context = multiprocessing.get_context("fork")
+        ours, theirs = context.Pipe()
+        process = context.Process(target=_serve, args=(theirs, [ours, *self._processes]), daemon=True)
+        process.start()
+        theirs.close()
+        self._processes[ours] = process
+        return ours
+
+    def _bury(self, pipe: Connection) -> None:
+        pipe.close()
+        self._processes.pop(pipe).join()
+
+
+def _serve(pipe: Connection, inherited: list[Connection]) -> None:
+    """Ends when its parent does, which it can see only once it has closed the parent's ends."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    for other in inherited:
+        other.close()
+    with suppress(EOFError, ConnectionError):
+        while True:
+            try:
+                done = run_job(pipe.recv())
+                pipe.send((done.result, done.took_s))
+            except TasukiError as error:
+                pipe.send(error)
