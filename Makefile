@@ -51,8 +51,9 @@ sanitize: install
 		ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc PYTHONPATH=$(SANITIZED) TASUKI_FUZZ=$(FUZZ) \
 		$(BIN)/pytest --capture=sys --numprocesses auto --maxprocesses 4 tests/emulator/engine
 
+# With STAY=1 the fabric stays up afterwards.
 demo: install
-	$(BIN)/tasuki demo
+	$(BIN)/tasuki demo $(if $(filter-out 0,$(STAY)),--stay)
 
 # Pins whatever pyproject.toml has gained, and keeps the other pins.
 lock: .venv/dependencies

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from tasuki.cli import cluster, place, remote, traffic
+from tasuki.cli import cluster, demo, place, remote, traffic
 from tasuki.cli.exits import ExitCode
 from tasuki.errors import TasukiError
 
@@ -16,6 +16,7 @@ app = typer.Typer(
 )
 app.add_typer(remote.app)
 app.add_typer(place.app)
+app.add_typer(demo.app)
 app.add_typer(cluster.app)
 app.add_typer(traffic.app)
 app.add_typer(cluster.node_app, name="node", rich_help_panel=cluster.PANEL)

@@ -1,0 +1,54 @@
+"""The demo runs as a user runs it."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import httpx
+
+
+def processes_that_name(text):
+    found = []
+    for file in Path("/proc").glob("[0-9]*/environ"):
+        try:
+            found += [file.parent.name] if text.encode() in file.read_bytes() else []
+        except OSError:
+            continue
+    return found
+
+
+def test_the_demo_loses_nothing_stays_up_and_leaves_nothing_behind(tmp_path):
+    command = [sys.executable, "-m", "tasuki", "demo", "--stay", "--pause", "0.3"]
+    environment = {**os.environ, "TMPDIR": str(tmp_path), "PYTHONUNBUFFERED": "1", "COLUMNS": "120"}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as demo:
+        try:
+            shown = ""
+            while "status --state" not in shown and (line := demo.stdout.readline()):
+                shown += line
+            url, token = re.findall(r"(http://\S+)/#token=(\S+)", shown)[-1]
+            answer = httpx.get(
+                f"{url}/v1/deployments", headers={"Authorization": f"Bearer {token}"}, trust_env=False
+            )
+        finally:
+            demo.send_signal(signal.SIGTERM)
+    assert demo.returncode == 0, shown
+    assert {d["name"]: d["live_version"] for d in answer.json()} == {
+        "balancer": 2,
+        "firewall": 2,
+        "telemetry": 1,
+    }
+    assert "Switches reprogrammed: none" in shown
+    assert "No packet was lost" in shown
+    assert not list(tmp_path.glob("tasuki-demo-*"))
+    assert not [pid for pid in processes_that_name(str(tmp_path)) if not is_resource_tracker(pid)]
+
+
+def is_resource_tracker(pid):
+    """multiprocessing's own, which ends by itself a moment after its parent."""
+    try:
+        return (command := Path(f"/proc/{pid}/cmdline").read_bytes()) == b"" or b"resource_tracker" in command
+    except OSError:
+        return True
