@@ -16,7 +16,7 @@ from tasuki.fabric.packing import free_room, least_stages
 from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.problem import Solution, Value
 
-_WORKERS = 8
+_WORKERS = 4
 
 _Bit = cp_model.IntVar
 
@@ -31,6 +31,8 @@ def solve_exactly(
         solver = cp_model.CpSolver()
         solver.parameters.max_time_in_seconds = left_s
         solver.parameters.num_workers = _WORKERS
+        # Annealing has done this part's job, and OR-Tools 9.15 once aborted the process with it on.
+        solver.parameters.use_lns = False
         solver.parameters.random_seed = seed % 2**31
         if len(best.segments) <= segments:
             model.must_beat(best)

@@ -21,8 +21,8 @@ NO_CUT = (-1,)
 TOTAL_RANK_BITS = 20
 """Below the rank proper comes the sum of all cuts, to break ties."""
 
-SEGMENT_RANK = 12
-"""A segment costs every packet a hop, and the fabric two switches. One more must save two bytes."""
+SEGMENT_RANK = 7
+"""A segment costs every packet a hop, and the fabric two switches. One more must save a byte."""
 CHANGE_RANK = 3
 STATEFUL_CHANGE_RANK = 7
 _CREEP_RANK_PER_BYTE = 16

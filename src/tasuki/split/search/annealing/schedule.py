@@ -27,7 +27,7 @@ _WINDOW_WIDTHS = (0, 1, 2, 3, 5)
 _MOVES_PER_STRETCH = 8000
 _LEAST_STRETCHES = 6
 _PATIENCE_RUNS = 8
-_THRIFTS = (1.0, 1.0, 0.5, 0.5, 2.0, 2.0)
+_THRIFTS = (1.0, 0.3, 0.5, 1.0, 2.0, 0.3)
 
 
 @dataclass(frozen=True, slots=True)
