@@ -20,10 +20,7 @@ def carried_values(
         if isinstance(node, Unit) and node.number in to_come:
             for point in points:
                 readers[point].append(node.table.name)
-    values = [
-        CarriedValue(str(r.field), r.bits, (), ("the parser",), None if r.tests else r.field)
-        for r in layout.restored
-    ]
+    values = [CarriedValue(str(field), bits, (), ("the parser",), field) for field, bits in layout.restored]
     received = received_fields(layout, abstraction.flow.program)
     for coding in (value.coding for value in layout.values if value.coding.bits):
         term = coding.term

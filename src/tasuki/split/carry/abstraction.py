@@ -64,7 +64,7 @@ class _Builder:
         codings = self.points.codings.values()
         known = known_slots(self._flow, codings) if "park" in self._passes else []
         slots = [*dead_slots(self._flow, self.points.reused, {}, self.points.ahead), *known]
-        restored_bits = sum(restored.bits for restored in self._flow.parser_facts.restored)
+        restored_bits = sum(map(self._flow.program.bits, self._flow.parser_facts.restored))
         parkable = {c.term for c in codings if any(slot.suits(c) for slot in slots)}
         overhead = [restored_bits + bool(known) - free_bits(slots)]
         if slots and sum(c.bits for c in codings if c.term not in parkable) > _NEGLIGIBLE_BITS:

@@ -76,7 +76,8 @@ class _Cutter:
 
     def _layout(self, values: Sequence[Coding], k: int) -> Layout:
         """The shortest, and of equals the simplest."""
-        restored, points = self._flow.parser_facts.restored, self._abstraction.points
+        flow, points = self._flow, self._abstraction.points
+        restored = tuple((field, flow.program.bits(field)) for field in flow.parser_facts.restored)
         nodes = (self._abstraction.nodes[i] for i, first in self._first_segment.items() if first < k)
         done = sum(1 << node.number for node in nodes if isinstance(node, Unit))
         ahead = {name: fact for name, fact in points.ahead.items() if not fact.origins & ~done}

@@ -5,10 +5,10 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from tasuki import p4
 from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.slots import Slot
 from tasuki.split.dataflow import Term, Use, in_order
-from tasuki.split.parsing import Restored
 
 WORD_BITS = 32
 
@@ -42,7 +42,7 @@ class Placed:
 class Layout:
     """The carried header has the `restored` fields, a bit for each of `flags`, and then words."""
 
-    restored: tuple[Restored, ...] = ()
+    restored: tuple[tuple[p4.Field, int], ...] = ()
     values: tuple[Placed, ...] = ()
     word_bits: int = 0
 
@@ -72,7 +72,7 @@ class Layout:
 
     @property
     def bits(self) -> int:
-        return sum(restored.bits for restored in self.restored) + len(self.flags) + self.word_bits
+        return sum(bits for _, bits in self.restored) + len(self.flags) + self.word_bits
 
     @property
     def bytes(self) -> int:
@@ -87,7 +87,7 @@ class Layout:
 def lay_out(
     values: Sequence[Coding],
     slots: Sequence[Slot],
-    restored: tuple[Restored, ...],
+    restored: tuple[tuple[p4.Field, int], ...],
     may_choose_by: Callable[[Term], bool],
 ) -> Layout:
     """Parks what it can, the values that have the least choice first, and packs the rest."""

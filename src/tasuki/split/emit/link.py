@@ -18,7 +18,7 @@ _OUTGOING, _OUTGOING_AHEAD = CARRIED_HEADER_PREFIX, f"{PREFIX}ahead_"
 
 def _headers(layout: Layout, program: p4.Program, name: str, ahead_prefix: str) -> list[p4.Header]:
     """What goes in front of the frame."""
-    widths = {r.field.name: r.bits for r in layout.restored} | dict.fromkeys(layout.flags, 1)
+    widths = {field.name: bits for field, bits in layout.restored} | dict.fromkeys(layout.flags, 1)
     spare_bits = 8 * layout.bytes - sum(widths.values())
     for word, first in enumerate(range(0, spare_bits, WORD_BITS)):
         widths[f"word_{word}"] = min(WORD_BITS, spare_bits - first)
@@ -79,8 +79,7 @@ class Receiver:
             following = states[-1].name
         for header in self.headers[:1]:
             restored = (
-                p4.Assign(r.field, r.received(p4.Field(_INCOMING, r.field.name)))
-                for r in self._layout.restored
+                p4.Assign(field, p4.Field(_INCOMING, field.name)) for field, _ in self._layout.restored
             )
             states.append(p4.ParserState(header.name, (*extract(header), *restored), default=following))
         return states[::-1]
@@ -125,17 +124,17 @@ class Receiver:
 class Sender:
     def __init__(self, layout: Layout, program: p4.Program, values: Values, scratch: Scratch) -> None:
         self._layout, self._program, self._values, self._scratch = layout, program, values, scratch
-        self._kept = {r: scratch.field(r.field.name, r.bits) for r in layout.restored}
+        self._kept = {field: scratch.field(field.name, bits) for field, bits in layout.restored}
         self.headers = _headers(layout, program, _OUTGOING, _OUTGOING_AHEAD)
 
     def first_steps(self) -> list[p4.Statement]:
         """Keeps what steers the parser, before the parser can change it."""
-        return [p4.Assign(kept, restored.sent()) for restored, kept in self._kept.items()]
+        return [p4.Assign(kept, field) for field, kept in self._kept.items()]
 
     def pack(self) -> list[Item]:
         """Everything is read before any slot is written."""
         items: list[Item] = [p4.SetValid(header.name) for header in self.headers[:1]]
-        items += (p4.Assign(p4.Field(_OUTGOING, r.field.name), kept) for r, kept in self._kept.items())
+        items += (p4.Assign(p4.Field(_OUTGOING, field.name), kept) for field, kept in self._kept.items())
         items += (p4.Assign(p4.Field(_OUTGOING, name), fact) for name, fact in self._flags().items())
         for number, header in enumerate(self.headers[1:]):
             items.append(When(p4.Field(_OUTGOING, f"ahead_{number}"), (p4.SetValid(header.name),)))

@@ -2,7 +2,6 @@
 
 from tasuki.split.parsing.facts import ARRIVAL_TIME, CHECKSUM_ERROR, PARSER_ERROR, ParserFacts, parser_facts
 from tasuki.split.parsing.lengths import GROWN_BYTES, noting_lengths, varbit_bits
-from tasuki.split.parsing.restored import Restored
 from tasuki.split.parsing.stacks import without_stacks
 from tasuki.split.parsing.steps import PREFIX, checksum_fields, step_reads, step_writes
 from tasuki.split.parsing.wire import WireFormat, wire_format
@@ -14,7 +13,6 @@ __all__ = [
     "PARSER_ERROR",
     "PREFIX",
     "ParserFacts",
-    "Restored",
     "WireFormat",
     "checksum_fields",
     "noting_lengths",

@@ -4,7 +4,6 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki import p4
-from tasuki.split.parsing.restored import Restored, by_its_tests
 from tasuki.split.parsing.steps import checksum_fields, following, step_expressions, step_reads, step_writes
 from tasuki.split.parsing.wire import WireFormat
 
@@ -34,42 +33,39 @@ class ParserFacts:
     """`contexts` says what holds of a packet that has a header. `peeked` are the fields that a lookahead
     may see before they are extracted.
 
-    `first_only` are the fields that only the first segment's parser gets right: those that differ from
-    switch to switch and are not `restored` whole, and what the parser makes of them.
+    `restored` are the fields that differ from switch to switch and steer the parser, so that every cut
+    must carry them. `first_only` are those that differ and do not, with what the parser makes of them.
     """
 
     contexts: Mapping[str, Context]
     read: frozenset[p4.Field]
     peeked: frozenset[p4.Field]
     written: frozenset[p4.Field]
-    restored: tuple[Restored, ...]
+    restored: tuple[p4.Field, ...]
     first_only: frozenset[p4.Field]
 
 
 def parser_facts(program: p4.Program, wire: WireFormat) -> ParserFacts:
     program = replace(program, headers=wire.headers)
-    states = list(wire.parser.states.values())
+    states = wire.parser.states.values()
+    steering = {key for state in states for key in state.keys if isinstance(key, p4.Field)}
     flows = [(step_reads(s, program), step_writes(s, program)) for state in states for s in state.steps]
-    keys = {key for state in states for key in state.keys if isinstance(key, p4.Field)}
-    checked = {field for reads, writes in flows if not writes for field in reads}
-    read = frozenset(keys.union(*(reads for reads, _ in flows)))
-    written = frozenset(field for _, writes in flows for field in writes)
+    steering.update(*(reads for reads, writes in flows if not writes))
     error = set(filter(None, [program.intrinsic(CHECKSUM_ERROR)]))
-    flows += [
+    checks = [
         (checksum_fields(checksum, program), error) for checksum in program.checksums if checksum.verify
     ]
-    restored, first_only = [], set[p4.Field]()
+    restored, first_only = [], set()
     for field in filter(None, [p4.INGRESS_PORT, program.intrinsic(ARRIVAL_TIME)]):
-        derived = set[p4.Field]()
-        while more := {f for reads, writes in flows if reads & {field, *derived} for f in writes} - derived:
+        derived = {field}
+        while more := {f for reads, writes in flows + checks if reads & derived for f in writes} - derived:
             derived |= more
-        in_headers = any(not program.headers[f.header].metadata for f in derived)
-        if in_headers or field in checked or derived & (keys | checked) or field in keys & written:
-            restored.append(Restored(field, program.bits(field)))
-            continue
-        restored += [by_its_tests(field, program.bits(field), states)] * (field in keys)
-        if field not in keys or restored[-1].tests:
-            first_only |= {field, *derived}
+        if derived & steering or any(not program.headers[f.header].metadata for f in derived):
+            restored.append(field)
+        else:
+            first_only |= derived
+    read = frozenset(steering.union(*(reads for reads, _ in flows)))
+    written = frozenset(field for _, writes in flows for field in writes)
     return ParserFacts(_contexts(wire), read, _peeked(wire), written, tuple(restored), frozenset(first_only))
 
 
