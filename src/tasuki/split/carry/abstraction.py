@@ -133,6 +133,7 @@ class _Builder:
             yield search.Unit(
                 name,
                 *table_blocks(node.table, program),
+                staged=not node.is_glue,
                 arrays=tuple(array_need(program.arrays[array]) for array in node.arrays),
                 after=tuple(after.items()),
                 follows=tuple(range(i)) if node.truncates else (),
@@ -175,12 +176,12 @@ class _Builder:
                 yield search.Value(f"room for {field}", bits, (), deciders, classes=_WITH_SLOTS)
         for point, coding in self.points.codings.items():
             whole = coding.codes or ("narrow" not in self._passes)
-            slices = {tuple(wanted[point]): coding.bits} if whole else _slices(wanted[point])
+            slices = {tuple(wanted[point]): max(1, coding.bits)} if whole else _slices(wanted[point])
             writers = (self.writer[point],) if point in self.writer else ()
             name = point.description
             classes = _WITH_SLOTS if point in parkable else search.EVERY_CLASS
             for readers, bits in slices.items():
-                if readers and bits:
+                if readers:
                     units = tuple(reader for reader in readers if reader != at_end)
                     yield search.Value(name, bits, writers, units, at_end in readers, classes=classes)
 

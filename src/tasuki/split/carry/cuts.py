@@ -49,6 +49,7 @@ class _Cutter:
             wanted = [use for unit in units for use in unit.uses]
             wanted += (outgoing or self._flow.departure).uses()
             uses = Demand(wanted, earlier.__contains__).uses
+            _check_sources((uses.keys() - earlier) & self._abstraction.writer.keys(), units)
             for term, use in uses.items():
                 if term.source:
                     self._still_read[term.source] |= use.bits
@@ -83,14 +84,27 @@ class _Cutter:
         ahead = {name: fact for name, fact in points.ahead.items() if not fact.origins & ~done}
 
         def may_choose_by(fact: Term) -> bool:
-            return self._overlay and fact.portable and not fact.origins & ~done
+            return self._overlay and fact.portable and not fact.origins & ~done and self._is_yielded(fact)
 
         options = [[], *self._slot_options(values, ahead)]
         layouts = [lay_out(values, slots, restored, may_choose_by) for slots in options]
         return min(layouts, key=lambda layout: layout.bytes)
+
+    def _is_yielded(self, fact: Term) -> bool:
+        """Tables compute only the bits that the program itself reads, and a fact may be about others."""
+        results = (use for use in Demand([Use(fact)]).uses.values() if use.term.kind == "result")
+        return all(not bits & ~self._abstraction.points.demand.bits(term) for term, bits, _ in results)
 
     def _slot_options(self, values: Collection[Coding], ahead: Mapping[str, Term]) -> list[list[Slot]]:
         flow, fields = self._flow, self._abstraction.points.overwritable
         known = known_slots(flow, values) if "park" in self._abstraction.passes else []
         dead = [dead_slots(flow, fields, self._still_read, some) for some in ([{}, ahead] if ahead else [{}])]
         return [slots + more for slots in dead for more in ([[], known] if known else [[]]) if slots + more]
+
+
+def _check_sources(needed_here: Collection[Term], units: Sequence[Unit]) -> None:
+    """A result that nothing yields would read as 0, and mangle packets without a word."""
+    yielded = {result for unit in units for result in unit.results}
+    for term in needed_here:
+        if term.kind == "result" and term not in yielded:
+            raise RuntimeError(f"the search put {term.site} after a segment that needs its {term.label}")

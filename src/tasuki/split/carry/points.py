@@ -27,6 +27,7 @@ class Points:
     The parsed value of a field in `reused` is a point too: while it is needed, nothing can park there.
     """
 
+    demand: Demand
     codings: dict[Term, Coding]
     inputs: dict[Term, frozenset[Term]]
     overwritable: list[p4.Field]
@@ -65,7 +66,7 @@ def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
             chosen = "hoist" in passes and term.kind in ("+", "^") and gain_bits >= _LEAST_HOIST_GAIN_BITS
         if chosen:
             codings[term], share[term], inputs[term] = coding, coding.bits, frozenset({term})
-    return Points(codings, inputs, overwritable, reused, ahead)
+    return Points(demand, codings, inputs, overwritable, reused, ahead)
 
 
 def _is_reused(field: p4.Field, flow: Dataflow, ahead: Collection[str]) -> bool:

@@ -15,6 +15,7 @@ Changes = MutableMapping[p4.Field, Term]
 EXITED = p4.Field("$control", "exited")
 _TEST = p4.Field("$control", "test")
 _LEAST_INDEX_GAIN_BITS = 4
+_LARGEST_INLINE_SIZE = 48
 
 
 @dataclass(slots=True)
@@ -120,6 +121,7 @@ class ActionRun(Fields):
         self._results, self._ledger, self._arguments = results, ledger, arguments
         self._writes: Counter[p4.Field] = Counter()
         self._settled: dict[Term, Term] = {}
+        self._sizes: dict[Term, int] = {}
         self.changes: Changes = {}
         self.steps: list[Step] = []
         self.written: set[Term] = set()
@@ -186,15 +188,23 @@ class ActionRun(Fields):
 
     def _settle(self, target: p4.Field, value: Term) -> Term:
         """An equal term that can be computed outside the table, because a step stores what cannot."""
-        if value.portable:
+        if value.portable and self._inline_size(value) <= _LARGEST_INLINE_SIZE:
             return value
-        if value.kind == "|" and value.operands[0].portable:  # a write to a slice of the field
+        if value.kind == "|" and value.operands[0].portable and not value.portable:  # a write to a slice
             return self.terms.apply("|", value.operands[0], self._settle(target, value.operands[1]))
         if value not in self._settled:
             result = self._result(target, value.ones)
             self.steps.append(Step(p4.Assign(target, p4.Const(0)), (value,), result))
             self._settled[value] = self.terms.mask(result, value.ones)
         return self._settled[value]
+
+    def _inline_size(self, term: Term) -> int:
+        """No glue runs inside a table, so a step must spell out whatever is made of the table's results."""
+        if not term.origins >> self._results.unit:
+            return 1
+        if term not in self._sizes:
+            self._sizes[term] = 1 + max(1, len(term.values)) * sum(map(self._inline_size, term.operands))
+        return self._sizes[term]
 
     def _hash(self, statement: p4.Hash) -> None:
         base, size = self._value(statement.base), self._value(statement.size)
@@ -252,11 +262,12 @@ class ActionRun(Fields):
             arms.append((own, tuple(self.steps)))
         self.changes, self.steps, self._settled = changes, steps, settled
         (then, then_steps), (otherwise, otherwise_steps) = arms
-        for target in {**then, **otherwise}:
-            old = self.read(target)
-            changes[target] = self.terms.select(fact, then.get(target, old), otherwise.get(target, old))
         if then_steps or otherwise_steps:
             steps.append(Step(statement, (fact,), then=then_steps, otherwise=otherwise_steps))
+        for target in {**then, **otherwise}:
+            old = self.read(target)
+            chosen = self.terms.select(fact, then.get(target, old), otherwise.get(target, old))
+            changes[target] = self._settle(target, chosen)
 
     def _truncate(self, length: Term) -> None:
         number = str(len(self._ledger.truncated))

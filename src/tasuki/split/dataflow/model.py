@@ -98,6 +98,20 @@ class Unit:
         return bool(self.results) and not (varies or self.arrays or self.table.direct_meter)
 
     @property
+    def is_glue(self) -> bool:
+        """Whether it takes no stage. It is a unit all the same, since entries may set its default action."""
+        if self.table.keys or not all(isinstance(step.statement, p4.Assign) for step in self.steps()):
+            return False
+        pending = [operand for step in self.steps() for operand in step.operands]
+        while pending:
+            term = pending.pop()
+            if term.operands and (not term.portable or term.origins >> self.number):
+                if term.kind != "among" and term.kind not in p4.GLUE_OPERATORS:
+                    return False
+                pending += term.operands
+        return True
+
+    @property
     def truncates(self) -> bool:
         return any(isinstance(step.statement, p4.Truncate) for step in self.steps())
 

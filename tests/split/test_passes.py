@@ -1,0 +1,164 @@
+"""Each pass on the smallest program that shows it: a writer, a cut, and a reader."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki import p4
+from tasuki.p4 import Assign, Case, Const, Extract, Field, Masked, Param, ParserState, op, valid
+from tasuki.split import ALL_PASSES, Split
+from tasuki.split.carry import abstract, parts_of
+from tasuki.split.dataflow import lower
+from tasuki.split.splitter import compile_segments
+from tests.support import samples
+from tests.support.chains import differences
+from tests.support.drawing import draw
+
+X, Y, FLAG = Field("m", "x"), Field("m", "y"), Field("m", "flag")
+KIND, ADDRESS, MARK = Field("outer", "kind"), Field("outer", "address"), Field("inner", "mark")
+
+
+def table(name, key, *bodies, then=None):
+    parameters = (p4.Parameter("a", 32), p4.Parameter("b", 32))
+    actions = tuple(p4.Action(f"do{i}", parameters, body) for i, body in enumerate(bodies))
+    return p4.Table(name, (p4.Key(str(key), key, "exact"),), actions, p4.Call("do0", (5, 6)), then)
+
+
+def reader(name, key, then=None):
+    return table(name, key, (Assign(p4.EGRESS_SPEC, op("&", Param(0), 3)),), then=then)
+
+
+def program(*nodes):
+    base = samples.program(nodes)
+    headers = [
+        base.headers[p4.STANDARD_METADATA],
+        samples.header("m", metadata=True, x=32, y=32, flag=1),
+        samples.header("outer", kind=32, address=32),
+        samples.header("inner", mark=32),
+        samples.header("added", value=32),
+    ]
+    start = ParserState("start", (Extract("outer"),), (KIND,), (Case((Masked(7, 2**32 - 1),), "inner"),))
+    parser = p4.Parser("start", {"start": start, "inner": ParserState("inner", (Extract("inner"),))})
+    named = {header.name: header for header in headers}
+    shown = ("outer", "inner", "added")
+    return replace(base, headers=named, parser=parser, deparser=shown, stacks={}, arrays={}, checksums=())
+
+
+def carried_bytes(source, passes, *, repeated=()):
+    """With the tables named `read...` after the cut, and all else as early as can be."""
+    abstraction = abstract(lower(source), passes)
+    units, later = abstraction.problem.units, set()
+    for i, unit in enumerate(units):
+        if unit.name.startswith("read") or any(earlier in later for earlier, _ in unit.after):
+            later.add(i)
+    again = {i for i, unit in enumerate(units) if unit.name in repeated and unit.repeatable}
+    segments = [sorted(set(range(len(units))) - later), sorted(later | again)]
+    split = Split(compile_segments(abstraction, parts_of(abstraction, segments)), 0, 0, "")
+    assert not differences(source, split, *draw(source, 1))
+    return split.segments[0].carried_bytes
+
+
+SET_X = (Assign(X, Param(0)),)
+CASES = {
+    "a copy of a header field is made again from the action's number": (
+        "recompute",
+        program(
+            table("write", KIND, (Assign(X, ADDRESS),), (Assign(X, MARK),), then="read"), reader("read", X)
+        ),
+        1,
+    ),
+    "only the bits that are read cross": (
+        "narrow",
+        program(
+            table("write", KIND, SET_X, then="read"),
+            table("read", KIND, (Assign(p4.EGRESS_SPEC, op("+", Param(0), op(">>", X, 24))),)),
+        ),
+        1,
+    ),
+    "a sum crosses in place of its inputs": (
+        "hoist",
+        program(
+            table("write", KIND, (*SET_X, Assign(Y, Param(1))), then="read"),
+            table("read", KIND, (Assign(ADDRESS, op("+", op("+", Param(0), X), Y)),)),
+        ),
+        4,
+    ),
+    "a value waits in bits that the parser has matched": (
+        "park",
+        program(
+            p4.Conditional("if", valid("inner"), "write", None),
+            table("write", ADDRESS, SET_X, then="read"),
+            reader("read", X),
+        ),
+        1,
+    ),
+    "a field's new value waits in the field": (
+        "park",
+        program(table("write", KIND, (Assign(ADDRESS, Param(0)),), then="read"), reader("read", KIND)),
+        0,
+    ),
+    "a header that the packet will leave with goes ahead": (
+        "ahead",
+        program(
+            table(
+                "write", KIND, (p4.SetValid("added"), Assign(Field("added", "value"), Param(0))), then="read"
+            ),
+            reader("read", KIND),
+        ),
+        1,
+    ),
+    "the values of two branches share their bits": (
+        "overlay",
+        program(
+            p4.Conditional("if", op("==", ADDRESS, 0), "write_x", "write_y"),
+            table("write_x", KIND, SET_X, then="read_x"),
+            table("write_y", KIND, (Assign(Y, Param(0)),), then="read_y"),
+            reader("read_x", X),
+            reader("read_y", Y),
+        ),
+        5,
+    ),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_pass_carries_less_than_is_carried_without_it(case):
+    name, source, expected_bytes = CASES[case]
+    assert carried_bytes(source, ALL_PASSES) == expected_bytes
+    assert carried_bytes(source, {name}) < carried_bytes(source, set())
+
+
+def test_a_repeated_table_carries_nothing_and_counts_each_packet_once():
+    counting = replace(table("write", KIND, SET_X, then="read"), direct_counter="hits")
+    source = program(counting, reader("read", X))
+    assert carried_bytes(source, ALL_PASSES, repeated=["write"]) == 0
+    assert carried_bytes(source, ALL_PASSES - {"repeat"}, repeated=["write"]) == 4
+
+
+def test_a_header_does_not_go_ahead_if_the_packet_may_lose_another():
+    adding = (p4.SetValid("added"), Assign(Field("added", "value"), Param(0)))
+    source = program(
+        table("write", KIND, adding, then="read"), table("read", KIND, (p4.SetInvalid("inner"),))
+    )
+    assert carried_bytes(source, ALL_PASSES) == 4
+
+
+def test_reusing_a_temporary_does_not_order_tables():
+    source = program(
+        table("first", KIND, SET_X, then="uses_first"),
+        reader("uses_first", X, then="second"),
+        table("second", KIND, SET_X, then="uses_second"),
+        table("uses_second", X, (Assign(MARK, Param(0)),)),
+    )
+
+    def waits(passes):
+        return {unit.name: unit.after for unit in abstract(lower(source), passes).problem.units}["second"]
+
+    assert not waits(ALL_PASSES)
+    assert waits(ALL_PASSES - {"rename"})
+
+
+def test_one_of_a_few_constants_crosses_as_its_index():
+    constants = [(Assign(X, Const(value)),) for value in (0x12345678, 0xFFFF0000, 0x0000FFFF)]
+    source = program(table("write", KIND, *constants, then="read"), reader("read", X))
+    assert carried_bytes(source, {"narrow"}) == 1
