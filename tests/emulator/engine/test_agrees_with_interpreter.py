@@ -9,8 +9,9 @@ from random import Random
 import pytest
 
 from tasuki import p4
-from tasuki.emulator.engine import Cells, Segment
+from tasuki.emulator.engine import Cells, NativeLoop, Segment
 from tasuki.fabric import CARRIED_HEADER_PREFIX
+from tasuki.forwarding.packets import Exit, PacketLoop, Rule, record
 from tasuki.split import Limits, Split, segment_entries, split
 from tasuki.workload import RMT
 from tests.support import samples
@@ -37,7 +38,25 @@ def check_agreement(program, entries, packets):
     for name, held in cells.items():
         assert held.nonzero() == {i: value for i, value in state.registers.get(name, {}).items() if value}
     assert segment.counters() == expected_counters(program, segment, state)
+    timeless = {name: field for name, field in program.aliases.items() if "timestamp" not in name}
+    check_side_by_side(replace(program, aliases=timeless), entries, packets)
     return sent
+
+
+def check_side_by_side(program, entries, packets):
+    """In one batch the packets share lanes, and must fare as they do one after another."""
+    outcomes = []
+    for loop in (NativeLoop(1 << 20), PacketLoop(1 << 20)):
+        segment = Segment(program)
+        cells = {a.name: Cells(a.bits, a.size) for a in program.arrays.values() if a.kind == "register"}
+        runner = segment.bind(segment.load_bank(entries), cells)
+        for port in {port for port, _ in packets}:
+            loop.set_rule(port, Rule(frozenset({0}), {way: Exit(1, way) for way in range(512)}, runner, port))
+        loop.process(0, b"".join(record(port, frame) for port, frame in packets))
+        outcomes.append(
+            (loop.take(), {name: held.nonzero() for name, held in cells.items()}, segment.counters())
+        )
+    assert outcomes[0] == outcomes[1]
 
 
 def expected_counters(program, segment, state):

@@ -8,10 +8,11 @@ from random import Random
 
 import pytest
 
-from tasuki.emulator.engine import _native, record_starts
+from tasuki.emulator.engine import NativeLoop, Runner, _native, record_starts
+from tasuki.emulator.engine._native import LANES, WORKSPACE_BYTES
 from tasuki.emulator.engine.bytecode import NO_PORT, SLOT_COUNT, Opcode
-from tasuki.emulator.engine.memory import wrapping, zeroed
-from tasuki.forwarding.packets import NO_TAG, split_records
+from tasuki.emulator.engine.memory import zeroed
+from tasuki.forwarding.packets import NO_TAG, Exit, Rule, record, split_records
 
 EFFORT = int(os.environ.get("TASUKI_FUZZ", "1"))
 
@@ -22,45 +23,57 @@ def edgy_word(random):
     )
 
 
-def hostile_machine(random):
-    """Jumps are left out, and counts in the bank are small, so that runs end soon.
+def hostile_machine(random, workspace):
+    """Jumps go forwards, and counts in the bank are small, so that runs end soon.
 
     The buffers are on the heap, because the sanitizer does not guard mapped memory.
     """
-    opcodes = [op for op in Opcode if op and not op.name.startswith("JUMP")]
     slots_used = [*range(12), SLOT_COUNT - 1]
 
-    def instruction():
+    def instruction(address):
+        opcode, spare_bits = (
+            random.choice([op for op in Opcode if op != Opcode.JUMP_TO]),
+            random.getrandbits(8),
+        )
         d, a, b = random.choices(slots_used, k=3)
-        return random.choice(opcodes) | random.getrandbits(8) << 8 | d << 16 | a << 32 | b << 48
+        if opcode.name.startswith("JUMP"):
+            spare_bits, d = random.choice([0, 0, 255]), address + random.randint(1, 3)
+        return opcode | spare_bits << 8 | d << 16 | a << 32 | b << 48
 
-    slots = array("Q", [edgy_word(random) for _ in range(16)]) * (SLOT_COUNT // 16)
-    code = array("Q", ([instruction() for _ in range(random.randrange(1, 6))] + [Opcode.END] * 8)[:8])
+    workspace[: 12 * LANES] = array("Q", [edgy_word(random) for _ in range(12 * LANES)])
+    code = array("Q", map(instruction, range(random.randrange(7))))
+    zones = array("Q", [edgy_word(random) for _ in range(random.randrange(4))])
     bank = array("Q", [random.randrange(40) | random.getrandbits(1) << 63 for _ in range(64)])
     regions = tuple(bytearray(random.choice([8, 16, 24, 100])) for _ in range(9))
-    return _native.Machine(code, slots, random.choice([0, 0, 0xFFFF]), bank, regions, (len,) * 9, 0)
+    return _native.Machine(code, zones, workspace, 0, bank, regions, (len,) * 9, 0)
 
 
 @pytest.mark.parametrize("batch", range(EFFORT))
 def test_no_code_or_bank_makes_the_machine_leave_its_memory(batch):
-    random = Random(batch)
+    random, workspace = Random(batch), array("Q", bytes(WORKSPACE_BYTES))
+    records = b"".join(record(0, bytes(size)) for size in [0, 9, 65_000, *range(LANES)])
     for _ in range(5000):
-        machine = hostile_machine(random)
-        for size in (0, 9, 70_000):
-            with suppress(IndexError):  # There is no such escape.
-                machine.process(1, bytes(size), 0)
+        loop = NativeLoop(48)
+        loop.set_rule(0, Rule(frozenset({0}), {0: Exit(1, 0)}, Runner(hostile_machine(random, workspace))))
+        with suppress(IndexError):  # There is no such escape.
+            loop.process(0, records)
 
 
-def test_code_that_loops_for_ever_drops_the_packet():
-    forever = wrapping(array("Q", [Opcode.JUMP_EQUAL]))
-    machine = _native.Machine(forever, zeroed(SLOT_COUNT), 1, zeroed(1), (), (), 0)
-    assert machine.process(1, b"frame", 0)[0] == NO_PORT
+def machine(code, *, workspace_bytes=WORKSPACE_BYTES, bank_words=1):
+    return _native.Machine(
+        array("Q", code), b"", zeroed(workspace_bytes // 8), 1, zeroed(bank_words), (), (), 0
+    )
 
 
-@pytest.mark.parametrize(("code_words", "slot_count"), [(3, SLOT_COUNT), (4, SLOT_COUNT - 1)])
-def test_buffers_of_the_wrong_size_are_refused(code_words, slot_count):
+@pytest.mark.parametrize("opcode", [Opcode.JUMP_EQUAL, Opcode.JUMP_TO, 200])
+def test_code_that_loops_for_ever_or_means_nothing_drops_the_packet(opcode):
+    assert machine([opcode]).process(1, b"frame", 0)[0] == NO_PORT
+
+
+@pytest.mark.parametrize("sizes", [{"bank_words": 3}, {"workspace_bytes": WORKSPACE_BYTES - 8}])
+def test_buffers_of_the_wrong_size_are_refused(sizes):
     with pytest.raises(ValueError, match="must"):
-        _native.Machine(zeroed(code_words), zeroed(slot_count), 1, zeroed(1), (), (), 0)
+        machine([Opcode.END], **sizes)
 
 
 def test_only_whole_records_have_starts():

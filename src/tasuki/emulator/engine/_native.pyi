@@ -1,13 +1,18 @@
+from array import array
 from collections.abc import Callable
 from mmap import mmap
 
+LANES: int
+WORKSPACE_BYTES: int
+
 class Machine:
-    """Holds on to its buffers. `code` and `bank` have a power of two of words, and `slots` 65,536."""
+    """The workspace starts with the slots, and `bank` has a power of two of words."""
 
     def __init__(
         self,
-        code: mmap,
-        slots: mmap,
+        code: array[int],
+        zones: array[int],
+        workspace: mmap,
         variable_count: int,
         bank: mmap,
         regions: tuple[mmap, ...],

@@ -3,13 +3,17 @@
 The machine has 65,536 slots of 64 bits. Fields, constants and temporaries all live in slots, so an
 instruction is one word, `opcode d a b`, with no addressing modes. Below, a, b and d stand for those
 slots' contents, and #b for the number itself. Results of arithmetic are cut to the instruction's `bits`.
+
+Several packets run side by side, each with its own *lane* of every slot. Only registers can tell, so the
+code from the first use of an array to its last is a *zone*, which packets go through one at a time.
 """
 
 import enum
 from array import array
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
+from tasuki.emulator.engine._native import LANES
 from tasuki.emulator.engine.memory import WORD_BITS
 from tasuki.errors import UnsupportedError
 
@@ -58,7 +62,7 @@ class Opcode(enum.IntEnum):
     TAKE = enum.auto()  # the slots from d on = b bits of the frame from bit a, left-aligned
     PUT = enum.auto()  # appends the leading b bits of the slots from a on to the output
     PUT_SLICE = enum.auto()  # appends `bits` bits of a, skipping its leading #b
-    PUT_PAYLOAD = enum.auto()  # pads the output to a byte, and appends the frame from CURSOR, up to LIMIT
+    PUT_PAYLOAD = enum.auto()  # pads the output to a byte, and appends up to b bytes of the frame from CURSOR
     CRC = enum.auto()  # d = a reflected CRC of the output, from state a, by the table in the slots from b
     SUM16 = enum.auto()  # d = the ones' complement sum of the output's 16-bit words
     XOR32 = enum.auto()  # d = the exclusive or of its 32-bit words
@@ -84,7 +88,7 @@ class Assembler:
         self.variable_count = _FIRST_VARIABLE
         self._code: list[int] = []
         self._jumps: list[tuple[int, Label]] = []
-        self._constant_slots: dict[tuple[int, ...], int] = {(0,): ZERO}
+        self._constant_slots: dict[tuple[int, ...], int] = {(0,) * LANES: ZERO}
         self._next_temporary = _FIRST_TEMPORARY
         self._placed_at = 0
 
@@ -105,12 +109,15 @@ class Assembler:
     def release_temporaries(self) -> None:
         self._next_temporary = _FIRST_TEMPORARY
 
-    def constant(self, *words: int) -> int:
-        """The first of consecutive slots that hold these."""
+    def constant(self, word: int) -> int:
+        return self.table((word,) * LANES)
+
+    def table(self, words: tuple[int, ...]) -> int:
+        """The first of consecutive slots whose lanes hold these."""
         if words not in self._constant_slots:
-            self._constant_slots[words] = FIRST_CONSTANT + len(self.constants)
+            self._constant_slots[words] = FIRST_CONSTANT + len(self.constants) // LANES
             self.constants.extend(words)
-            _within(FIRST_CONSTANT + len(self.constants), SLOT_COUNT, "constants")
+            _within(FIRST_CONSTANT + len(self.constants) // LANES, SLOT_COUNT, "constants")
         return self._constant_slots[words]
 
     def escape(self, function: Escape) -> int:
@@ -150,6 +157,27 @@ class Assembler:
         for at, label in self._jumps:
             code[at] |= (label.address >> 16) << 8 | (label.address & 0xFFFF) << 16
         return code
+
+    def zones(self) -> "array[int]":
+        """The start and the end of each zone, in order. A loop that enters a zone lies inside it."""
+        uses: dict[int, tuple[int, int]] = {}
+        for at, word in enumerate(self._code):
+            if word & 0xFF in (Opcode.LOAD, Opcode.STORE):
+                uses[word >> 48] = (uses.get(word >> 48, (at,))[0], at + 1)
+        loops = _merged((label.address, at + 1) for at, label in self._jumps if label.address <= at)
+        entered = [
+            loop for loop in loops if any(loop[0] < end and start < loop[1] for start, end in uses.values())
+        ]
+        return array("Q", [edge for zone in _merged([*uses.values(), *entered]) for edge in zone])
+
+
+def _merged(spans: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
+    merged: list[tuple[int, int]] = []
+    for start, end in sorted(spans):
+        if merged and start < merged[-1][1]:
+            start, end = merged[-1][0], max(end, merged.pop()[1])
+        merged.append((start, end))
+    return merged
 
 
 def _within(used: int, limit: int, what: str) -> int:

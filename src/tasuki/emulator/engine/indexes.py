@@ -13,7 +13,7 @@ from typing import NamedTuple
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, WORD_MASK
 
 _MOST_ROWS_SCANNED = 32
-_ROWS_SCANNED_PER_PROBE = 4
+_ROWS_SCANNED_PER_PROBE = 16
 _ROWS_FILTERED_PER_PROBE = 256
 _FEW_PROBES = 8
 _GROUP_WORDS = 4

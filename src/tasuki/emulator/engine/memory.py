@@ -1,5 +1,6 @@
 """State that outlives a packet, in buffers that Python and the native machine share."""
 
+import contextlib
 import mmap
 from array import array
 from collections.abc import Iterator
@@ -22,7 +23,10 @@ def words_for(bits: int) -> int:
 
 def zeroed(words: int) -> mmap.mmap:
     """A page costs nothing until it is written, so a large and mostly empty array is cheap."""
-    return mmap.mmap(-1, max(words, 1) * WORD_BYTES, flags=mmap.MAP_PRIVATE)
+    buffer = mmap.mmap(-1, max(words, 1) * WORD_BYTES, flags=mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # A kernel may be built without huge pages.
+        buffer.madvise(mmap.MADV_NOHUGEPAGE)
+    return buffer
 
 
 def wrapping(words: "array[int]") -> mmap.mmap:

@@ -7,8 +7,8 @@ from dataclasses import dataclass
 from mmap import mmap
 from typing import NamedTuple
 
-from tasuki.emulator.engine._native import Machine
-from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT, SLOT_COUNT
+from tasuki.emulator.engine._native import LANES, WORKSPACE_BYTES, Machine
+from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT
 from tasuki.emulator.engine.codegen.program import compile_program
 from tasuki.emulator.engine.codegen.statements import Region
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Cells, Counters, wrapping, zeroed
@@ -63,7 +63,6 @@ class Segment:
     def __init__(self, program: Program) -> None:
         self.program = program
         self._compiled = compile_program(program)
-        self._code = wrapping(self._compiled.code)
         arrays = program.arrays.values()
         self._counters = {a.name: Counters(a.size) for a in arrays if a.kind == "counter"}
         self._own_cells = {a.name: Cells(a.bits, a.size) for a in arrays if a.kind == "register"}
@@ -87,13 +86,22 @@ class Segment:
         for name, own in self._own_cells.items():
             if (cells[name].width_bits, cells[name].size) != (own.width_bits, own.size):
                 raise InputError(f"Register {name!r} needs {own.size} cells of {own.width_bits} bits.")
-        slots = zeroed(SLOT_COUNT)
-        slots.seek(FIRST_CONSTANT * WORD_BYTES)
-        slots.write(compiled.constants)
+        workspace = zeroed(WORKSPACE_BYTES // WORD_BYTES)
+        workspace.seek(FIRST_CONSTANT * LANES * WORD_BYTES)
+        workspace.write(compiled.constants)
         regions = tuple(self._buffer(region, bank, cells) for region in compiled.regions)
         seed = random.getrandbits(WORD_BITS)
         return Runner(
-            Machine(self._code, slots, compiled.variable_count, bank.words, regions, compiled.escapes, seed)
+            Machine(
+                compiled.code,
+                compiled.zones,
+                workspace,
+                compiled.variable_count,
+                bank.words,
+                regions,
+                compiled.escapes,
+                seed,
+            )
         )
 
     def counters(self) -> dict[str, Counts]:

@@ -4,7 +4,7 @@ import functools
 import itertools
 from collections.abc import Iterable
 
-from tasuki.emulator.engine.bytecode import ZERO, Assembler, Label, Opcode
+from tasuki.emulator.engine.bytecode import LIMIT, ZERO, Assembler, Label, Opcode
 from tasuki.emulator.engine.codegen.arithmetic import Arithmetic
 from tasuki.emulator.engine.codegen.storage import Storage
 from tasuki.emulator.engine.codegen.values import Number, Piece, Value, apply, in_words
@@ -34,7 +34,7 @@ class Hashes:
             self._put_all(parts)
             self._code.place(absent)
         if calculation.with_payload:
-            self._code.emit(Opcode.PUT_PAYLOAD)
+            self._code.emit(Opcode.PUT_PAYLOAD, b=LIMIT)
         return self._digest(calculation.algorithm)
 
     def _put_all(self, parts: Iterable[Field | Literal]) -> None:
@@ -66,7 +66,7 @@ class Hashes:
         code, result = self._code, in_words(self._result)
         if algorithm in _CRC_STATES:
             state = _CRC_STATES[algorithm]
-            code.emit(Opcode.CRC, self._result, code.constant(state), code.constant(*_crc_table(algorithm)))
+            code.emit(Opcode.CRC, self._result, code.constant(state), code.table(_crc_table(algorithm)))
             return apply("^", result, state)
         match algorithm:
             case "csum16" | "cksum16":

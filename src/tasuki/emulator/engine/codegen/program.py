@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from tasuki import p4
-from tasuki.emulator.engine.bytecode import CARRIED, LENGTH, NO_PORT, NOW, PORT, Escape, Label, Opcode
+from tasuki.emulator.engine.bytecode import CARRIED, LENGTH, LIMIT, NO_PORT, NOW, PORT, Escape, Label, Opcode
 from tasuki.emulator.engine.codegen.parser import ParserCode
 from tasuki.emulator.engine.codegen.statements import GREEN, Region, Statements
 from tasuki.emulator.engine.codegen.values import Number, Stored, Value, apply, as_signed, in_words
@@ -21,6 +21,7 @@ class Compiled:
     """Tables, regions and escapes are in the order by which the code numbers them."""
 
     code: "array[int]"
+    zones: "array[int]"
     constants: "array[int]"
     variable_count: int
     tables: tuple[TablePlan, ...]
@@ -63,7 +64,13 @@ class _ProgramCode:
         code.emit(Opcode.END)
         tables, regions = tuple(self._tables), tuple(self._out.regions)
         return Compiled(
-            code.finish(), code.constants, code.variable_count, tables, regions, tuple(code.escapes)
+            code.finish(),
+            code.zones(),
+            code.constants,
+            code.variable_count,
+            tables,
+            regions,
+            tuple(code.escapes),
         )
 
     def _arrive(self) -> None:
@@ -121,7 +128,7 @@ class _ProgramCode:
                     self._code.emit(Opcode.PUT, 0, span.slots.start, self._arithmetic.window(span.length))
                 if name.startswith(CARRIED_HEADER_PREFIX):
                     self._arithmetic.assign(carried, apply("+", carried, header.length_bytes))
-        self._code.emit(Opcode.PUT_PAYLOAD)
+        self._code.emit(Opcode.PUT_PAYLOAD, b=LIMIT)
 
     def _pipeline(self, pipeline: p4.Pipeline) -> None:
         labels = {name: Label() for name in (*pipeline.nodes, None)}

@@ -1,6 +1,6 @@
 /* Table lookups. ../tables.py lays a bank out, and chooses each table's index.
  *
- * An index only proposes rows. `matches` alone decides, and the earliest row that matches wins.
+ * The earliest row that matches wins. An index only proposes rows, and `matches` decides.
  */
 #include "machine.h"
 
@@ -13,13 +13,13 @@ enum { MAX_FILTERS = 32, BLOCK_WORDS = 8, BLOCK_ROWS = 64 * BLOCK_WORDS };
 
 typedef struct {
     Bank bank;
-    const u64 *slots;
-    u64 columns, rows, stride;
+    Slot *slots;
+    u64 lane, columns, rows, stride;
     u64 key_at, rows_at, index_at;
 } Table;
 
 static inline u64 key_word(const Table *table, u64 column) {
-    return table->slots[(u16)WORD(table->key_at + column)];
+    return table->slots[(u16)WORD(table->key_at + column)][table->lane];
 }
 
 /* A row holds (mask, low, span) for each column. A span of 0 makes it a masked equality. */
@@ -31,11 +31,19 @@ static inline bool matches(const Table *table, u64 row) {
     return !outside;
 }
 
-static inline u64 scan(const Table *table) {
-    u64 row = 0;
-    while (row < table->rows && !matches(table, row))
-        row++;
-    return row;
+/* `matches` for all lanes at once, from the last row to the first, with no branch on any key. */
+static inline void scan(const Table *table, Slot rows) {
+    EVERY_LANE rows[lane] = table->rows;
+    for (u64 row = table->rows; row--;) {
+        Slot found;
+        EVERY_LANE found[lane] = row;
+        for (u64 column = 0, at = table->rows_at + row * table->stride; column < table->columns; column++, at += 3) {
+            const u64 *key = table->slots[(u16)WORD(table->key_at + column)];
+            u64 mask = WORD(at), low = WORD(at + 1), span = WORD(at + 2);
+            EVERY_LANE found[lane] = (key[lane] & mask) - low > span ? rows[lane] : found[lane];
+        }
+        EVERY_LANE rows[lane] = found[lane];
+    }
 }
 
 /* Rows that share their masks form a hashed group. A bucket holds half of the hash, and row + 1. */
@@ -67,11 +75,11 @@ static inline u64 probe_groups(const Table *table, u16 groups) {
 }
 
 /* A filter has, for each value of one nibble of the key, a bit vector of the rows that allow it. */
-static u64 intersect_filters(const Table *table, u64 filters) {
+static inline u64 intersect_filters(const Table *table, u64 filters) {
     u64 blocks = (table->rows + BLOCK_ROWS - 1) / BLOCK_ROWS, vectors[MAX_FILTERS];
     filters = filters < MAX_FILTERS ? filters : MAX_FILTERS;
     for (u64 i = 0, at = table->index_at; i < filters; i++, at += FILTER_WORDS) {
-        u64 nibble = table->slots[(u16)WORD(at + FILTER_SLOT)] >> (WORD(at + FILTER_SHIFT) & 63) & 15;
+        u64 nibble = table->slots[(u16)WORD(at + FILTER_SLOT)][table->lane] >> (WORD(at + FILTER_SHIFT) & 63) & 15;
         vectors[i] = table->index_at + WORD(at + FILTER_VECTORS) + nibble * blocks * BLOCK_WORDS;
     }
     for (u64 block = 0; block < blocks; block++) {
@@ -92,7 +100,7 @@ static u64 intersect_filters(const Table *table, u64 filters) {
     return table->rows;
 }
 
-void lookup(Bank bank, u64 number, u64 *slots, u16 target) {
+WITH_WIDEST_VECTORS void lookup(Bank bank, u64 number, Slot *slots, u16 target, u32 lanes) {
     Table opened = {.bank = bank, .slots = slots}, *table = &opened;
     u64 head = WORD(number);
     u16 data_words = WORD(head + HEAD_DATA_WORDS), groups = WORD(head + HEAD_GROUPS);
@@ -105,8 +113,14 @@ void lookup(Bank bank, u64 number, u64 *slots, u16 target) {
     /* The row after the last stands for a miss. */
     table->index_at = table->rows_at + (table->rows + 1) * table->stride;
 
-    u64 row = groups ? probe_groups(table, groups) : filters ? intersect_filters(table, filters) : scan(table);
-    u64 data = table->rows_at + row * table->stride + 3 * table->columns;
-    for (u16 i = 0; i < data_words; i++)
-        slots[(u16)(target + i)] = WORD(data + i);
+    Slot rows;
+    if (groups || filters)
+        LANES_IN(lanes) {
+            table->lane = lane;
+            rows[lane] = groups ? probe_groups(table, groups) : intersect_filters(table, filters);
+        }
+    else
+        scan(table, rows);
+    for (u64 i = 0, data = table->rows_at + 3 * table->columns; i < data_words; i++)
+        LANES_IN(lanes) slots[(u16)(target + i)][lane] = WORD(data + i + rows[lane] * table->stride);
 }

@@ -94,19 +94,44 @@ static inline bool leave(Loop *self, Rule *rule, Exit *exit, Frame packet) {
     return append(self, rule, exit, packet);
 }
 
-static inline bool run(Loop *self, Rule *rule, Frame packet, u64 now_us, Output *output) {
-    Verdict verdict;
+static inline bool leave_segment(Loop *self, Rule *rule, Packet packet) {
     count(self, rule, RAN);
-    if (!machine_run(rule->machine, rule->in_port, packet, now_us, output, &verdict))
-        return false;
-    if (verdict.port == NO_PORT)
+    if (packet.port == NO_PORT)
         return count(self, rule, PROGRAM);
-    Exit *exit = find_exit(rule, verdict.port);
+    Exit *exit = find_exit(rule, packet.port);
     if (!exit)
         return count(self, rule, NO_SUCH_PORT);
-    if ((i64)verdict.carried_bytes > self->most_carried_bytes)
+    if ((i64)packet.carried_bytes > self->most_carried_bytes)
         return count(self, rule, OVER_BUDGET);
-    return leave(self, rule, exit, (Frame){output->bytes, verdict.length});
+    return leave(self, rule, exit, packet.frame);
+}
+
+/* Packets that came one after another for one machine. */
+typedef struct {
+    Packet packets[LANES];
+    Rule *rules[LANES];
+    size_t count;
+    u64 now_us;
+} Gathered;
+
+static bool run(Loop *self, Gathered *gathered) {
+    size_t count = gathered->count;
+    gathered->count = 0;
+    bool fine = !count || machine_run(gathered->rules[0]->machine, gathered->packets, count, gathered->now_us);
+    for (size_t lane = 0; fine && lane < count; lane++)
+        fine = leave_segment(self, gathered->rules[lane], gathered->packets[lane]);
+    return fine;
+}
+
+static inline bool pass(Loop *self, Rule *rule, Frame frame, Gathered *gathered) {
+    bool joins = gathered->count && gathered->count < LANES && gathered->rules[0]->machine == rule->machine;
+    if (!joins && !run(self, gathered))
+        return false;
+    if (!rule->machine)
+        return leave(self, rule, find_exit(rule, 0), frame);
+    gathered->packets[gathered->count] = (Packet){.port = rule->in_port, .frame = frame};
+    gathered->rules[gathered->count++] = rule;
+    return true;
 }
 
 static inline bool may_send(const Rule *rule, i64 link) {
@@ -148,20 +173,14 @@ static PyObject *loop_process(Loop *self, PyObject *arguments) {
         return NULL;
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
-    u64 now_us = now.tv_sec * 1000000 + now.tv_nsec / 1000;
-    Frame rest = {records.buf, records.len}, packet;
-    Output output;
+    Gathered gathered = {.now_us = now.tv_sec * 1000000 + now.tv_nsec / 1000};
+    Frame rest = {records.buf, records.len}, frame;
     bool fine = true;
-    for (u16 tag; fine && next_record(&rest, &tag, &packet);) {
+    for (u16 tag; fine && next_record(&rest, &tag, &frame);) {
         Rule *rule = *find_rule(self, tag);
-        if (!may_send(rule, link))
-            count(self, &self->untagged, UNKNOWN_TAG);
-        else if (rule->machine)
-            fine = run(self, rule, packet, now_us, &output);
-        else
-            fine = leave(self, rule, find_exit(rule, 0), packet);
+        fine = may_send(rule, link) ? pass(self, rule, frame, &gathered) : count(self, &self->untagged, UNKNOWN_TAG);
     }
-    return end_batch(self, &records, rest, fine);
+    return end_batch(self, &records, rest, fine && run(self, &gathered));
 }
 
 static PyObject *loop_enter(Loop *self, PyObject *source) {

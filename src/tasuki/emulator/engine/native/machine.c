@@ -1,8 +1,14 @@
-/* Runs one packet through a compiled segment. */
+/* Runs packets through a compiled segment. */
 #include "machine.h"
 
+enum {
+    END, ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, AND, OR, XOR, SHIFT_LEFT, SHIFT_RIGHT, SHIFT_SIGNED, EQUAL,
+    UNEQUAL, LESS, MOVE_IF, DEPOSIT, JUMP_EQUAL, JUMP_UNEQUAL, JUMP_LESS, JUMP_TO, LOOKUP, FETCH, LOAD, STORE,
+    MARK, COUNT, TAKE, PUT, PUT_SLICE, PUT_PAYLOAD, CRC, SUM16, XOR32, IDENTITY, RANDOM, ESCAPE,
+};
+
 /* Bounds a loop whatever the code is. The compiler ends parser loops long before. */
-enum { MAX_JUMPS = 1 << 24 };
+enum { MOST_SCHEDULINGS = 1 << 24 };
 enum { MARKS_WRITES, MARKS_CHANGED, MARKS_WORDS };
 
 static inline u64 load_big_endian(const u8 *at) {
@@ -25,11 +31,11 @@ static inline u64 peek(Frame frame, u64 position) {
     return load_big_endian(at) << position % 8 | at[8] >> (8 - position % 8);
 }
 
-static inline bool take(Frame frame, u64 position, u64 bits, u64 *slots, u16 target) {
+static inline bool take(Frame frame, u64 position, u64 bits, Slot *slots, u16 target, u32 lane) {
     if (bits > frame.length * 8 || position > frame.length * 8 - bits)
         return false;
     for (u64 done = 0; done < bits; done += 64)
-        slots[target++] = leading_bits(peek(frame, position + done), bits - done);
+        slots[target++][lane] = leading_bits(peek(frame, position + done), bits - done);
     return true;
 }
 
@@ -47,9 +53,9 @@ static inline bool put(Output *output, u64 word, u64 bits) {
     return true;
 }
 
-static inline bool put_slots(Output *output, const u64 *slots, u16 first, u64 bits) {
+static inline bool put_slots(Output *output, Slot *slots, u16 first, u32 lane, u64 bits) {
     for (u64 done = 0; done < bits; done += 64)
-        if (!put(output, slots[first++], bits - done))
+        if (!put(output, slots[first++][lane], bits - done))
             return false;
     return true;
 }
@@ -71,9 +77,11 @@ static inline Frame consume(Output *output) {
     return held;
 }
 
-static inline u64 crc(Frame input, u64 state, const u64 *slots, u16 table) {
-    for (size_t i = 0; i < input.length; i++)
-        state = slots[(u16)(table + (u8)(state ^ input.bytes[i]))] ^ state >> 8;
+static inline u64 crc(Frame input, u64 state, Slot *slots, u16 table) {
+    for (size_t i = 0; i < input.length; i++) {
+        u8 entry = state ^ input.bytes[i];
+        state = slots[(u16)(table + entry / LANES)][entry % LANES] ^ state >> 8;
+    }
     return state;
 }
 
@@ -118,7 +126,7 @@ static inline bool mark(Machine *self, u16 region, u64 cell) {
 }
 
 static bool escape(Machine *self, u16 number, Frame input, u64 *result) {
-    PyObject *function = PyTuple_GetItem(self->escapes, number);
+    PyObject *function = PyErr_Occurred() ? NULL : PyTuple_GetItem(self->escapes, number);
     PyObject *value = function ? PyObject_CallFunction(function, "y#", input.bytes, input.length) : NULL;
     if (!value)
         return false;
@@ -127,87 +135,159 @@ static bool escape(Machine *self, u16 number, Frame input, u64 *result) {
     return !PyErr_Occurred();
 }
 
-#define A slots[in.a]
-#define B slots[in.b]
-#define D slots[in.d]
-#define MASK (~0ull >> (in.spare_bits & 63))
-#define TARGET ((u64)in.spare_bits << 16 | in.d)
-#define REQUIRE(holds) if (!(holds)) return false
-#define JUMP_IF(holds, to) if (holds) { REQUIRE(--jumps_left); next = (to); }
+/* Lanes part at jumps. Those furthest behind run first, so the others are met where they wait. */
+typedef struct {
+    u32 waiting_at[LANES];
+    LaneSet running;
+    u32 next, until;
+} Schedule;
 
-/* In the order of their numbers. */
-#define INSTRUCTIONS(X) \
-    X(END,          return true) \
-    X(ADD,          D = (A + B) & MASK) \
-    X(SUBTRACT,     D = (A - B) & MASK) \
-    X(MULTIPLY,     D = (A * B) & MASK) \
-    X(DIVIDE,       D = (B ? A / B : 0) & MASK) \
-    X(MODULO,       D = (B ? A % B : 0) & MASK) \
-    X(AND,          D = A & B & MASK) \
-    X(OR,           D = (A | B) & MASK) \
-    X(XOR,          D = (A ^ B) & MASK) \
-    X(SHIFT_LEFT,   D = (B < 64 ? A << B : 0) & MASK) \
-    X(SHIFT_RIGHT,  D = (B < 64 ? A >> B : 0) & MASK) \
-    X(SHIFT_SIGNED, D = ((int64_t)A >> (B < 64 ? B : 63)) & MASK) \
-    X(EQUAL,        D = A == B) \
-    X(UNEQUAL,      D = A != B) \
-    X(LESS,         D = A < B) \
-    X(MOVE_IF,      D = B ? A : D) \
-    X(DEPOSIT,      D = (D & ~(MASK << in.b % 64)) | (A & MASK) << in.b % 64) \
-    X(JUMP_EQUAL,   JUMP_IF(A == B, TARGET)) \
-    X(JUMP_UNEQUAL, JUMP_IF(A != B, TARGET)) \
-    X(JUMP_LESS,    JUMP_IF(A < B, TARGET)) \
-    X(JUMP_TO,      JUMP_IF(true, A)) \
-    X(LOOKUP,       lookup(bank, in.b, slots, in.d)) \
-    X(FETCH,        D = bank.words[(A + in.b) & bank.wrap]) \
-    X(LOAD,         REQUIRE(cell = element(self, in.b, A, 8)); D = *cell) \
-    X(STORE,        REQUIRE(cell = element(self, in.b, A, 8)); *cell = D) \
-    X(MARK,         REQUIRE(mark(self, in.b, A))) \
-    X(COUNT,        REQUIRE(cell = element(self, in.b, A, 16)); cell[0]++; cell[1] += D) \
-    X(TAKE,         REQUIRE(take(frame, A, B, slots, in.d))) \
-    X(PUT,          REQUIRE(put_slots(output, slots, in.a, B))) \
-    X(PUT_SLICE,    REQUIRE(put(output, A << in.b % 64, 64 - in.spare_bits % 64))) \
-    X(PUT_PAYLOAD,  REQUIRE(put_payload(output, frame, slots[SLOT_CURSOR] / 8, slots[SLOT_LIMIT]))) \
-    X(CRC,          D = crc(consume(output), A, slots, in.b)) \
-    X(SUM16,        D = sum16(consume(output))) \
-    X(XOR32,        D = xor32(consume(output))) \
-    X(IDENTITY,     D = identity(consume(output))) \
-    X(RANDOM,       self->random += 0x2545F4914F6CDD1Du; D = mix(mix(0, self->random), 1)) \
-    X(ESCAPE,       REQUIRE(escape(self, in.b, consume(output), &D)))
-
-/* Each instruction ends in a jump of its own to the next, which is predicted better than one `switch`. */
-#define DISPATCH() \
-    in = code[next++ & code_wrap]; \
-    REQUIRE(in.op < Py_ARRAY_LENGTH(handlers)); \
-    goto *handlers[in.op]
-#define ADDRESS(name, effect) &&name,
-#define HANDLER(name, effect) name: effect; DISPATCH();
-
-static bool execute(Machine *self, Frame frame, Output *output) {
-    static const void *const handlers[] = {INSTRUCTIONS(ADDRESS)};
-    const Instruction *code = self->code.buf;
-    const u64 code_wrap = self->code.len / sizeof *code - 1;
-    const Bank bank = {self->bank.buf, self->bank.len / sizeof(u64) - 1};
-    u64 *slots = self->slots.buf, *cell, next = 0, jumps_left = MAX_JUMPS;
-    Instruction in;
-    DISPATCH();
-    INSTRUCTIONS(HANDLER)
+static inline void park(Schedule *self, u32 lanes, u32 address) {
+    EVERY_LANE self->waiting_at[lane] = lanes >> lane & 1 ? address : self->waiting_at[lane];
 }
 
-bool machine_run(Machine *self, u64 port, Frame frame, u64 now_us, Output *output, Verdict *verdict) {
-    u64 *slots = self->slots.buf;
-    memset(slots, 0, self->variable_count * sizeof *slots);
-    slots[SLOT_PORT] = port;
-    slots[SLOT_LENGTH] = frame.length;
-    slots[SLOT_NOW] = now_us;
-    slots[SLOT_LIMIT] = UINT64_MAX;
-    output->bits = 0;
-    /* A fault drops the packet. From compiled code only an output that is too long can cause one. */
-    if (!execute(self, frame, output)) {
-        *verdict = (Verdict){.port = NO_PORT};
-        return !PyErr_Occurred();
-    }
-    size_t length = output->bits / 8;
-    *verdict = (Verdict){slots[SLOT_PORT], slots[SLOT_CARRIED], Py_MIN(length, slots[SLOT_LIMIT])};
+static inline void set_running(Schedule *self, u32 lanes) {
+    self->running.bits = lanes;
+    EVERY_LANE self->running.words[lane] = -((u64)lanes >> lane & 1);
+}
+
+/* A *zone* of code uses registers, so the lanes go through it one at a time, in order.
+ * `edges` holds the start and the end of each zone. False means that every lane has finished. */
+static inline bool schedule(Schedule *self, const u64 *edges, size_t edge_count, u32 end) {
+    u32 first = end, lanes = 0, until = end;
+    size_t edge = 0;
+    EVERY_LANE first = Py_MIN(first, self->waiting_at[lane]);
+    while (edge < edge_count && edges[edge] <= first)
+        edge++;
+    if (edge < edge_count)
+        until = Py_MIN(edges[edge], end);
+    if (first == end)
+        return false;
+    if (edge % 2) {
+        u32 lane = 0;
+        while (self->waiting_at[lane] >= until)
+            lane++;
+        first = self->waiting_at[lane];
+        lanes = 1 << lane;
+    } else
+        EVERY_LANE {
+            lanes |= (u32)(self->waiting_at[lane] == first) << lane;
+            until = Py_MIN(until, self->waiting_at[lane] == first ? end : self->waiting_at[lane]);
+        }
+    self->next = first;
+    self->until = until;
+    set_running(self, lanes);
     return true;
+}
+
+static inline void jump(Schedule *self, u64 lanes, u32 target) {
+    if (!(lanes &= self->running.bits))
+        return;
+    if (lanes == self->running.bits && target >= self->next) {
+        self->next = target;
+        return;
+    }
+    park(self, lanes, target);
+    set_running(self, self->running.bits & ~lanes);
+    self->until = self->running.bits ? Py_MIN(self->until, target) : 0;
+}
+
+#define A slots[in.a][lane]
+#define B slots[in.b][lane]
+#define D slots[in.d][lane]
+#define FRAME packets[lane].frame
+#define OUTPUT &workspace->outputs[lane]
+#define COMPUTE(value) EVERY_LANE D ^= (D ^ (value)) & order.running.words[lane]; break
+#define EACH(effect) LANES_IN(order.running.bits) effect; break
+#define TRY(succeeds) EACH(faults |= (u32)!(succeeds) << lane)
+#define JUMP_IF(holds) \
+    EVERY_LANE taken |= (u64)(holds) << lane; \
+    jump(&order, taken, (u32)in.spare_bits << 16 | in.d); \
+    break
+
+/* Returns the lanes that faulted. */
+WITH_WIDEST_VECTORS static u32 execute(Machine *self, const Packet *packets, size_t count) {
+    const Instruction *code = self->code.buf;
+    const Bank bank = {self->bank.buf, self->bank.len / sizeof(u64) - 1};
+    const u32 end = Py_MIN(self->code.len / sizeof *code, UINT32_MAX);
+    Workspace *workspace = self->workspace.buf;
+    Slot *slots = workspace->slots;
+    Schedule order = {0};
+    park(&order, -1u << count, end);
+    u32 faults = 0;
+    for (u32 turn = 0; schedule(&order, self->zones.buf, self->zones.len / sizeof(u64), end); turn++) {
+        if (turn == MOST_SCHEDULINGS)
+            return -1;
+        while (order.next < order.until) {
+            const Instruction in = code[order.next++];
+            const u64 mask = ~0ull >> in.spare_bits % 64, shift = in.b % 64;
+            u64 taken = 0, *cell;
+            switch (in.op) {
+            case END:          order.next = end; break;
+            case ADD:          COMPUTE((A + B) & mask);
+            case SUBTRACT:     COMPUTE((A - B) & mask);
+            case MULTIPLY:     COMPUTE((A * B) & mask);
+            case DIVIDE:       EACH(D = (B ? A / B : 0) & mask);
+            case MODULO:       EACH(D = (B ? A % B : 0) & mask);
+            case AND:          COMPUTE(A & B & mask);
+            case OR:           COMPUTE((A | B) & mask);
+            case XOR:          COMPUTE((A ^ B) & mask);
+            case SHIFT_LEFT:   COMPUTE(A << B % 64 & -(u64)(B < 64) & mask);
+            case SHIFT_RIGHT:  COMPUTE(A >> B % 64 & -(u64)(B < 64) & mask);
+            case SHIFT_SIGNED: COMPUTE((int64_t)A >> Py_MIN(B, 63) & mask);
+            case EQUAL:        COMPUTE(A == B);
+            case UNEQUAL:      COMPUTE(A != B);
+            case LESS:         COMPUTE(A < B);
+            case MOVE_IF:      COMPUTE(B ? A : D);
+            case DEPOSIT:      COMPUTE((D & ~(mask << shift)) | (A & mask) << shift);
+            case JUMP_EQUAL:   JUMP_IF(A == B);
+            case JUMP_UNEQUAL: JUMP_IF(A != B);
+            case JUMP_LESS:    JUMP_IF(A < B);
+            case JUMP_TO:
+                LANES_IN(order.running.bits) order.waiting_at[lane] = Py_MIN(A, end);
+                order.running.bits = order.until = 0;
+                break;
+            case LOOKUP:       lookup(bank, in.b, slots, in.d, order.running.bits); break;
+            case FETCH:        EACH(D = bank.words[(A + in.b) & bank.wrap]);
+            case LOAD:         TRY((cell = element(self, in.b, A, 8)) && (D = *cell, true));
+            case STORE:        TRY((cell = element(self, in.b, A, 8)) && (*cell = D, true));
+            case MARK:         TRY(mark(self, in.b, A));
+            case COUNT:        TRY((cell = element(self, in.b, A, 16)) && (cell[0]++, cell[1] += D, true));
+            case TAKE:         TRY(take(FRAME, A, B, slots, in.d, lane));
+            case PUT:          TRY(put_slots(OUTPUT, slots, in.a, lane, B));
+            case PUT_SLICE:    TRY(put(OUTPUT, A << shift, 64 - in.spare_bits % 64));
+            case PUT_PAYLOAD:  TRY(put_payload(OUTPUT, FRAME, slots[SLOT_CURSOR][lane] / 8, B));
+            case CRC:          EACH(D = crc(consume(OUTPUT), A, slots, in.b));
+            case SUM16:        EACH(D = sum16(consume(OUTPUT)));
+            case XOR32:        EACH(D = xor32(consume(OUTPUT)));
+            case IDENTITY:     EACH(D = identity(consume(OUTPUT)));
+            case RANDOM:       EACH(D = mix(mix(0, self->random += 0x2545F4914F6CDD1Du), 1));
+            case ESCAPE:       TRY(escape(self, in.b, consume(OUTPUT), &D));
+            default:           return -1;
+            }
+        }
+        park(&order, order.running.bits, order.next);
+    }
+    return faults;
+}
+
+bool machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
+    Workspace *workspace = self->workspace.buf;
+    Slot *slots = workspace->slots;
+    memset(slots, 0, self->variable_count * sizeof *slots);
+    for (size_t lane = 0; lane < count; lane++) {
+        slots[SLOT_PORT][lane] = packets[lane].port;
+        slots[SLOT_LENGTH][lane] = packets[lane].frame.length;
+        slots[SLOT_NOW][lane] = now_us;
+        slots[SLOT_LIMIT][lane] = UINT64_MAX;
+        workspace->outputs[lane].bits = 0;
+    }
+    /* From compiled code, only an output that is too long can cause a fault. */
+    u32 faults = execute(self, packets, count);
+    for (size_t lane = 0; lane < count; lane++) {
+        const Output *output = &workspace->outputs[lane];
+        Frame frame = {output->bytes, Py_MIN(output->bits / 8, slots[SLOT_LIMIT][lane])};
+        packets[lane] = (Packet){faults >> lane & 1 ? NO_PORT : slots[SLOT_PORT][lane], slots[SLOT_CARRIED][lane], frame};
+    }
+    return !PyErr_Occurred();
 }

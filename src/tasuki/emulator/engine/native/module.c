@@ -4,22 +4,10 @@
 static bool hold_words(PyObject *source, Py_buffer *view, int flags) {
     if (PyObject_GetBuffer(source, view, flags) < 0)
         return false;
-    if (view->len >= 8 && (uintptr_t)view->buf % 8 == 0)
-        return true;
-    PyErr_SetString(PyExc_ValueError, "a buffer must hold aligned 64-bit words");
-    return false;
+    return !view->len || (uintptr_t)view->buf % 8 == 0 || PyErr_Format(PyExc_ValueError, "words must be aligned");
 }
 
-static bool hold_wrapping(PyObject *source, Py_buffer *view) {
-    if (!hold_words(source, view, PyBUF_SIMPLE))
-        return false;
-    if ((view->len & (view->len - 1)) == 0)
-        return true;
-    PyErr_SetString(PyExc_ValueError, "the size of the code and of the bank must be a power of two");
-    return false;
-}
-
-static bool machine_fill(Machine *self, PyObject *code, PyObject *bank, PyObject *regions) {
+static bool hold_regions(Machine *self, PyObject *regions) {
     self->regions = PyMem_Calloc(PyTuple_GET_SIZE(regions), sizeof *self->regions);
     if (!self->regions)
         return PyErr_NoMemory();
@@ -27,24 +15,23 @@ static bool machine_fill(Machine *self, PyObject *code, PyObject *bank, PyObject
     for (size_t i = 0; i < self->region_count; i++)
         if (!hold_words(PyTuple_GET_ITEM(regions, i), &self->regions[i], PyBUF_WRITABLE))
             return false;
-    return hold_wrapping(code, &self->code) && hold_wrapping(bank, &self->bank);
+    return true;
 }
 
-static bool hold_slots(Machine *self, PyObject *slots) {
-    if (!hold_words(slots, &self->slots, PyBUF_WRITABLE))
-        return false;
-    if (self->slots.len == SLOT_COUNT * sizeof(u64))
-        return true;
-    PyErr_SetString(PyExc_ValueError, "there must be 65,536 slots");
-    return false;
+static bool check_sizes(const Machine *self) {
+    if (self->workspace.len < (Py_ssize_t)sizeof(Workspace))
+        return PyErr_Format(PyExc_ValueError, "the workspace must have %zu bytes", sizeof(Workspace));
+    if (self->bank.len < 8 || self->bank.len & (self->bank.len - 1))
+        return PyErr_Format(PyExc_ValueError, "the bank must have a power of two of words");
+    return true;
 }
 
 static PyObject *machine_new(PyTypeObject *type, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
-    PyObject *code, *slots, *bank, *regions, *escapes;
+    PyObject *code, *zones, *workspace, *bank, *regions, *escapes;
     u16 variable_count;
     unsigned long long seed;
-    if (!PyArg_ParseTuple(arguments, "OOHOO!O!K", &code, &slots, &variable_count, &bank, &PyTuple_Type,
-                          &regions, &PyTuple_Type, &escapes, &seed))
+    if (!PyArg_ParseTuple(arguments, "OOOHOO!O!K", &code, &zones, &workspace, &variable_count, &bank,
+                          &PyTuple_Type, &regions, &PyTuple_Type, &escapes, &seed))
         return NULL;
     Machine *self = (Machine *)type->tp_alloc(type, 0);
     if (!self)
@@ -52,7 +39,9 @@ static PyObject *machine_new(PyTypeObject *type, PyObject *arguments, PyObject *
     self->variable_count = variable_count;
     self->escapes = Py_NewRef(escapes);
     self->random = seed;
-    if (!hold_slots(self, slots) || !machine_fill(self, code, bank, regions))
+    if (!hold_words(code, &self->code, PyBUF_SIMPLE) || !hold_words(zones, &self->zones, PyBUF_SIMPLE) ||
+        !hold_words(bank, &self->bank, PyBUF_SIMPLE) || !hold_words(workspace, &self->workspace, PyBUF_WRITABLE) ||
+        !hold_regions(self, regions) || !check_sizes(self))
         Py_CLEAR(self);
     return (PyObject *)self;
 }
@@ -62,23 +51,20 @@ static void machine_dealloc(Machine *self) {
         PyBuffer_Release(&self->regions[i]);
     PyMem_Free(self->regions);
     PyBuffer_Release(&self->code);
-    PyBuffer_Release(&self->slots);
+    PyBuffer_Release(&self->zones);
+    PyBuffer_Release(&self->workspace);
     PyBuffer_Release(&self->bank);
     Py_DECREF(self->escapes);
     Py_TYPE(self)->tp_free(self);
 }
 
 static PyObject *machine_process(Machine *self, PyObject *arguments) {
-    unsigned long long port, now_us;
-    const u8 *bytes;
-    Py_ssize_t length;
-    if (!PyArg_ParseTuple(arguments, "Ky#K", &port, &bytes, &length, &now_us))
+    u64 now_us;
+    Packet packet;
+    if (!PyArg_ParseTuple(arguments, "Ky#K", &packet.port, &packet.frame.bytes, &packet.frame.length, &now_us) ||
+        !machine_run(self, &packet, 1, now_us))
         return NULL;
-    Output output;
-    Verdict verdict;
-    if (!machine_run(self, port, (Frame){bytes, length}, now_us, &output, &verdict))
-        return NULL;
-    return Py_BuildValue("ky#k", verdict.port, output.bytes, verdict.length, verdict.carried_bytes);
+    return Py_BuildValue("Ky#K", packet.port, packet.frame.bytes, packet.frame.length, packet.carried_bytes);
 }
 
 PyTypeObject MachineType = {
@@ -118,7 +104,9 @@ static PyModuleDef definition = {
 
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
-    if (module && (PyModule_AddType(module, &MachineType) < 0 || PyModule_AddType(module, &LoopType) < 0))
+    if (module && (PyModule_AddType(module, &MachineType) < 0 || PyModule_AddType(module, &LoopType) < 0 ||
+                   PyModule_AddIntConstant(module, "LANES", LANES) < 0 ||
+                   PyModule_AddIntConstant(module, "WORKSPACE_BYTES", sizeof(Workspace)) < 0))
         Py_CLEAR(module);
     return module;
 }
