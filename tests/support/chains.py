@@ -30,7 +30,7 @@ def random_cuts(problem: search.Problem, random: Random) -> list[list[int]]:
             of_array |= {array: max(chosen[i], of_array.get(array, 0)) for array in unit.arrays}
         for i, unit in enumerate(units):
             chosen[i] = max([chosen[i], *(of_array[array] for array in unit.arrays)])
-    if units and units[-1].follows:
+    if units and len(units[-1].follows) == len(units) - 1:
         chosen[-1] = count - 1
     segments = [{i for i in range(len(units)) if chosen[i] == k} for k in range(count)]
     for segment in segments:

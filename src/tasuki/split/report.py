@@ -31,14 +31,15 @@ def carried_values(
     return tuple(sorted(values, key=lambda value: -value.bits))
 
 
-def over_budget(abstraction: Abstraction, parts: Sequence[Part], limits: Limits, bound_bytes: int) -> Reason:
+def over_budget(
+    abstraction: Abstraction, parts: Sequence[Part], limits: Limits, bound_bytes: int, bound_model: str
+) -> Reason:
     """Never proven: the bound holds for what these passes carry, and a cleverer one might carry less."""
     worst = max(range(len(parts)), key=lambda k: parts[k].incoming.bits)
     layout, available = parts[worst].incoming, limits.carried_budget_bytes
     message = (
         f"The best split found carries {layout.bytes} bytes into segment {worst}, and the budget leaves "
-        f"{available} beside the tag. No split carries fewer than {bound_bytes} of "
-        f"{abstraction.problem.cost_model}."
+        f'{available} beside the tag. In the model "{bound_model}" no split carries fewer than {bound_bytes}.'
     )
     subjects = tuple(
         f"{value.name} ({value.bits} bits, from {', '.join(value.writers) or 'the arrival'} "

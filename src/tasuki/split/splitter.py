@@ -44,11 +44,8 @@ def split(
     After `previous` it changes as few segments as it can, unless it is asked to `improve` on it.
     """
     started_s = clock()
-    if reserved := [n for n in (*program.headers, *program.tables()) if n.startswith(PREFIX)]:
-        message = f"Names that begin with {PREFIX} are the compiler's own."
-        return Refusal((Reason("unsupported", message, subjects=tuple(reserved), remedy="Rename them."),))
-    if whole := _unsplit(program, limits, previous):
-        return whole
+    if settled := _reserved_names(program) or _unsplit(program, limits, previous):
+        return settled
     try:
         abstraction = abstract(lower(program), passes)
     except UnsupportedError as error:
@@ -58,26 +55,13 @@ def split(
     start = _start(previous, fingerprints, improve=improve)
     analysis_s = clock() - started_s
     # With no search at all most large programs are over the budget, and a busy machine would refuse them.
-    time_left_s = max(analysis_s, time_limit_s - (1 + _EMISSION_FACTOR) * analysis_s)
+    search_s = max(analysis_s, time_limit_s - (1 + _EMISSION_FACTOR) * analysis_s)
     solution = search.solve(
-        abstraction.problem,
-        limits,
-        time_limit_s=time_left_s,
-        clock=clock,
-        seed=seed,
-        start=start,
-        solver=solver,
+        abstraction.problem, limits, time_limit_s=search_s, clock=clock, seed=seed, start=start, solver=solver
     )
-    if isinstance(solution, Refusal):
-        return solution
-    parts = parts_of(abstraction, solution.segments or [()])
-    carried_bytes = max(part.incoming.bytes for part in parts)
-    lower_bound_bytes = min(carried_bytes, -(-solution.lower_bound_bits // 8))
-    if carried_bytes > limits.carried_budget_bytes:
-        return Refusal((over_budget(abstraction, parts, limits, lower_bound_bytes),))
-    segments = compile_segments(abstraction, parts)
-    memo = msgspec.msgpack.encode(_Memo(solution.restart, fingerprints))
-    return Split(segments, carried_bytes, lower_bound_bytes, solution.bound_model, memo)
+    return (
+        solution if isinstance(solution, Refusal) else _compiled(abstraction, solution, limits, fingerprints)
+    )
 
 
 def segment_entries(program: p4.Program, split: Split, entries: p4.Entries) -> tuple[bytes, ...]:
@@ -96,13 +80,32 @@ def compile_segments(abstraction: Abstraction, parts: Sequence[Part]) -> tuple[S
     return tuple(segments)
 
 
+def _compiled(
+    abstraction: Abstraction, solution: search.Solution, limits: Limits, fingerprints: dict[str, int]
+) -> Split | Refusal:
+    """The budget is held against the bytes as they are laid out, not against the search's estimate."""
+    parts = parts_of(abstraction, solution.segments or [()])
+    carried_bytes = max(part.incoming.bytes for part in parts)
+    bound_bytes = min(carried_bytes, -(-solution.lower_bound_bits // 8))
+    if carried_bytes > limits.carried_budget_bytes:
+        return Refusal((over_budget(abstraction, parts, limits, bound_bytes, solution.bound_model),))
+    memo = msgspec.msgpack.encode(_Memo(solution.restart, fingerprints))
+    return Split(compile_segments(abstraction, parts), carried_bytes, bound_bytes, solution.bound_model, memo)
+
+
+def _reserved_names(program: p4.Program) -> Refusal | None:
+    names = (*program.headers, *program.parser.states, *(node.name for node in program.nodes()))
+    if not (reserved := tuple(name for name in names if name.startswith(PREFIX))):
+        return None
+    message = f"Names that begin with {PREFIX} are the compiler's own."
+    return Refusal((Reason("unsupported", message, subjects=reserved, remedy="Rename them."),))
+
+
 def _unsplit(program: p4.Program, limits: Limits, previous: Split | None) -> Split | None:
     """A program that fits one switch runs as it was written. A tight fit is worth one thorough look."""
     needs = needs_of(program)
-    if (
-        needs.tables
-        and pack(needs, limits.model, thorough=not previous or len(previous.segments) == 1) is None
-    ):
+    thorough = previous is None or len(previous.segments) == 1
+    if needs.tables and pack(needs, limits.model, thorough=thorough) is None:
         return None
     return Split((_segment(program),), 0, 0, "any")
 

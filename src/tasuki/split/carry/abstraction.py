@@ -136,9 +136,17 @@ class _Builder:
                 staged=not node.is_glue,
                 arrays=tuple(array_need(program.arrays[array]) for array in node.arrays),
                 after=tuple(after.items()),
-                follows=tuple(range(i)) if node.truncates else (),
+                follows=self._follows(node, i),
                 repeatable=may_repeat and {"repeat", "rename"} <= set(self._passes) and node.is_repeatable,
             )
+
+    def _follows(self, unit: Unit, index: int) -> tuple[int, ...]:
+        """Truncation comes last, and clocks are read in their order."""
+        if not unit.samples:
+            return tuple(range(index)) if unit.truncates else ()
+        return tuple(
+            i for i, node in enumerate(self.nodes[:index]) if isinstance(node, Unit) and node.samples
+        )
 
     def _waits(self, reader: int) -> dict[int, int]:
         """A branch is known within its table's stage, and a sum is done by its reader if they meet."""

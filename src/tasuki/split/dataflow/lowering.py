@@ -11,6 +11,7 @@ from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.pruning import prune
 from tasuki.split.dataflow.terms import NO_FACTS, Term, Terms, all_bits, assuming
 from tasuki.split.parsing import (
+    ARRIVAL_TIME,
     GROWN_BYTES,
     PREFIX,
     WireFormat,
@@ -36,7 +37,13 @@ def lower(program: p4.Program) -> Dataflow:
     parsed = Parsed(program, wire, facts, terms)
     lowering = Lowering(program, terms, parsed, Ledger({} if measures else None), [])
 
-    written = walk(program.ingress, {}, lowering, in_egress=False)
+    clock = program.intrinsic(ARRIVAL_TIME)
+    written = (
+        {clock: _sampled(lowering, clock, in_egress=False)}
+        if clock and clock not in facts.read | facts.written
+        else {}
+    )
+    written = walk(program.ingress, written, lowering, in_egress=False)
     after_ingress = lowering.fields(written, NO_FACTS)
     port = _port(after_ingress)
     written = {**written, **_queued(lowering, after_ingress, read_in_egress)}
@@ -78,10 +85,7 @@ def _queued(lowering: Lowering, at: Fields, read: set[p4.Field]) -> Written:
     queue = [program.intrinsic(f"queueing_metadata.{name}") for name in _QUEUE_FIELDS]
     queue = [*queue, program.intrinsic("queueing_metadata.qid")] if all(queue) else []
     for field in (f for f in [program.intrinsic(_EGRESS_TIME), *queue] if f and f in read):
-        # Read once, on one switch, so that all who use it agree.
-        local = terms.leaf("local", all_bits(program.bits(field)))
-        local.source, local.portable = field, False
-        written[field] = _computed(lowering, field, local)
+        written[field] = _sampled(lowering, field, in_egress=True)
     if (resized := lowering.ledger.resized) is not None:
         grown = [lowering.parsed[f] for f in (p4.PACKET_LENGTH, GROWN_BYTES)]
         grown += [at.read(change) for change, sign in resized.items() if sign > 0]
@@ -100,10 +104,23 @@ def _sum(addends: Sequence[Term], terms: Terms) -> Term:
     return terms.apply("+", _sum(addends[:half], terms), _sum(addends[half:], terms)) if half else addends[0]
 
 
-def _computed(lowering: Lowering, field: p4.Field, value: Term) -> Term:
+def _sampled(lowering: Lowering, field: p4.Field, *, in_egress: bool) -> Term:
+    """A clock or a queue is read once, on whichever switch the search likes, so that all who use it agree."""
+    local = lowering.terms.leaf("local", all_bits(lowering.program.bits(field)))
+    local.source, local.portable = field, False
+    return _computed(lowering, field, local, in_egress=in_egress)
+
+
+def _computed(lowering: Lowering, field: p4.Field, value: Term, *, in_egress: bool = True) -> Term:
     name = f"{PREFIX}{field.name}"
     result = Results(lowering.terms, len(lowering.units), name, NO_FACTS, {}).get(field, 0, value.ones)
-    _add_unit(lowering, name, [Step(p4.Assign(field, p4.Const(0)), (value,), result)], (result,))
+    _add_unit(
+        lowering,
+        name,
+        [Step(p4.Assign(field, p4.Const(0)), (value,), result)],
+        (result,),
+        in_egress=in_egress,
+    )
     return result
 
 
@@ -118,9 +135,11 @@ def _truncate(lowering: Lowering, at: Fields) -> None:
         _add_unit(lowering, f"{PREFIX}truncate", steps, ())
 
 
-def _add_unit(lowering: Lowering, name: str, steps: Iterable[Step], results: tuple[Term, ...]) -> None:
+def _add_unit(
+    lowering: Lowering, name: str, steps: Iterable[Step], results: tuple[Term, ...], *, in_egress: bool = True
+) -> None:
     table = p4.Table(name, (), (p4.Action(name),), p4.Call(name), None, max_size=1, const_default=True)
-    unit = Unit(len(lowering.units), table, True, lowering.terms.true, {name: tuple(steps)}, results)
+    unit = Unit(len(lowering.units), table, in_egress, lowering.terms.true, {name: tuple(steps)}, results)
     lowering.units.append(unit)
 
 

@@ -91,10 +91,7 @@ class Unit:
     @property
     def is_repeatable(self) -> bool:
         """Whether a second copy, without the direct counter, would yield the same and do nothing else."""
-        varies = any(
-            isinstance(step.statement, p4.Random) or any(term.kind == "local" for term in step.operands)
-            for step in self.steps()
-        )
+        varies = self.samples or any(isinstance(step.statement, p4.Random) for step in self.steps())
         return bool(self.results) and not (varies or self.arrays or self.table.direct_meter)
 
     @property
@@ -110,6 +107,11 @@ class Unit:
                     return False
                 pending += term.operands
         return True
+
+    @property
+    def samples(self) -> bool:
+        """Whether it reads a clock or a queue."""
+        return any(use.term.kind == "local" for use in self.uses)
 
     @property
     def truncates(self) -> bool:

@@ -38,7 +38,7 @@ class _Lowering:
     def __init__(self, table: p4.Table, at: Fields, ledger: Ledger, results: Results) -> None:
         self._at, self._terms, self._results, self._ledger = at, at.terms, results, ledger
         arguments = None
-        if not table.keys and table.default and table.const_default:
+        if not table.keys and table.default and table.const_default and not p4.arrays(table):
             table = replace(table, actions=(table.action(table.default.action),))
             arguments = (
                 [at.terms.const(value) for value in table.default.arguments] if table.default else None

@@ -27,7 +27,7 @@ class Term:
 
     The leaves are a field as the parser leaves it, which every segment can read anew (`parsed`) or
     only the first (`arrival`); what a table yields (`result`); an action's argument (`param`); and a
-    field that the switch fills in for egress (`local`).
+    clock or a queue of the switch that runs it (`local`).
 
     ones: the bits that may be set, or `UNBOUNDED`. A term whose `ones` is 1 is a *fact* where it is 1.
     support: facts that hold whenever this term is not 0.
