@@ -1,6 +1,21 @@
-"""Generated fabrics, programs and packets, for the demo, tests and benchmarks."""
+"""Generated and imported fabrics, and whole workloads for tests and benchmarks."""
 
-from tasuki.workload.fabrics import RMT, clos
+from tasuki.workload.fabrics import RMT, clos, mixed, wan
+from tasuki.workload.folder import write_workload
+from tasuki.workload.presets import PRESETS, Preset
+from tasuki.workload.topologies import Topology, read_topology
 from tasuki.workload.vectors import Packet, record_vectors
 
-__all__ = ["RMT", "Packet", "clos", "record_vectors"]
+__all__ = [
+    "PRESETS",
+    "RMT",
+    "Packet",
+    "Preset",
+    "Topology",
+    "clos",
+    "mixed",
+    "read_topology",
+    "record_vectors",
+    "wan",
+    "write_workload",
+]

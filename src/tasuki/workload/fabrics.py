@@ -1,7 +1,13 @@
 """Generated fabrics."""
 
+from cmath import phase
+from dataclasses import replace
+from random import Random
+
 from tasuki.fabric import Endpoint, Fabric, Link, Switch, SwitchModel
 
+BUDGET_BYTES = 48
+MTU_BYTES = 1514
 RMT = SwitchModel(
     "rmt12",
     stages=12,
@@ -23,7 +29,7 @@ def clos(
     spines: int = 2,
     mbps: float = 1000.0,
     model: SwitchModel = RMT,
-    metadata_budget_bytes: int = 48,
+    metadata_budget_bytes: int = BUDGET_BYTES,
 ) -> Fabric:
     """A three-tier Clos, with `racks` in each pod and `spines` in each plane.
 
@@ -42,4 +48,52 @@ def clos(
             links += [Link(agg, other, mbps) for other in leaves + plane]
         endpoints += [Endpoint(f"pod{pod}-rack{r}", (leaves[2 * r], leaves[2 * r + 1])) for r in range(racks)]
     switches = {name: Switch(name, model, name.partition("-")[0]) for name in names}
-    return Fabric("clos", metadata_budget_bytes, 1514, switches, tuple(links), {e.name: e for e in endpoints})
+    return Fabric(
+        "clos", metadata_budget_bytes, MTU_BYTES, switches, tuple(links), {e.name: e for e in endpoints}
+    )
+
+
+def mixed(fabric: Fabric, random: Random) -> Fabric:
+    """The same topology, bought over the years: switches are small or large, and some only forward."""
+    (model,) = {switch.model for switch in fabric.switches.values()}
+    models = (
+        model,
+        replace(
+            model,
+            name="small",
+            stages=model.stages // 2,
+            tcam_blocks_per_stage=model.tcam_blocks_per_stage // 2,
+        ),
+        replace(model, name="large", stages=model.stages * 5 // 3, reprogram_ms=2 * model.reprogram_ms),
+        replace(model, name="fixed", stages=0),
+    )
+    drawn = random.choices(models, weights=(4, 2, 2, 2), k=len(fabric.switches))
+    switches = {s.name: replace(s, model=m) for s, m in zip(fabric.switches.values(), drawn, strict=True)}
+    return replace(fabric, name=f"mixed-{fabric.name}", switches=switches)
+
+
+def wan(sites: int, random: Random, *, mbps: float = 1000.0, model: SwitchModel = RMT) -> Fabric:
+    """Cities on a map, each with two routers and a rack. Paths are long, and there are few of them.
+
+    Each set of routers, `a` and `b`, forms a ring. A city's `a` also reaches the nearest city that is not
+    next to it on the ring, at half the capacity.
+    """
+    spots = sorted((complex(random.uniform(-2, 2), random.uniform(-1, 1)) for _ in range(sites)), key=phase)
+    capacities: dict[tuple[str, ...], float] = {}
+    for site, spot in enumerate(spots):
+        following = (site + 1) % sites
+        capacities[f"city{site}-a", f"city{site}-b"] = 4 * mbps
+        capacities |= {tuple(sorted((f"city{site}-{s}", f"city{following}-{s}"))): mbps for s in "ab"}
+        far = [
+            (abs(spots[other] - spot), other)
+            for other in range(sites)
+            if 1 < (other - site) % sites < sites - 1
+        ]
+        if far:
+            capacities[f"city{site}-a", f"city{min(far)[1]}-b"] = mbps / 2
+    switches = [Switch(f"city{site}-{side}", model, f"city{site}") for site in range(sites) for side in "ab"]
+    racks = [Endpoint(f"city{site}-rack", (f"city{site}-a", f"city{site}-b")) for site in range(sites)]
+    links = tuple(Link(a, b, capacity) for (a, b), capacity in capacities.items())
+    return Fabric(
+        "wan", BUDGET_BYTES, MTU_BYTES, {s.name: s for s in switches}, links, {r.name: r for r in racks}
+    )

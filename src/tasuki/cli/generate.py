@@ -1,0 +1,108 @@
+"""`tasuki workload`, `tasuki fabric clos` and `tasuki fabric import`: inputs made to order."""
+
+import os
+from dataclasses import replace
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tasuki.cli.cluster import PANEL, fabric_app
+
+if TYPE_CHECKING:
+    from tasuki.fabric import Fabric, SwitchModel
+
+app = typer.Typer()
+
+Out = Annotated[Path | None, typer.Option(help="The file to write.", show_default="standard output")]
+Mbps = Annotated[float, typer.Option(min=0.001, max=1e9, help="A link's capacity, each way.")]
+Stages = Annotated[int, typer.Option(min=0, max=4096, help="Of each switch.")]
+ReprogramMs = Annotated[int, typer.Option(min=0, help="How long a switch is out when its tables change.")]
+
+
+@app.command(rich_help_panel=PANEL)
+def workload(
+    preset: Annotated[str, typer.Argument(help="tiny, small, medium, mixed, wan or kestrel.")],
+    out: Annotated[Path, typer.Argument(help="A new or empty folder.", file_okay=False)],
+    seed: Annotated[int, typer.Option(help="Each seed gives another workload.")] = 0,
+    edits: Annotated[int | None, typer.Option(min=0, help="How many.", show_default="the preset's")] = None,
+) -> None:
+    """Generate a fabric, programs, edits, maintenance sets, and packets with their expected outputs.
+
+    Examples:
+      tasuki workload small work
+      tasuki workload kestrel work --seed 7
+    """
+    from tasuki.workload import PRESETS, write_workload
+
+    if preset not in PRESETS:
+        raise typer.BadParameter(f"the presets are {', '.join(PRESETS)}", param_hint="PRESET")
+    chosen = PRESETS[preset] if edits is None else replace(PRESETS[preset], edits=edits)
+    write_workload(chosen, out, seed=seed, cores=len(os.sched_getaffinity(0)))
+    typer.echo(f"Wrote {chosen.deployments} deployments and {chosen.edits} edits to {out}.")
+
+
+@fabric_app.command()
+def clos(
+    pods: Annotated[int, typer.Option(min=1)] = 4,
+    racks: Annotated[int, typer.Option(min=1, help="In each pod. A rack has two leaves.")] = 2,
+    planes: Annotated[int, typer.Option(min=1, help="Each has one aggregation switch in every pod.")] = 2,
+    spines: Annotated[int, typer.Option(min=1, help="In each plane.")] = 4,
+    mbps: Mbps = 1000,
+    stages: Stages = 12,
+    reprogram_ms: ReprogramMs = 1000,
+    out: Out = None,
+) -> None:
+    """Write a three-tier Clos fabric.
+
+    Examples:
+      tasuki fabric clos --out fabric.json
+      tasuki fabric clos --pods 30 --racks 16 --planes 4 --spines 30 --out kestrel.json
+    """
+    from tasuki.workload import fabrics
+
+    model = _model(stages, reprogram_ms)
+    _write(fabrics.clos(pods=pods, racks=racks, planes=planes, spines=spines, mbps=mbps, model=model), out)
+
+
+@fabric_app.command("import")
+def import_topology(
+    source: Annotated[str, typer.Argument(help="A containerlab file, a .graphml file, or topohub:KEY.")],
+    mbps: Mbps = 1000,
+    stages: Stages = 12,
+    reprogram_ms: ReprogramMs = 1000,
+    out: Out = None,
+) -> None:
+    """Write a fabric with another tool's topology. Hosts become racks; with none, each switch gets one.
+
+    In containerlab, a host is a node of kind `linux` whose image is no router's or switch's, and the label
+    `tasuki-role: host` or `switch` overrules that. In GraphML, a node may have a `label`, a `domain` and
+    the `role` host, and an edge its `mbps` or `LinkSpeedRaw`.
+
+    Examples:
+      tasuki fabric import lab.clab.yml --out fabric.json
+      tasuki fabric import topohub:topozoo/Abilene --out abilene.json
+    """
+    from tasuki.workload import read_topology
+
+    _write(read_topology(source).to_fabric(_model(stages, reprogram_ms), mbps), out)
+
+
+def _model(stages: int, reprogram_ms: int) -> "SwitchModel":
+    from tasuki.workload import RMT
+
+    return replace(RMT, name=f"rmt{stages}", stages=stages, reprogram_ms=reprogram_ms)
+
+
+def _write(fabric: "Fabric", out: Path | None) -> None:
+    import msgspec
+
+    from tasuki.fabric import dump_fabric
+
+    text = msgspec.json.format(dump_fabric(fabric)) + b"\n"
+    if out is None:
+        typer.echo(text, nl=False)
+        return
+    out.write_bytes(text)
+    sizes = f"{len(fabric.switches)} switches, {len(fabric.links)} links and {len(fabric.endpoints)} racks"
+    typer.echo(f"Wrote {sizes} to {out}.")

@@ -1,0 +1,37 @@
+"""Workloads by name, from a moment's test to Kestrel Fabric's size."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
+from random import Random
+
+from tasuki.fabric import Fabric
+from tasuki.workload.fabrics import RMT, clos, mixed, wan
+
+_SLOW = replace(RMT, reprogram_ms=1000)
+
+
+@dataclass(frozen=True, slots=True)
+class Preset:
+    """`tables` is the least and the most of one program. `pps` is all deployments' demand together."""
+
+    fabric: Callable[[Random], Fabric]
+    deployments: int
+    tables: tuple[int, int]
+    pps: float
+    edits: int
+
+
+def _medium(_: Random) -> Fabric:
+    return clos(pods=8, racks=5, planes=4, spines=4, model=_SLOW)
+
+
+PRESETS: Mapping[str, Preset] = {
+    "tiny": Preset(lambda _: clos(), 2, (30, 50), 2_000, 4),
+    "small": Preset(lambda _: clos(pods=4, racks=3, spines=4, model=_SLOW), 5, (50, 120), 20_000, 30),
+    "medium": Preset(_medium, 14, (50, 300), 300_000, 84),
+    "mixed": Preset(lambda random: mixed(_medium(random), random), 10, (50, 300), 200_000, 60),
+    "wan": Preset(lambda random: wan(30, random, model=_SLOW), 8, (50, 200), 100_000, 48),
+    "kestrel": Preset(
+        lambda _: clos(pods=30, racks=16, planes=4, spines=30, model=_SLOW), 60, (50, 400), 3_000_000, 360
+    ),
+}

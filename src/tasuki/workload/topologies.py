@@ -1,0 +1,178 @@
+"""Fabrics from other tools' topologies: containerlab files, GraphML, and topohub's collection.
+
+Those say nothing of stages, and seldom of capacity, so every switch gets one model and, unless it is
+given, every link one speed. Where a topology has no hosts, every switch gets a rack of its own.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import rustworkx
+
+from tasuki.errors import InputError
+from tasuki.fabric import (
+    Endpoint,
+    Fabric,
+    Link,
+    Switch,
+    SwitchModel,
+    dump_fabric,
+    load_fabric,
+    parse_document,
+)
+from tasuki.workload.fabrics import BUDGET_BYTES, MTU_BYTES
+
+TOPOHUB = "topohub:"
+_LONGEST_NAME = 80
+_SWITCH_IMAGES = re.compile(r"frr|bird|bmv2|p4|stratum|sonic|cumulus|switch|router")
+
+
+@dataclass(frozen=True, slots=True)
+class Topology:
+    """Nodes are known by their source's own keys. A link's speed is None where the source has none."""
+
+    name: str
+    labels: Mapping[str, str]
+    links: tuple[tuple[str, str, float | None], ...]
+    hosts: frozenset[str] = frozenset()
+    domains: Mapping[str, str] = field(default_factory=dict)
+
+    def to_fabric(self, model: SwitchModel, mbps: float) -> Fabric:
+        """Parallel links become one, of their joint capacity."""
+        names = _legal_names(self.labels)
+        switches = {
+            name: Switch(name, model, self.domains.get(node, name))
+            for node, name in names.items()
+            if node not in self.hosts
+        }
+        capacities: defaultdict[tuple[str, ...], float] = defaultdict(float)
+        uplinks: defaultdict[str, set[str]] = defaultdict(set)
+        for source, target, speed in self.links:
+            ends = sorted({names[source], names[target]})
+            match [end for end in ends if end in switches], [end for end in ends if end not in switches]:
+                case [_, _], []:
+                    capacities[tuple(ends)] += speed or mbps
+                case [switch], [host]:
+                    uplinks[host].add(switch)
+        racks = uplinks or {f"{name}:rack": {name} for name in switches}
+        endpoints = {name: Endpoint(name, tuple(sorted(attached))) for name, attached in racks.items()}
+        links = tuple(Link(a, b, capacity) for (a, b), capacity in capacities.items())
+        return load_fabric(
+            dump_fabric(Fabric(self.name, BUDGET_BYTES, MTU_BYTES, switches, links, endpoints))
+        )
+
+
+def read_topology(source: str) -> Topology:
+    """`topohub:KEY`, a `.graphml` file, or else a containerlab file."""
+    if source.startswith(TOPOHUB):
+        return _from_topohub(source.removeprefix(TOPOHUB))
+    path = Path(source)
+    if not path.is_file():
+        raise InputError(
+            f"There is no file {source}. For topohub's, write {TOPOHUB}topozoo/Abilene or the like."
+        )
+    return _from_graphml(path) if path.suffix in (".graphml", ".xml") else _from_containerlab(path)
+
+
+def _from_topohub(key: str) -> Topology:
+    import topohub
+
+    try:
+        graph = topohub.get(key)
+    except KeyError:
+        raise InputError(
+            f"topohub has no {key!r}. Its keys look like topozoo/Abilene and sndlib/polska."
+        ) from None
+    labels = {str(node["id"]): str(node.get("name") or node["id"]) for node in graph["nodes"]}
+    return Topology(key, labels, tuple((str(e["source"]), str(e["target"]), None) for e in graph["edges"]))
+
+
+def _from_graphml(path: Path) -> Topology:
+    """Reads the Topology Zoo's `label` and `LinkSpeedRaw`, and our own `role`, `domain` and `mbps`."""
+    try:
+        graph = rustworkx.read_graphml(str(path))[0]
+    except Exception as error:  # The library raises nothing narrower.
+        raise InputError(f"{path} is not GraphML that can be read: {error}.") from error
+    nodes = {str(index): graph[index] for index in graph.node_indices()}
+    return Topology(
+        path.stem,
+        {key: str(node.get("label") or node["id"]) for key, node in nodes.items()},
+        tuple((str(a), str(b), _speed_mbps(edge)) for a, b, edge in graph.weighted_edge_list()),
+        frozenset(key for key, node in nodes.items() if node.get("role") == "host"),
+        {key: str(node["domain"]) for key, node in nodes.items() if node.get("domain")},
+    )
+
+
+def _speed_mbps(edge: Mapping[str, Any]) -> float | None:
+    try:
+        return float(edge.get("mbps") or float(edge.get("LinkSpeedRaw") or 0) / 1e6) or None
+    except ValueError as error:
+        raise InputError(f"A link's speed is not a number: {error}.") from error
+
+
+class _Node(msgspec.Struct):
+    kind: str | None = None
+    image: str | None = None
+    group: str | None = None
+    labels: dict[str, Any] = {}
+
+
+class _End(msgspec.Struct):
+    node: str
+
+
+class _Wire(msgspec.Struct):
+    endpoints: list[str | _End] = []
+
+
+class _Lab(msgspec.Struct):
+    nodes: dict[str, _Node | None]
+    links: list[_Wire] = []
+    defaults: _Node = msgspec.field(default_factory=_Node)
+    kinds: dict[str, _Node] = {}
+    groups: dict[str, _Node] = {}
+
+
+def _from_containerlab(path: Path) -> Topology:
+    """Links to the machine itself, or to its management network, are left out."""
+    document = parse_document(path.read_bytes(), str(path))
+    try:
+        lab = msgspec.convert(document.get("topology"), _Lab)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{path} has no containerlab `topology`: {error}.") from error
+    wires = [[e.partition(":")[0] if isinstance(e, str) else e.node for e in w.endpoints] for w in lab.links]
+    return Topology(
+        str(document.get("name", path.stem)),
+        {name: name for name in lab.nodes},
+        tuple((ends[0], ends[1], None) for ends in wires if len(ends) == 2 and set(ends) <= lab.nodes.keys()),
+        frozenset(name for name, node in lab.nodes.items() if _is_host(node or _Node(), lab)),
+    )
+
+
+def _is_host(node: _Node, lab: _Lab) -> bool:
+    """As its `tasuki-role` label says, or else if it is plain Linux with no switching software's image."""
+    layers = [node, lab.groups.get(node.group or "", _Node())]
+    kind = _first(layer.kind for layer in [*layers, lab.defaults])
+    layers += [lab.kinds.get(kind, _Node()), lab.defaults]
+    if role := _first(layer.labels.get("tasuki-role") for layer in layers):
+        return role == "host"
+    return kind == "linux" and not _SWITCH_IMAGES.search(_first(layer.image for layer in layers))
+
+
+def _first(values: Iterable[str | None]) -> str:
+    return next(filter(None, values), "")
+
+
+def _legal_names(labels: Mapping[str, str]) -> dict[str, str]:
+    """Labels that would clash are numbered, after a colon, which no other name has."""
+    stems = {
+        node: re.sub(r"[^A-Za-z0-9_.]+", "-", label).strip("-.")[:_LONGEST_NAME] or "node"
+        for node, label in labels.items()
+    }
+    uses = Counter(stems.values())
+    return {node: stem if uses[stem] == 1 else f"{stem}:{n}" for n, (node, stem) in enumerate(stems.items())}

@@ -1,0 +1,94 @@
+"""Fabrics made by `tasuki fabric clos` and `tasuki fabric import`."""
+
+import pytest
+from typer.testing import CliRunner
+
+from tasuki.cli.root import app
+from tasuki.errors import InputError
+from tasuki.fabric import Link, load_fabric
+
+LAB = """
+name: lab
+topology:
+  defaults: {kind: nokia_srlinux}
+  kinds:
+    linux: {image: alpine}
+  nodes:
+    spine: {kind: linux, image: "frrouting/frr"}
+    leaf1:
+    leaf2: {kind: linux, labels: {tasuki-role: switch}}
+    server: {kind: linux}
+  links:
+    - endpoints: ["spine:eth1", "leaf1:e1-1"]
+    - endpoints: ["spine:eth2", "leaf1:e1-2"]
+    - type: veth
+      endpoints: [{node: spine, interface: eth3}, {node: leaf2, interface: eth1}]
+    - endpoints: ["server:eth1", "leaf1:e1-3"]
+    - endpoints: ["server:eth2", "leaf2:eth2"]
+    - endpoints: ["server:eth3", "host:server-eth3"]
+"""
+GRAPHML = """<?xml version="1.0" encoding="utf-8"?>
+<graphml xmlns="http://graphml.graphdrawing.org/xmlns">
+  <key attr.name="label" attr.type="string" for="node" id="d0"/>
+  <key attr.name="LinkSpeedRaw" attr.type="double" for="edge" id="d1"/>
+  <graph edgedefault="undirected">
+    <node id="0"><data key="d0">New York</data></node>
+    <node id="1"><data key="d0">Paris</data></node>
+    <node id="2"><data key="d0">Paris</data></node>
+    <edge source="0" target="1"><data key="d1">2500000000.0</data></edge>
+    <edge source="1" target="2"/>
+    <edge source="2" target="2"/>
+  </graph>
+</graphml>
+"""
+
+
+def made(*arguments):
+    result = CliRunner().invoke(app, ["fabric", *map(str, arguments)], catch_exceptions=False)
+    return load_fabric(result.stdout_bytes)
+
+
+def test_a_clos_has_the_size_and_the_model_asked_for():
+    fabric = made("clos", "--pods", 3, "--racks", 2, "--planes", 2, "--spines", 5, "--stages", 6)
+    assert (len(fabric.switches), len(fabric.endpoints)) == (28, 6)
+    assert {switch.model.stages for switch in fabric.switches.values()} == {6}
+
+
+def test_containerlab_hosts_become_racks_and_parallel_links_add_up(tmp_path):
+    (tmp_path / "lab.clab.yml").write_text(LAB)
+    fabric = made("import", tmp_path / "lab.clab.yml", "--mbps", 100)
+    assert set(fabric.links) == {Link("leaf1", "spine", 200), Link("leaf2", "spine", 100)}
+    assert {name: e.switches for name, e in fabric.endpoints.items()} == {"server": ("leaf1", "leaf2")}
+
+
+def test_graphml_keeps_speeds_and_tells_equal_labels_apart(tmp_path):
+    (tmp_path / "zoo.graphml").write_text(GRAPHML)
+    fabric = made("import", tmp_path / "zoo.graphml")
+    assert set(fabric.links) == {Link("New-York", "Paris:1", 2500), Link("Paris:1", "Paris:2", 1000)}
+    assert len(fabric.endpoints) == 3
+
+
+def test_topohub_gives_each_city_a_rack():
+    fabric = made("import", "topohub:topozoo/Abilene")
+    assert (len(fabric.switches), len(fabric.links)) == (11, 14)
+    assert fabric.endpoints["Denver:rack"].switches == ("Denver",)
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "complaint"),
+    [
+        ("a.graphml", "<graphml><graph", "a.graphml is not GraphML"),
+        ("a.yml", "name: lab", "a.yml has no containerlab `topology`"),
+        ("a.yml", "topology: {nodes: {h: {kind: linux}}}", "fabric.switches"),
+    ],
+)
+def test_a_bad_file_gets_an_error_that_names_the_fault(tmp_path, name, text, complaint):
+    (tmp_path / name).write_text(text)
+    with pytest.raises(InputError, match=complaint):
+        made("import", tmp_path / name)
+
+
+@pytest.mark.parametrize("source", ["topohub:nowhere", "nowhere.yml"])
+def test_an_unknown_source_gets_an_example(source):
+    with pytest.raises(InputError, match="topozoo/Abilene"):
+        made("import", source)
