@@ -9,7 +9,7 @@ from tasuki.split.carry.abstraction import Abstraction
 from tasuki.split.carry.coding import Coding, coding_of
 from tasuki.split.carry.layout import Layout, lay_out
 from tasuki.split.carry.slots import Slot, dead_slots, known_slots
-from tasuki.split.dataflow import Demand, Term, Unit, Use, in_order
+from tasuki.split.dataflow import Demand, Term, Unit, Use
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,7 +53,9 @@ class _Cutter:
             for term, use in uses.items():
                 if term.source:
                     self._still_read[term.source] |= use.bits
-            values = [coding_of(uses[term], narrow=narrow) for term in in_order(earlier & uses.keys())]
+            # By name, so that a value keeps its place when an edit gives it another writer.
+            crossing = sorted(earlier & uses.keys(), key=lambda term: (term.description, term.index))
+            values = [coding_of(uses[term], narrow=narrow) for term in crossing]
             incoming = self._layout(values, k) if k else Layout()
             parts.append(Part(units, uses, incoming, outgoing))
             outgoing = incoming
