@@ -131,3 +131,17 @@ def test_headers_without_end_are_cut_off(rig):
         for _ in range(1000):
             connection.sendall(b"x" * (1 << 16))
     assert httpx.get(f"{rig.leader}/healthz", trust_env=False).is_success
+
+
+@pytest.mark.parametrize(
+    ("ending", "status"), [(b"\r\n\xff", 204), (b"Transfer-Encoding: chunked\r\n\r\nrubbish\r\n", 400)]
+)
+def test_a_request_that_ends_in_rubbish_takes_effect_only_if_its_answer_says_so(rig, ending, status):
+    rig.add_tenant("acme", rig.vni())
+    head = f"DELETE /v1/tenants/acme HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {rig.cluster.token}\r\n"
+    with rig.connect() as connection:
+        connection.sendall(head.encode() + ending)
+        answered = int(connection.recv(1000).split()[1])
+    rig.add_tenant("later", rig.vni())  # Changes are made in turn, so any deletion is now done.
+    kept = "acme" in [tenant.name for tenant in rig.client.tenants()]
+    assert (answered, kept) == (status, status == 400)

@@ -11,7 +11,7 @@ from tasuki.rollout.room import copies_of
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Duty, Release
 
-STEP_S = 0.3
+STEP_S = 0.15
 """About how long it takes to install a generation, commit it, and see the last one close."""
 
 

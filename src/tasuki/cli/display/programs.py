@@ -1,6 +1,7 @@
 """Cuts, traces, counters and registers."""
 
 from collections.abc import Sequence
+from ipaddress import IPv4Address
 
 from rich.text import Text
 
@@ -67,9 +68,9 @@ def trace(shown: api.Trace, *, misses: bool) -> Lines:
 
 def _visit(hop: api.Hop, *, misses: bool) -> Lines:
     listed = [lookup for lookup in hop.lookups if lookup.hit or misses]
-    rows = [(each.table, _outcome(each), _pairs(each.key), _call(each)) for each in listed]
+    rows = [(each.table, _outcome(each), f"{_pairs(each.key)} → {_call(each)}".strip()) for each in listed]
     if rows:
-        yield indented(table(("", "", "", ""), rows))
+        yield indented(table(("", "", ""), rows))
     if unlisted := len(hop.lookups) - len(listed):
         yield indented(Text(f"{counted(unlisted, 'table')} took the default action", "dim"))
     if hop.values or hop.carried:
@@ -81,15 +82,19 @@ def _outcome(lookup: api.Lookup) -> Text:
     return Text("hit", "green") if lookup.hit else Text("miss", "dim")
 
 
-def _call(lookup: api.Lookup) -> str | None:
-    return lookup.action and f"{lookup.action}({_pairs(lookup.arguments)})"
+def _call(lookup: api.Lookup) -> str:
+    return f"{lookup.action}({_pairs(lookup.arguments)})" if lookup.action else "no action"
 
 
 def _pairs(values: dict[str, int]) -> str:
+    return ", ".join(f"{name}={_number(name, value)}" for name, value in values.items())
+
+
+def _number(name: str, value: int) -> str:
     """Anything wider than a port number is likelier an address or a hash than a quantity."""
-    return ", ".join(
-        f"{name}={value:#x}" if value >> 16 else f"{name}={value}" for name, value in values.items()
-    )
+    if value.bit_length() <= 16:
+        return str(value)
+    return str(IPv4Address(value)) if "ipv4." in name and value.bit_length() <= 32 else f"{value:#x}"
 
 
 def counters(shown: api.Counters) -> Lines:
@@ -108,7 +113,7 @@ def registers(found: Sequence[api.Register], *, in_full: bool) -> Lines:
         owner = f"on {register.owner}" if register.owner else "with no owner at present"
         yield Text.assemble(
             plain(register.name, "bold"),
-            plain(f": {register.size:,} cells of {register.width_bits} bits, {owner}"),
+            plain(f": {register.size:,} cells of {counted(register.width_bits, 'bit')}, {owner}"),
             (f"; {len(register.cells):,} are not 0"),
         )
         cells = sorted(register.cells.items())[: None if in_full else _FIRST_CELLS]

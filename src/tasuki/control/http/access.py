@@ -134,7 +134,7 @@ class GuardedRoute(APIRoute):
             if visit.tenant and not self.for_tenants:
                 raise ForbiddenError("Only the operator may do this.")
             with visit.desk.serving(visit.tenant):
-                if request.method in ("PUT", "POST"):
+                if request.method != "GET":  # Nothing may change before the whole request has come.
                     request = _with_json(request, await _read_body(request, self.largest_body_bytes))
                 return await handle(request)
 

@@ -50,7 +50,7 @@ def describe(app: FastAPI) -> dict[str, Any]:
             operation["responses"] |= {
                 status: {"$ref": f"#/components/responses/{status}"}
                 for status in _PROBLEMS
-                if method in ("put", "post") or status not in _ONLY_WITH_A_BODY
+                if method != "get" or status not in _ONLY_WITH_A_BODY
             }
     _add_components(description["components"])
     return description

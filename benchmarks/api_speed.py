@@ -1,0 +1,70 @@
+"""Times the commands and the reads of the API against a cluster that is up, with its deployments.
+
+    python -m benchmarks.api_speed --state DIR
+
+`poll_cpu_us` is the leader's CPU time for one GET of a deployment, less what it uses when left alone.
+"""
+
+import argparse
+import json
+import os
+import statistics
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from tasuki.client import Client
+from tasuki.cluster import RunningCluster
+
+_REPEATS = 7
+_POLLS = 3000
+
+
+def _seconds(action: Callable[[], object]) -> dict[str, float]:
+    taken_s = []
+    for _ in range(_REPEATS):
+        began_s = time.monotonic()
+        action()
+        taken_s.append(time.monotonic() - began_s)
+    return {"median_s": round(statistics.median(taken_s), 3), "worst_s": round(max(taken_s), 3)}
+
+
+def _cpu_s(pid: int, action: Callable[[], object]) -> float:
+    def used_s() -> float:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+    before_s = used_s()
+    action()
+    return used_s() - before_s
+
+
+def _poll_cpu_us(client: Client, pid: int, name: str) -> int:
+    began_s = time.monotonic()
+    busy_s = _cpu_s(pid, lambda: [client.deployment(name) for _ in range(_POLLS)])
+    idle_s = _cpu_s(pid, partial(time.sleep, time.monotonic() - began_s))
+    return round((busy_s - idle_s) / _POLLS * 1e6)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--state", type=Path, required=True)
+    state = parser.parse_args().state
+    environment = os.environ | {"TASUKI_STATE": str(state)}
+    with Client.from_state(state) as client:
+        name = max(client.deployments(), key=lambda each: each.segments).name
+        pid = RunningCluster(state).processes()[client.cluster().leader].pid
+        print(json.dumps({"poll_cpu_us": _poll_cpu_us(client, pid, name), "load": os.getloadavg()[0]}))
+        for read in (client.deployments, client.switches, client.fabric, client.cluster, client.metrics):
+            print(json.dumps({"read": read.__name__, **_seconds(read)}))
+    for line in ("--help", "status", "switches", f"explain {name}", f"graph {name}"):
+        command = [sys.executable, "-m", "tasuki", *line.split()]
+        run = partial(subprocess.run, command, env=environment, stdout=subprocess.DEVNULL, check=True)
+        print(json.dumps({"command": line, **_seconds(run)}))
+
+
+if __name__ == "__main__":
+    main()

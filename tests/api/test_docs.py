@@ -1,0 +1,55 @@
+"""The tutorial's commands run as written, and the examples in docs/api.md are valid."""
+
+import os
+import re
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+import yaml
+
+from tasuki.cluster import running_cluster
+from tasuki.fabric import load_fabric, load_service
+
+ROOT = Path(__file__).parents[2]
+END = "end-of-command"
+
+
+def blocks(page, language):
+    return re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
+
+
+def tutorial_steps():
+    """Each command, with the first whole line that it is shown to print."""
+    for step in re.split(r"^\$ ", "".join(blocks("tutorial.md", "console")), flags=re.MULTILINE)[1:]:
+        command, *shown = step.splitlines()
+        yield command, next((line for line in shown if line != "…"), "")
+
+
+def wording(text):
+    """Without the figures and the switches, which are the search's to choose."""
+    return " ".join(re.sub(r"(pod|plane)\d-\w+|\d[\d,]*", "N", text).split())
+
+
+def test_the_tutorial_runs_as_written(tmp_path):
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+    (up, _), *steps = tutorial_steps()
+    _, _, fabric, _, state = shlex.split(up)
+    script = "".join(f"{command}\necho {END} $?\n" for command, _ in steps)
+    environment = {name: value for name, value in os.environ.items() if not name.startswith("TASUKI_")}
+    environment["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{environment['PATH']}"
+    with running_cluster(tmp_path / fabric, tmp_path / state):
+        done = subprocess.run(
+            ["bash", "-c", script], cwd=tmp_path, env=environment, capture_output=True, text=True
+        )
+        subprocess.run([sys.executable, "-c", *blocks("api.md", "python")], cwd=tmp_path, check=True)
+    results = re.findall(rf"(.*?){END} (\d+)\n", done.stdout, re.DOTALL)
+    for (command, shown), (printed, code) in zip(steps, results, strict=True):
+        assert code == (command.partition("# exits with ")[2] or "0"), f"{command}\n{printed}\n{done.stderr}"
+        assert wording(shown) in wording(printed), command
+
+
+def test_the_formats_that_are_shown_can_be_read():
+    fabric, deployment = map(yaml.safe_load, blocks("api.md", "yaml"))
+    assert load_service(deployment, load_fabric(fabric)).ports
