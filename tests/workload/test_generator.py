@@ -2,7 +2,6 @@
 
 import itertools
 import json
-from dataclasses import replace
 from random import Random
 
 import pytest
@@ -93,13 +92,6 @@ def test_every_edit_shows_in_the_packets_and_one_of_entries_fits_beside_the_last
 def test_a_drawn_program_means_the_same_on_simple_switch():
     packets, design = drawn(1)
     program, entries = loaded(design)
-    # simple_switch is given const entries, which cannot be groups.
-    entries = p4.Entries(
-        {
-            name: p4.TableEntries(tuple(replace(row, calls=row.calls[:1]) for row in held.rows))
-            for name, held in entries.tables.items()
-        }
-    )
     assert run_program(program, entries, packets, (1, 2, 3)) == interpret(program, entries, packets)
 
 

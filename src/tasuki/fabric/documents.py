@@ -58,7 +58,7 @@ class _Fabric(msgspec.Struct):
     endpoints: list[_Endpoint]
 
 
-class _Port(msgspec.Struct):
+class _Port(msgspec.Struct, omit_defaults=True):
     port: _PortNumber
     endpoint: str
     vni: Annotated[int, msgspec.Meta(ge=0, lt=1 << 24)]
@@ -171,7 +171,8 @@ def dump_service(service: Service) -> dict[str, Any]:
     """The keys that `load_service` reads back to an equal service."""
     ports = [_Port(p.port, p.endpoint, p.vni, p.deliver_to) for p in service.ports]
     demand = [_Demand(d.from_port, d.to_port, d.pps, d.packet_bytes) for d in service.demand]
-    return dict(msgspec.to_builtins(_Service(ports, demand, service.max_hops, service.copies)))
+    keys = msgspec.to_builtins(_Service(ports, demand, service.max_hops, service.copies))
+    return {key: value for key, value in keys.items() if value is not None}
 
 
 def _convert(

@@ -119,9 +119,8 @@ class Draft:
         drawn = {}
         for number in range(_MOST_ROWS):
             match = tuple(self._match(key) for key in table.keys)
-            members = self.random.randint(1, 4) if table.selector else 1
-            calls = tuple(self._call(self.random.choice(actions)) for _ in range(members))
-            drawn[match] = p4.Entry(match, calls, number + 1 if table.has_priorities else 0)
+            call = self._call(self.random.choice(actions))
+            drawn[match] = p4.Entry(match, (call,), number + 1 if table.has_priorities else 0)
         return tuple(drawn.values())
 
     def _match(self, key: p4.Key) -> p4.Match:
