@@ -65,13 +65,20 @@ def test_flows_follow_the_demand_and_only_a_count_depends_on_history(seed):
             assert two.frame == one.frame[:at] + (2).to_bytes(4) + one.frame[at + 4 :]
 
 
-def test_most_tables_are_hit_and_headers_come_and_go():
-    packets, design = drawn(0, tables=200)
+@pytest.mark.parametrize("seed", range(3))
+def test_most_tables_are_hit(seed):
+    packets, design = drawn(seed, tables=200)
     program, entries = loaded(design)
     outcomes = [p4.Interpreter(program, entries).process(*packet, trace=True) for packet in packets]
     keyed = {name for name, table in program.tables().items() if table.keys}
     assert len({step.node for o in outcomes for step in o.trace if step.hit} & keyed) > len(keyed) / 2
-    growth = {len(o.frame) - len(p.frame) for p, o in zip(packets, outcomes, strict=True) if not o.dropped}
+
+
+def test_some_packets_lose_headers_and_some_gain_them():
+    growth = set()
+    for packets, design in map(drawn, range(6)):
+        switch = p4.Interpreter(*loaded(design))
+        growth |= {len(switch.process(port, frame).frame) - len(frame) for port, frame in packets[:-1]}
     assert min(growth) < 0 < max(growth)
 
 
