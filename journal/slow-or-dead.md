@@ -42,7 +42,11 @@ before the verdict.
 That was not enough. With about four runnable processes for each core, 1 Mpps through 1,254 nodes fenced a
 healthy switch. Its neighbour was running well, and it was not. Now a check counts for a quarter while the
 machine has no core to spare, and a link keeps the capacity that it could not use while it waited. No
-later run logged a fence, the overloaded ones in [batching.md](batching.md) included.
+later run of that benchmark logged a fence, the overloaded ones in [batching.md](batching.md) included.
+
+With real programs at 1 Mpps on a full machine, the busiest register owner fell 200 MB behind and was fenced.
+The one place where a node did unbounded work without looking at its links was the release of a hold. That
+now goes 2 MB at a time, and what waits for one link is capped at 128 MB.
 
 ## Two races in dialling
 

@@ -8,9 +8,10 @@ import pytest
 
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, Phase
+from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.packets import record
 from tests.support.graphs import COUNT, VNI, square, stateful, stateless
-from tests.support.network import Network, frame
+from tests.support.network import Network, Step, frame
 
 SEEDS = range(40)
 
@@ -243,3 +244,25 @@ def test_routes_whose_tags_clash_are_refused_whole():
     with pytest.raises(InputError, match="cannot have tag 100"):
         scene.install("a", dataclasses.replace(first["a"], generation=2))
     assert scene.nodes["a"].progress().keys() == {1}
+
+
+def test_a_long_hold_is_released_over_several_turns_and_in_order():
+    scene, second = Scene(stateful(1, "b")), stateful(2, "d", earlier="b")
+    scene.prepare(second)
+    scene.paused.add("b")
+    scene.flip(second)
+    scene.run()
+    ballast = [Step("x" * 1000, "", {})]
+    for number in range(packets := 3 * TURN_BYTES // 1000):
+        scene.send("west", VNI, frame(0, number, steps=ballast))
+    scene.run()
+    owner = scene.nodes["d"]
+    for neighbour in ("a", "c", "east"):
+        scene.cut(neighbour, "b")
+    scene.run()
+    owner.end_session("b")
+    owner.advance()
+    assert owner.needs_turn
+    scene.send("west", VNI, frame(0, packets))
+    scene.run()
+    assert [packet.number for _, packet in scene.delivered] == list(range(packets + 1))

@@ -184,6 +184,7 @@ class Network:
                     node.end_session(neighbour)
                 elif items := node.take(neighbour, 0 if neighbour in self.paused else math.inf):
                     self.queues.setdefault((name, neighbour), deque()).extend(items)
+            node.next_turn()
             if node.settled:
                 return
 

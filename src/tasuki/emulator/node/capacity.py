@@ -3,7 +3,8 @@
 CATCH_UP_S = 1.0
 QUEUE_S = 0.05
 _SMALLEST_QUEUE_BYTES = 1 << 14
-_UPLINK_QUEUE_BYTES = 256 << 20
+# However fast the link, and however long the neighbour has been slow.
+MOST_QUEUED_BYTES = 128 << 20
 
 
 class Capacity:
@@ -13,7 +14,7 @@ class Capacity:
 
     def credit_bytes(self, now: float, *, stalled: bool) -> float:
         """`stalled` says that packets have been waiting ever since the last call."""
-        return _UPLINK_QUEUE_BYTES
+        return MOST_QUEUED_BYTES
 
     def spend(self, size_bytes: int) -> None:
         pass

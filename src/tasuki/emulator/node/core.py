@@ -47,6 +47,7 @@ class Node:
         self._fence_s, self._catch_up_s = fence_s, catch_up_s
         self._machine = NodeMachine(name, fabric, segments=segments, new_cells=Cells, new_loop=new_loop)
         self._hosts: Hosts | None = None
+        self._next_turn: asyncio.Handle | None = None
         self._next_tick: asyncio.TimerHandle | None = None
 
     async def start(self) -> None:
@@ -68,8 +69,9 @@ class Node:
 
     def close(self) -> None:
         """Stops at once, as a crash would."""
-        if self._next_tick:
-            self._next_tick.cancel()
+        for pending in (self._next_turn, self._next_tick):
+            if pending:
+                pending.cancel()
         self._links.close()
         self._poller.close()
         if self._hosts:
@@ -153,8 +155,15 @@ class Node:
                 break
         if self._machine.counts_moved:
             self._on_traffic()
+        if self._machine.needs_turn and not self._next_turn:
+            self._next_turn = self._loop.call_soon(self._turn)
         if not self._next_tick and self._machine.needs_tick:
             self._next_tick = self._loop.call_later(TICK_S, self._tick)
+
+    def _turn(self) -> None:
+        self._next_turn = None
+        self._machine.next_turn()
+        self._pump()
 
     def _tick(self) -> None:
         self._next_tick = None

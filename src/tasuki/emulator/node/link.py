@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable
 
 from tasuki.emulator.node import frames
-from tasuki.emulator.node.capacity import Capacity
+from tasuki.emulator.node.capacity import MOST_QUEUED_BYTES, Capacity
 from tasuki.emulator.node.poller import Poller
 from tasuki.errors import InputError
 from tasuki.forwarding import Batch, NodeMachine, Outbox
@@ -93,17 +93,20 @@ class Link:
         """Sends what may be sent. Gives how long until capacity allows more, or 0 if it is no obstacle."""
         capacity, quiet = self._capacity, (now - self.heard_at) / self._fence_s
         credit_bytes = capacity.credit_bytes(now, stalled=self._stalled)
-        self._stalled = True
-        if outbox.packet_bytes > (keep_bytes := max(credit_bytes, 0) + capacity.queue_bytes):
+        keep_bytes = min(max(credit_bytes, 0) + capacity.queue_bytes, MOST_QUEUED_BYTES)
+        if outbox.packet_bytes > keep_bytes:
             self._machine.shed(self.neighbour, keep_bytes)
         if quiet > _PROBE:
             self.probe(session, now)
-        if self._unsent:
-            return 0
-        if items := self._machine.take(self.neighbour, credit_bytes if quiet < _TRUST else 0):
+        # A little at a time, so that a backlog stays where it can still be shed or take a backup.
+        credit_bytes = credit_bytes if quiet < _TRUST else 0
+        while outbox.items and not self._unsent:
+            if not (items := self._machine.take(self.neighbour, min(credit_bytes, len(_BUFFER)))):
+                break
             data, charged_bytes = frames.encode(items)
             self._write(session, data, now)
             capacity.spend(charged_bytes)
+            credit_bytes -= charged_bytes
             for tap in self.taps:
                 tap(True, b"".join(item.records for item in items if isinstance(item, Batch)))
         self._stalled = bool(outbox.items)

@@ -23,6 +23,7 @@ class Closing:
         self.changed = False
         self.to_examine: dict[Vertex, None] = {}
         self.behind_packets: dict[Vertex, None] = {}
+        self.releasing: dict[Vertex, None] = {}
         self.patience_ticks: dict[Vertex, int] = {}
         self._traffic = traffic
         self._registers = registers
@@ -54,6 +55,10 @@ class Closing:
     def tick(self) -> None:
         self.patience_ticks = {vertex: left - 1 for vertex, left in self.patience_ticks.items() if left}
         self.examine(self.patience_ticks)
+
+    def next_turn(self) -> None:
+        self.examine(self.releasing)
+        self.releasing = {}
 
     def receive_close(self, neighbour: str, vertex: Vertex, close: Close) -> None:
         generation = vertex.generation
@@ -102,8 +107,10 @@ class Closing:
         )
 
     def _move_on(self, vertex: Vertex) -> None:
-        if vertex.holding and not self._must_wait(vertex):
+        if vertex.holding and vertex not in self.releasing and not self._must_wait(vertex):
             self._traffic.release(vertex)
+            if vertex.holding:
+                self.releasing[vertex] = None
         if not vertex.holding:
             self.patience_ticks.pop(vertex, None)
         if vertex.has_input or vertex.held:

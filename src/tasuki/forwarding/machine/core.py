@@ -175,6 +175,10 @@ class NodeMachine:
         self._traffic.unstamped = False
         self._closing.tick()
 
+    def next_turn(self) -> None:
+        """Goes on with long work. To be called while `needs_turn`, with a look at the links between."""
+        self._closing.next_turn()
+
     # Outputs
 
     def advance(self) -> list[Notice]:
@@ -214,6 +218,10 @@ class NodeMachine:
         return not (
             self._closing.to_examine or self._closing.changed or self._traffic.for_hosts or self._hang_ups
         )
+
+    @property
+    def needs_turn(self) -> bool:
+        return bool(self._closing.releasing)
 
     @property
     def needs_tick(self) -> bool:

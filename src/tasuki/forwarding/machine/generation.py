@@ -1,6 +1,6 @@
 """One node's share of one generation, and which of its edges are still open."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 
 from tasuki.forwarding.entries import Entry, Export, Hop, Import, Ingress, Register, Run
@@ -21,7 +21,7 @@ class Vertex:
         self.sources = list(entry.sources)
         self.runner: Runner | None = None
         self.holding = False
-        self.held: list[Batch] = []
+        self.held: deque[Batch] = deque()
         self.whole = False
         self.closed = False
 

@@ -24,6 +24,8 @@ from tasuki.forwarding.packets import (
 
 NO_DEPLOYMENT = ""
 MOST_HELD_BYTES = 256 << 20
+# A node that ran a long hold all at once would fall silent, and be fenced.
+TURN_BYTES = 2 << 20
 
 # Outlets below this are links. The one at `_OWN + tag` keeps an entry's packets on this node.
 _OWN = TAGS
@@ -90,17 +92,24 @@ class Traffic:
             self.loop.set_ingress(port.vni, None)
 
     def release(self, vertex: Vertex) -> None:
-        """Ends a hold. The held packets go ahead of any that come later."""
+        """Lets one turn's worth of held packets go. The hold ends with the last, so none is overtaken."""
+        held, turn_bytes = vertex.held, 0
         vertex.holding = False
         self.open(vertex)
-        for batch in self._take_held(vertex):
-            self.loop.process(_RELEASED, batch.records)
+        while held and turn_bytes < TURN_BYTES:
+            records = held.popleft().records
+            self.loop.process(_RELEASED, records)
+            turn_bytes += len(records)
             self.uncounted = self.unstamped = True
+        self._held_bytes -= turn_bytes
         self.sort_output()
+        if held:
+            vertex.holding = True
+            self.open(vertex)
 
     def forget(self, vertex: Vertex) -> None:
         self.loop.set_rule(vertex.tag, None)
-        self._take_held(vertex)
+        self._held_bytes -= sum(len(batch.records) for batch in vertex.held)
         del self.vertices[vertex.tag]
 
     def sort_output(self) -> None:
@@ -167,11 +176,6 @@ class Traffic:
         else:
             self._held_bytes += len(batch.records)
             vertex.held.append(batch)
-
-    def _take_held(self, vertex: Vertex) -> list[Batch]:
-        held, vertex.held = vertex.held, []
-        self._held_bytes -= sum(len(batch.records) for batch in held)
-        return held
 
     def _count_out(self, tag: int, reason: str, packets: int) -> None:
         self.uncounted = True
