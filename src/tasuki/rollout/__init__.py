@@ -1,14 +1,11 @@
 """From intent and what the nodes report to the next safe steps. Start at `planner.py`."""
 
 from tasuki.rollout import forecast, intent, tenancy
-from tasuki.rollout.accounts import NOT_DROPS, add_cells, owner_of, packet_counts
 from tasuki.rollout.configs import changed_nodes, node_configs
-from tasuki.rollout.moves import switches_to_avoid, wanted_moves
-from tasuki.rollout.observer import Observed, Observer
-from tasuki.rollout.planner import step, store_is_behind
-from tasuki.rollout.room import copies_of, occupancy, releases_of
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import (
+from tasuki.rollout.facts.observer import Observed, Observer
+from tasuki.rollout.facts.room import copies_of, occupancy, releases_of
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import (
     KEPT_EVENTS,
     TABLES,
     Build,
@@ -26,7 +23,10 @@ from tasuki.rollout.state import (
     Version,
     version_key,
 )
+from tasuki.rollout.planner import step, store_is_behind
 from tasuki.rollout.status import MaintenanceProgress, hosts_of, maintenance_progress, waiting_for
+from tasuki.rollout.steps.accounts import NOT_DROPS, add_cells, owner_of, packet_counts
+from tasuki.rollout.steps.moves import switches_to_avoid, wanted_moves
 
 __all__ = [
     "KEPT_EVENTS",

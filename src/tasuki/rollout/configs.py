@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run
-from tasuki.rollout.state import Duty, Generation, Release, Stage, State
+from tasuki.rollout.facts.state import Duty, Generation, Release, Stage, State
 
 
 def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str, NodeConfig]:

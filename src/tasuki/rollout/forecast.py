@@ -6,10 +6,10 @@ from dataclasses import dataclass, replace
 from tasuki.fabric import Reason
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import Chain, Placement
-from tasuki.rollout import switches
-from tasuki.rollout.room import copies_of
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Duty, Release
+from tasuki.rollout.facts.room import copies_of
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import Deployment, Duty, Release
+from tasuki.rollout.steps import switches
 
 STEP_S = 0.15
 """About how long it takes to install a generation, commit it, and see the last one close."""

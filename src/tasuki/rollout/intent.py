@@ -5,9 +5,9 @@ from dataclasses import dataclass, replace
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from tasuki.fabric import Reason, Refusal, Service
 from tasuki.place import Chain, Placement, gate
-from tasuki.rollout.room import occupancy
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import (
+from tasuki.rollout.facts.room import occupancy
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import (
     Build,
     Deployment,
     Maintenance,

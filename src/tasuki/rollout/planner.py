@@ -5,9 +5,9 @@ store the result before it tells any node of it.
 """
 
 from tasuki.forwarding import Pipeline
-from tasuki.rollout import accounts, generations, switches
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Duty, Stage, State, link_ends, link_name
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import Duty, Stage, State, link_ends, link_name
+from tasuki.rollout.steps import accounts, generations, switches
 
 SHUN_S = 5.0
 

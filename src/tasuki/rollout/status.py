@@ -4,9 +4,9 @@ from dataclasses import dataclass
 from typing import Literal
 
 from tasuki.fabric import Reason
-from tasuki.rollout.room import copies_of
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Duty, Maintenance, Release
+from tasuki.rollout.facts.room import copies_of
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import Deployment, Duty, Maintenance, Release
 
 
 @dataclass(frozen=True, slots=True)

@@ -6,8 +6,8 @@ one tenant may ask for can collide with what another has, and no answer need giv
 
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError
 from tasuki.fabric import Service
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, State, Tenant
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import Deployment, State, Tenant
 
 OPERATOR = "operator"
 

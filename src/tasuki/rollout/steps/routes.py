@@ -4,9 +4,9 @@ from collections.abc import Mapping
 
 from tasuki.fabric import TAG_BYTES, Reason, Refusal
 from tasuki.place import Outage, Routing, route
-from tasuki.rollout.room import copies_of, link_occupancy
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Duty, Generation, Release, Stage, State, link_ends
+from tasuki.rollout.facts.room import copies_of, link_occupancy
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import Deployment, Duty, Generation, Release, Stage, State, link_ends
 
 TAGS = 1 << 8 * TAG_BYTES
 BANKS = 2

@@ -1,8 +1,8 @@
 """Which deployments need copies on other switches: for maintenance, after a failure, or to get unstuck."""
 
-from tasuki.rollout.room import copies_of, releases_of
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment
+from tasuki.rollout.facts.room import copies_of, releases_of
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import Deployment
 
 REBUILD_AFTER_S = 8.0
 """A switch that is back sooner is reprogrammed with what it had, which disturbs nobody."""

@@ -8,11 +8,11 @@ from collections.abc import Iterator, Mapping
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Phase, Pipeline
-from tasuki.rollout.moves import awaited_by_maintenance
-from tasuki.rollout.room import wanted_segments
-from tasuki.rollout.routes import harm, install, propose
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Duty, Stage
+from tasuki.rollout.facts.room import wanted_segments
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import Deployment, Duty, Stage
+from tasuki.rollout.steps.moves import awaited_by_maintenance
+from tasuki.rollout.steps.routes import harm, install, propose
 
 RETRY_S = 1.0
 

@@ -5,8 +5,8 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from tasuki.forwarding import NO_DEPLOYMENT, Export, NodeReport
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Cells, Generation, State, Tally, Totals
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import Cells, Generation, State, Tally, Totals
 
 NOT_DROPS = ("entered", "delivered")
 

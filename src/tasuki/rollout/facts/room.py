@@ -7,9 +7,9 @@ from functools import lru_cache
 from tasuki.fabric import StageUse, stage_use, sum_stage_use
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import ChainSegment, Copy, Load, Occupancy
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Duty, Generation, Release, Stage, State
-from tasuki.rollout.sums import Sum
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import Deployment, Duty, Generation, Release, Stage, State
+from tasuki.rollout.facts.sums import Sum
 
 CACHED_DEPLOYMENTS = 512
 """Releases and generations never change and compare by identity, so what follows from them is cached."""

@@ -6,8 +6,8 @@ from typing import Any
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Phase, Progress
 from tasuki.place import Network, Outage
-from tasuki.rollout.observer import Observed
-from tasuki.rollout.state import Deployment, Duty, Event, Generation, Release, State, link_ends
+from tasuki.rollout.facts.observer import Observed
+from tasuki.rollout.facts.state import Deployment, Duty, Event, Generation, Release, State, link_ends
 
 
 @dataclass(frozen=True, slots=True)

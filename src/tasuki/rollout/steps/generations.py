@@ -8,10 +8,10 @@ from dataclasses import replace
 
 from tasuki.fabric import Refusal
 from tasuki.forwarding import Phase
-from tasuki.rollout import accounts
-from tasuki.rollout.routes import install, propose, release_to_run
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Duty, Generation, Stage, version_key
+from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.state import Deployment, Duty, Generation, Stage, version_key
+from tasuki.rollout.steps import accounts
+from tasuki.rollout.steps.routes import install, propose, release_to_run
 
 INSTALL_TIMEOUT_S = 30.0
 SETTLE_S = 5.0

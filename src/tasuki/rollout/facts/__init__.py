@@ -1,0 +1,1 @@
+"""What the planner knows: the stored state, what the nodes report, and what follows from the two."""

@@ -1,0 +1,1 @@
+"""The parts of one step of the planner. Each edits a draft of the state."""
