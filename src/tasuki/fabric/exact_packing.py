@@ -57,6 +57,9 @@ def _solve(needs: Needs, free: Sequence[StageUse]) -> tuple[Layout | None, bool]
 
     solver = cp_model.CpSolver()
     solver.parameters.num_workers = 1
+    # In OR-Tools 9.15, presolving a few of these models aborts the process. They solve faster without.
+    solver.parameters.cp_model_presolve = False
+    solver.parameters.linearization_level = 2
     solver.parameters.max_deterministic_time = _WORK_LIMIT
     if (status := solver.solve(model)) not in (cp_model.OPTIMAL, cp_model.FEASIBLE):
         return None, status == cp_model.INFEASIBLE

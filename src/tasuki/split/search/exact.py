@@ -31,7 +31,7 @@ def solve_exactly(
         solver = cp_model.CpSolver()
         solver.parameters.max_time_in_seconds = left_s
         solver.parameters.num_workers = _WORKERS
-        # Annealing has done this part's job, and OR-Tools 9.15 once aborted the process with it on.
+        # Annealing has already searched the neighbourhoods, so every thread is left for the proof.
         solver.parameters.use_lns = False
         solver.parameters.random_seed = seed % 2**31
         if len(best.segments) <= segments:
