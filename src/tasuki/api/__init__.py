@@ -32,6 +32,7 @@ from tasuki.api.fabric import (
     Endpoint,
     Fabric,
     FabricEndpoint,
+    FabricStatus,
     FabricSwitch,
     Link,
     Maintenance,
@@ -61,6 +62,7 @@ from tasuki.api.programs import (
     Trace,
     TraceRequest,
 )
+from tasuki.api.rollouts import Reprogramming, Rollout, RolloutState, Wave
 
 __all__ = [
     "NAME_PATTERN",
@@ -85,6 +87,7 @@ __all__ = [
     "Explanation",
     "Fabric",
     "FabricEndpoint",
+    "FabricStatus",
     "FabricSwitch",
     "Footprint",
     "Graph",
@@ -105,7 +108,10 @@ __all__ = [
     "Refusal",
     "RefusedError",
     "Register",
+    "Reprogramming",
     "Resource",
+    "Rollout",
+    "RolloutState",
     "Route",
     "Routes",
     "Saving",
@@ -121,4 +127,5 @@ __all__ = [
     "Use",
     "Version",
     "VniRange",
+    "Wave",
 ]

@@ -87,6 +87,22 @@ class SwitchDetail(Switch):
     stages: tuple[dict[Resource, Use], ...]
 
 
+class FabricStatus(Document):
+    """What changes about the fabric, short enough to ask for every second. What is as usual is left out."""
+
+    nodes: int
+    links: int
+    """Both grow with `tasuki fabric apply`, and then the topology is worth asking for again."""
+    states: dict[str, SwitchState]
+    """Of the switches that are not in service, and the endpoints that are down."""
+    blocked: tuple[str, ...]
+    """Switches that are wanted, and cannot be drained."""
+    broken_links: tuple[tuple[str, str], ...]
+    """Those that broke between two live nodes, and that new routes keep off."""
+    used: dict[str, dict[Resource, int]]
+    """Of the switches that hold anything, summed over their stages."""
+
+
 class MaintenanceRequest(Input):
     switches: list[str]
     allow_drops: bool = False

@@ -8,6 +8,7 @@ from tasuki.control.views.explanation import explanation
 from tasuki.control.views.fabric import (
     endpoint,
     fabric,
+    fabric_status,
     maintenance,
     reasons,
     switch,
@@ -15,6 +16,7 @@ from tasuki.control.views.fabric import (
     switches,
 )
 from tasuki.control.views.plans import plan
+from tasuki.control.views.rollouts import rollouts
 
 __all__ = [
     "PacketCounts",
@@ -24,9 +26,11 @@ __all__ = [
     "events",
     "explanation",
     "fabric",
+    "fabric_status",
     "maintenance",
     "plan",
     "reasons",
+    "rollouts",
     "routes",
     "switch",
     "switch_state",

@@ -11,6 +11,7 @@ from tasuki.rollout import Duty, Situation, State, copies_of, maintenance_progre
 from tasuki.wire.directory import Directory
 
 _UNHEARD = NodeReport(boot="", sequence=0)
+_EMPTY = StageUse()
 
 
 def reasons(found: Iterable[Reason]) -> tuple[api.Reason, ...]:
@@ -19,6 +20,33 @@ def reasons(found: Iterable[Reason]) -> tuple[api.Reason, ...]:
 
 def fabric(shown: Fabric) -> api.Fabric:
     return api.Fabric.model_validate_json(dump_fabric(shown))
+
+
+def fabric_status(situation: Situation) -> api.FabricStatus:
+    shown, reports = situation.fabric, situation.observed.reports
+    states = {name: switch_state(situation, name) for name in shown.switches}
+    states.update((name, "down") for name in shown.endpoints if not situation.up(name))
+    return api.FabricStatus(
+        nodes=len(shown.switches) + len(shown.endpoints),
+        links=len(shown.links),
+        states={name: state for name, state in states.items() if state != "in_service"},
+        blocked=tuple(name for name, node in situation.state.nodes.items() if node.blocked),
+        broken_links=tuple((min(ends), max(ends)) for ends in situation.outage().links),
+        used={name: used for name in shown.switches if (used := _used(reports.get(name, _UNHEARD)))},
+    )
+
+
+def _used(report: NodeReport) -> dict[api.Resource, int]:
+    stages = [stage for stage in report.stages if stage != _EMPTY]
+    used: dict[api.Resource, int] = {
+        "stages": len(stages),
+        "table_slots": sum(stage.tables for stage in stages),
+        "sram_blocks": sum(stage.sram_blocks for stage in stages),
+        "tcam_blocks": sum(stage.tcam_blocks for stage in stages),
+        "registers": sum(stage.arrays for stage in stages),
+        "route_entries": report.route_entries,
+    }
+    return {resource: amount for resource, amount in used.items() if amount}
 
 
 def endpoint(situation: Situation, directory: Directory, name: str) -> api.Endpoint:
@@ -64,7 +92,7 @@ def _switch(
     situation: Situation, directory: Directory, name: str, guests: Mapping[str, set[str]]
 ) -> api.Switch:
     shown, report = situation.fabric.switches[name], situation.observed.reports.get(name, _UNHEARD)
-    model, empty = shown.model, StageUse()
+    model = shown.model
     return api.Switch(
         name=name,
         model=model.name,
@@ -74,7 +102,7 @@ def _switch(
         device_id=directory.nodes[name].device_id,
         reprogram_count=report.reprogram_count,
         resources={
-            "stages": api.Use(used=sum(stage != empty for stage in report.stages), limit=model.stages),
+            "stages": api.Use(used=sum(stage != _EMPTY for stage in report.stages), limit=model.stages),
             **_stage_use(model, report.stages, model.stages),
             "route_entries": api.Use(used=report.route_entries, limit=model.route_entries),
         },

@@ -5,6 +5,7 @@ from tasuki.control.http.routes import (
     deployments,
     fabric,
     maintenance,
+    page,
     programs,
     submissions,
     tenants,
@@ -21,4 +22,5 @@ ROUTERS = (
     cluster.operator_router,
     cluster.open_router,
     tenants.router,
+    page.router,
 )

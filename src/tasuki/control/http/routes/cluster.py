@@ -18,7 +18,7 @@ from tasuki.control.http.routes.deployments import list_deployments
 from tasuki.control.http.routes.fabric import list_switches
 from tasuki.control.http.routes.maintenance import list_maintenance
 from tasuki.errors import UnavailableError
-from tasuki.rollout import KEPT_EVENTS
+from tasuki.rollout import KEPT_EVENTS, tenancy
 
 router = APIRouter(prefix="/v1", tags=["cluster"], route_class=GuardedRoute)
 operator_router = APIRouter(prefix="/v1", tags=["cluster"], route_class=OperatorRoute)
@@ -63,6 +63,17 @@ async def list_events(
     name = deployment and visit.full_name(deployment)
     found = views.events(visit.state, visit.tenant, after=after, name=name, audited=audited)
     return list(itertools.islice(found, limit))[::-1]
+
+
+@router.get("/rollouts")
+async def list_rollouts(
+    visit: Visiting,
+    deployment: str | None = None,
+    limit: Annotated[int, Query(ge=1, le=KEPT_EVENTS, description="Only the latest so many.")] = 50,
+) -> list[api.Rollout]:
+    """Each version's waves of switches, oldest first, as far back as the timeline goes."""
+    shown = [visit.find(deployment)] if deployment else tenancy.deployments_of(visit.state, visit.tenant)
+    return views.rollouts(visit.situation, shown, limit)
 
 
 @router.get("/drops")

@@ -41,6 +41,12 @@ async def get_fabric(visit: Visiting) -> api.Fabric:
     return await asyncio.to_thread(views.fabric, visit.situation.fabric)
 
 
+@operator_router.get("/fabric/status")
+async def get_fabric_status(visit: Visiting) -> api.FabricStatus:
+    """States and use for a live map, at a small part of the cost of listing the switches."""
+    return views.fabric_status(visit.situation)
+
+
 @operator_router.get("/switches")
 async def list_switches(visit: Visiting) -> list[api.Switch]:
     """Every switch, with its state, use and limits."""

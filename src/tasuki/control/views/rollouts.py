@@ -1,0 +1,110 @@
+"""Rollouts as waves, pieced together from the timeline. They reach back as far as it does."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from tasuki import api
+from tasuki.rollout import Deployment, Duty, Event, Situation, copies_of
+
+
+@dataclass(slots=True)
+class _Turn:
+    switch: str
+    draining_s: float
+    loading_s: float | None = None
+    loaded_s: float | None = None
+
+
+@dataclass(slots=True)
+class _History:
+    deployment: Deployment
+    version: int
+    acknowledged: Event
+    first_s: dict[str, float] = field(default_factory=dict)
+    turns: list[_Turn] = field(default_factory=list)
+
+
+class _Reader:
+    """A drain belongs to no deployment, so each switch's last is kept until a version makes use of it."""
+
+    def __init__(self, deployments: list[Deployment]) -> None:
+        self._deployments = {deployment.id: deployment for deployment in deployments}
+        self._loading: dict[str, list[_Turn]] = defaultdict(list)
+        self.histories: dict[tuple[str | None, int | None], _History] = {}
+        self.draining_s: dict[str, float] = {}
+
+    def read(self, event: Event) -> None:
+        key = event.deployment, event.version
+        if event.kind == "draining":
+            self.draining_s |= dict.fromkeys(event.switches, event.at_s)
+        elif event.kind in ("reprogrammed", "rejected", "restarted"):
+            self._end_loading(event)
+        elif event.kind == "acknowledged" and event.deployment in self._deployments and event.version:
+            self.histories[key] = _History(self._deployments[event.deployment], event.version, event)
+        elif history := self.histories.get(key):
+            history.first_s.setdefault(event.kind, event.at_s)
+            if event.kind == "reprogramming":
+                turn = self.turn(history, event.switches[0])
+                turn.loading_s = event.at_s
+                self._loading[turn.switch].append(turn)
+
+    def turn(self, history: _History, switch: str) -> _Turn:
+        """The switch may have begun to drain for another version, before this one came."""
+        turn = _Turn(switch, max(self.draining_s.get(switch, 0.0), history.acknowledged.at_s))
+        history.turns.append(turn)
+        return turn
+
+    def _end_loading(self, event: Event) -> None:
+        """A switch that needs another pipeline is still drained, and its next turn starts here."""
+        for switch in event.switches:
+            self.draining_s[switch] = event.at_s
+            for turn in self._loading.pop(switch, ()):
+                turn.loaded_s = event.at_s
+
+
+def rollouts(situation: Situation, deployments: list[Deployment], limit: int) -> list[api.Rollout]:
+    """The latest so many, oldest first."""
+    reader = _Reader(deployments)
+    for event in situation.state.events.values():
+        reader.read(event)
+    return [_rollout(situation, reader, history) for history in list(reader.histories.values())[-limit:]]
+
+
+def _rollout(situation: Situation, reader: _Reader, history: _History) -> api.Rollout:
+    waiting = []
+    for switch in _lacking(situation, history):
+        if situation.state.node(switch).duty is Duty.LEAVING:
+            reader.turn(history, switch)
+        elif not any(turn.switch == switch and turn.loaded_s is None for turn in history.turns):
+            waiting.append(switch)
+    waves: dict[float, list[api.Reprogramming]] = defaultdict(list)
+    for turn in sorted(history.turns, key=lambda turn: (turn.draining_s, turn.switch)):
+        waves[turn.draining_s].append(api.Reprogramming.model_validate(turn))
+    return api.Rollout(
+        deployment=history.deployment.name,
+        version=history.version,
+        author=history.acknowledged.author,
+        state=_state(history),
+        acknowledged_s=history.acknowledged.at_s,
+        flipped_s=history.first_s.get("flipped"),
+        live_s=history.first_s.get("live"),
+        waves=tuple(api.Wave(switches=tuple(turns)) for turns in waves.values()),
+        waiting=tuple(waiting),
+    )
+
+
+def _lacking(situation: Situation, history: _History) -> list[str]:
+    if history.version != history.deployment.version:
+        return []
+    copies = copies_of(situation.state.target(history.deployment))
+    return sorted(
+        {copy.switch for segment, _, copy in copies if segment.id not in situation.loaded(copy.switch)}
+    )
+
+
+def _state(history: _History) -> api.RolloutState:
+    if "live" in history.first_s:
+        return "live"
+    if history.version != history.deployment.version:
+        return "overtaken"
+    return "paused" if history.deployment.paused else "rolling_out"

@@ -1,0 +1,68 @@
+// Asks the orchestrator that served the page, and keeps the token.
+
+import { addressWith, chosen } from "./address.js";
+
+const TOKEN_KEY = "tasuki-token";
+const TIMEOUT_MS = 20_000;
+
+export const Status = { NO_ANSWER: 0, OTHER_LEADER: 307, UNKNOWN_TOKEN: 401, NOT_FOUND: 404 };
+
+export class ApiError extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export const token = {
+  get: () => sessionStorage.getItem(TOKEN_KEY),
+  set: (value) => sessionStorage.setItem(TOKEN_KEY, value),
+  forget: () => sessionStorage.removeItem(TOKEN_KEY),
+};
+
+/** Takes a token out of the address, and so out of bookmarks and screenshots. Says whether there was one. */
+export function adoptToken() {
+  const given = chosen().token;
+  if (!given) return false;
+  token.set(given);
+  history.replaceState(null, "", addressWith({ token: null }));
+  return true;
+}
+
+/** Each orchestrator is another origin with its own storage, so the token has to travel in the fragment. */
+export function addressAt(host) {
+  return `${location.protocol}//${host}/${addressWith({ token: token.get() })}`;
+}
+
+/** `get(["deployments", name], {limit: 5})` */
+export async function get(parts, query = {}) {
+  const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value != null));
+  const response = await send(`v1/${parts.map(encodeURIComponent).join("/")}?${search}`);
+  if (response.type === "opaqueredirect") throw new ApiError(Status.OTHER_LEADER, "Another orchestrator leads.");
+  if (response.ok) return response.json();
+  const problem = await response.json().catch(() => ({}));
+  throw new ApiError(response.status, problem.detail ?? `The orchestrator answered ${response.status}.`);
+}
+
+/** Null for what does not exist, as when a link names a deployment that has since been deleted. */
+export async function find(parts, query) {
+  try {
+    return await get(parts, query);
+  } catch (error) {
+    if (error.status === Status.NOT_FOUND) return null;
+    throw error;
+  }
+}
+
+async function send(url) {
+  try {
+    return await fetch(url, {
+      headers: { Authorization: `Bearer ${token.get()}` },
+      redirect: "manual",
+      cache: "no-store",
+      signal: AbortSignal.timeout(TIMEOUT_MS),
+    });
+  } catch {
+    throw new ApiError(Status.NO_ANSWER, "The orchestrator does not answer.");
+  }
+}

@@ -1,0 +1,124 @@
+// The pieces that every view is made of.
+
+import { addressOf } from "./address.js";
+import { h } from "./dom.js";
+import { clock, count, number, words } from "./format.js";
+
+const MOST_NAMES_SHOWN = 12;
+
+const TONES = new Map(Object.entries({
+  live: "good",
+  ready: "good",
+  in_service: "good",
+  rolling_out: "busy",
+  reprogramming: "busy",
+  draining: "warn",
+  paused: "warn",
+  detoured: "warn",
+  blocked: "bad",
+  stranded: "bad",
+  down: "bad",
+}));
+
+const EVENT_TONES = new Map(Object.entries({
+  live: "good",
+  detoured: "warn",
+  restarted: "warn",
+  stranded: "bad",
+  rejected: "bad",
+  packets_lost: "bad",
+  register_writes_lost: "bad",
+}));
+
+export const badge = (state) => h("span.badge", { class: TONES.get(state) }, words(state));
+
+export const section = (title, ...children) => h("section", h("h2", title), children);
+
+export const heading = (title, ...beside) => h("div.heading", h("h1", title), beside);
+
+export const empty = (title, ...advice) => h("div.empty", h("h2", title), h("p", advice));
+
+export const deploymentLink = (name) => h("a.name", { href: addressOf({ view: "programs", deployment: name }) }, name);
+
+export const switchLink = (name, tone) =>
+  h("a.chip", { href: addressOf({ view: "fabric", node: name }), class: tone }, name);
+
+/** A long list folds. */
+export function chips(all) {
+  if (all.length <= MOST_NAMES_SHOWN) return h("span.chips", all);
+  const rest = all.slice(MOST_NAMES_SHOWN);
+  return h("span.chips", all.slice(0, MOST_NAMES_SHOWN), h("details", h("summary", `${rest.length} more`), h("span.chips", rest)));
+}
+
+/** Each fact is `[label, value, tone]`. */
+export function facts(...all) {
+  return h("dl.facts", all.filter(Boolean).map(([label, value, tone]) => h("div", h("dt", label), h("dd", { class: tone }, value))));
+}
+
+export function meter(used, limit, tone) {
+  const width = limit ? Math.min(100, (100 * used) / limit) : 0;
+  return h("span.meter", { "aria-hidden": "true" }, used > 0 && h("span", { class: tone, style: `width: ${width}%;` }));
+}
+
+/** Each column is `{title, cell(row), kind}`, where a kind is a class such as `number` or `wide`. */
+export function table(columns, rows) {
+  return h(
+    "table",
+    h("thead", h("tr", columns.map(({ title, kind }) => h("th", { scope: "col", class: kind }, title)))),
+    h("tbody", rows.map((row) => h("tr", columns.map(({ cell, kind }) => h("td", { class: kind }, cell(row)))))),
+  );
+}
+
+/** The links of a list to choose from. Each item is `{address, current, content}`. */
+export function choiceLinks(items) {
+  return items.map(({ address, current, content }) => h("a", { href: address, "aria-current": current && "true" }, content));
+}
+
+export function reason({ code, message, needed, available, proven, subjects, remedy }) {
+  const amounts = needed != null && available != null;
+  return h(
+    "div.reason",
+    h("p", h("code.code", code), message),
+    amounts && h("p.amounts", meter(Math.min(needed, available), Math.max(needed, available)), `needs ${number(needed)}, has ${number(available)}`),
+    subjects.length > 0 && chips(subjects.map((subject) => h("span.chip", subject))),
+    remedy && h("p.remedy", remedy),
+    proven && h("p.muted", "Proven: more time would not find a way."),
+  );
+}
+
+/** The latest first. */
+export function eventList(events, { named = true } = {}) {
+  if (!events.length) return h("p.muted", "Nothing has happened yet.");
+  return h("ol.events", runsOf(events).reverse().map((run) => eventLine(run, named)));
+}
+
+/** A wave makes one event for each of its switches, and those are shown as one line. */
+function runsOf(events) {
+  const runs = [];
+  for (const event of events) {
+    const last = runs.at(-1)?.[0];
+    const alike = last?.kind === event.kind && last.deployment === event.deployment && event.switches.length === 1;
+    if (alike) runs.at(-1).push(event);
+    else runs.push([event]);
+  }
+  return runs;
+}
+
+function eventLine(run, named) {
+  const { at_s, kind, deployment, message, author } = run.at(-1);
+  return h(
+    "li",
+    { class: EVENT_TONES.get(kind) },
+    h("time", clock(at_s)),
+    h(
+      "span",
+      named && deployment && [deploymentLink(deployment), " "],
+      message,
+      run.length > 1 && h("span.muted", ` And ${count(run.length - 1, "other")}.`),
+      author && h("span.muted", ` (${author})`),
+    ),
+  );
+}
+
+export const noDeployments = () =>
+  empty("Nothing is deployed yet", "Deploy a program with ", h("code", "tasuki apply FILE"), ", and it will appear here.");

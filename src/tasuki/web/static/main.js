@@ -1,0 +1,156 @@
+// Signs in, polls, and shows the view that the address names.
+//
+// A view is a class with `load(context)`, which may only ask, and `show(loaded, context)`, which may only
+// draw. So an answer that comes after the reader has moved on is simply never shown.
+
+import { addressOf, chosen } from "./lib/address.js";
+import { ApiError, Status, addressAt, adoptToken, get, token } from "./lib/api.js";
+import { h, patch } from "./lib/dom.js";
+import { clock } from "./lib/format.js";
+import { DropsView } from "./views/drops.js";
+import { FabricView } from "./views/fabric.js";
+import { MaintenanceView } from "./views/maintenance.js";
+import { ProgramsView } from "./views/programs.js";
+import { RefusalsView } from "./views/refusals.js";
+import { RolloutsView } from "./views/rollouts.js";
+
+const POLL_MS = 1000;
+const LONGEST_POLL_MS = 5000;
+// A leader that answers slowly is busy, and is then left alone for this many times as long as it took.
+const REST_PER_WAIT = 4;
+
+const VIEWS = [
+  { name: "fabric", title: "Fabric", View: FabricView },
+  { name: "programs", title: "Programs", View: ProgramsView },
+  { name: "rollouts", title: "Rollouts", View: RolloutsView },
+  { name: "drops", title: "Drops", View: DropsView },
+  { name: "refusals", title: "Refusals", View: RefusalsView },
+  { name: "maintenance", title: "Maintenance", View: MaintenanceView, operatorOnly: true },
+];
+
+const element = (id) => document.getElementById(id);
+
+/** What one token has been shown. Nothing of it outlives the token. */
+class Session {
+  #caller = null;
+  #shown = null;
+  #views = new Map();
+  #round = 0;
+  #timer = null;
+
+  get tabs() {
+    return VIEWS.filter(({ operatorOnly }) => !(operatorOnly && this.#caller?.tenant));
+  }
+
+  stop() {
+    clearTimeout(this.#timer);
+    return ++this.#round;
+  }
+
+  async poll() {
+    const round = this.stop();
+    const startedMs = performance.now();
+    try {
+      const answers = await this.#load();
+      if (round === this.#round) this.#show(answers);
+    } catch (error) {
+      if (round === this.#round) this.#fail(error);
+    }
+    if (round !== this.#round || document.hidden) return;
+    const restMs = Math.min(LONGEST_POLL_MS, REST_PER_WAIT * (performance.now() - startedMs));
+    this.#timer = setTimeout(() => this.poll(), Math.max(POLL_MS, restMs));
+  }
+
+  async #load() {
+    const caller = (this.#caller ??= await get(["caller"]));
+    const choices = chosen();
+    const tab = this.tabs.find(({ name }) => name === choices.view) ?? VIEWS[0];
+    const [cluster, deployments] = await Promise.all([caller.tenant ? null : get(["cluster"]), get(["deployments"])]);
+    const context = { caller, cluster, deployments, choices, nowS: cluster?.now_s ?? Date.now() / 1000 };
+    if (!this.#views.has(tab)) this.#views.set(tab, new tab.View());
+    const view = this.#views.get(tab);
+    return { tab, view, context, loaded: await view.load(context) };
+  }
+
+  #show({ tab, view, context, loaded }) {
+    const { caller, cluster } = (this.#shown = context);
+    if (!view.root.isConnected) element("view").replaceChildren(view.root);
+    view.show(loaded, context);
+    document.title = `${tab.title} · ${cluster?.fabric ?? caller.name} · Tasuki`;
+    document.body.classList.remove("stale");
+    patch(element("tabs"), this.tabs.map((each, index) => tabLink(each, index, each === tab, context.choices)));
+    patch(element("identity"), cluster && [h("b", cluster.fabric), h("span", `led by ${cluster.leader}`)], h("span", caller.name));
+    patch(element("notices"), cluster && troubles(cluster).map((text) => h("p.notice.bad", text)));
+  }
+
+  #fail(error) {
+    if (error.status === Status.UNKNOWN_TOKEN) return signOut("The orchestrator does not know that token.");
+    if (error.status === Status.OTHER_LEADER) return followLeader();
+    if (!(error instanceof ApiError)) console.error(error);
+    const known = error.status === Status.NO_ANSWER ? Object.entries(this.#shown?.cluster?.orchestrators ?? {}) : [];
+    const others = known.filter(([, host]) => host !== location.host);
+    document.body.classList.add("stale");
+    patch(element("notices"), h(
+      "p.notice.warn",
+      `${error.message} Trying again.`,
+      this.#shown && ` What you see is from ${clock(this.#shown.nowS)}.`,
+      others.map(([name, host]) => h("a", { href: addressAt(host) }, `Go to ${name}`)),
+    ));
+  }
+}
+
+function tabLink({ name, title }, index, current, { deployment }) {
+  const attributes = { href: addressOf({ view: name, deployment }), "aria-current": current && "page" };
+  return h("a", { ...attributes, "aria-keyshortcuts": index + 1, title: `Key: ${index + 1}` }, title);
+}
+
+function troubles({ frozen, controllers }) {
+  const silent = controllers.filter(({ alive }) => !alive).map(({ name }) => name);
+  return [frozen && `Nothing may change. ${frozen}`, silent.length > 0 && `Not answering: ${silent.join(", ")}.`].filter(Boolean);
+}
+
+/** Asked for the page itself, a follower redirects to the leader, and the browser keeps the fragment. */
+function followLeader() {
+  session.stop();
+  history.replaceState(null, "", addressAt(location.host));
+  location.reload();
+}
+
+let session = null;
+
+function start() {
+  session?.stop();
+  session = token.get() ? new Session() : null;
+  for (const id of ["view", "tabs", "identity", "notices"]) element(id).replaceChildren();
+  element("sign-in").hidden = Boolean(session);
+  element("sign-out").hidden = !session;
+  if (session) session.poll();
+  else element("token").focus();
+}
+
+function signOut(why) {
+  token.forget();
+  element("sign-in-error").textContent = why;
+  start();
+}
+
+element("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  token.set(element("token").value.trim());
+  event.target.reset();
+  start();
+});
+element("sign-out").addEventListener("click", () => signOut(""));
+window.addEventListener("hashchange", () => (adoptToken() ? start() : session?.poll()));
+document.addEventListener("visibilitychange", () => document.hidden || session?.poll());
+document.addEventListener("keydown", (event) => {
+  if (event.ctrlKey || event.metaKey || event.altKey || event.target.matches("input, select")) return;
+  if (/^[1-9]$/.test(event.key)) element("tabs").children[event.key - 1]?.click();
+  if (event.key === "/" && element("search")) {
+    event.preventDefault();
+    element("search").select();
+  }
+});
+
+adoptToken();
+start();
