@@ -56,7 +56,9 @@ class Session {
     } catch (error) {
       if (round === this.#round) this.#fail(error);
     }
-    if (round !== this.#round || document.hidden) return;
+    if (round !== this.#round) return;
+    element("view").ariaBusy = "false";
+    if (document.hidden) return;
     const restMs = Math.min(LONGEST_POLL_MS, REST_PER_WAIT * (performance.now() - startedMs));
     this.#timer = setTimeout(() => this.poll(), Math.max(POLL_MS, restMs));
   }
@@ -124,8 +126,13 @@ function start() {
   for (const id of ["view", "tabs", "identity", "notices"]) element(id).replaceChildren();
   element("sign-in").hidden = Boolean(session);
   element("sign-out").hidden = !session;
-  if (session) session.poll();
-  else element("token").focus();
+  if (!session) element("token").focus();
+  refresh();
+}
+
+function refresh() {
+  element("view").ariaBusy = String(Boolean(session));
+  session?.poll();
 }
 
 function signOut(why) {
@@ -141,7 +148,7 @@ element("sign-in").addEventListener("submit", (event) => {
   start();
 });
 element("sign-out").addEventListener("click", () => signOut(""));
-window.addEventListener("hashchange", () => (adoptToken() ? start() : session?.poll()));
+window.addEventListener("hashchange", () => (adoptToken() ? start() : refresh()));
 document.addEventListener("visibilitychange", () => document.hidden || session?.poll());
 document.addEventListener("keydown", (event) => {
   if (event.ctrlKey || event.metaKey || event.altKey || event.target.matches("input, select")) return;

@@ -44,10 +44,10 @@ export const switchLink = (name, tone) =>
   h("a.chip", { href: addressOf({ view: "fabric", node: name }), class: tone }, name);
 
 /** A long list folds. */
-export function chips(all) {
-  if (all.length <= MOST_NAMES_SHOWN) return h("span.chips", all);
-  const rest = all.slice(MOST_NAMES_SHOWN);
-  return h("span.chips", all.slice(0, MOST_NAMES_SHOWN), h("details", h("summary", `${rest.length} more`), h("span.chips", rest)));
+export function chips(all, mostShown = MOST_NAMES_SHOWN) {
+  const [first, rest] = [all.slice(0, mostShown), all.slice(mostShown)];
+  const folded = rest.length > 1 ? h("details", h("summary", `${rest.length} more`), h("span.chips", rest)) : rest;
+  return h("span.chips", first, folded);
 }
 
 /** Each fact is `[label, value, tone]`. */

@@ -91,7 +91,7 @@ function pairLines(pair, walks, current) {
   return h(
     "div.pair",
     h("a", { href: addressWith({ pair: current ? null : pair }), "aria-current": current && "true" }, `Port ${from} → ${to}`, h("span.muted", `${count(carrying.length, "route")}, ${count(walks.length - carrying.length, "backup")}`)),
-    current && walks.map((walk) => h("p.path", h("b", walk.share ? percent(walk.share) : "backup"), walk.path.map((name, index) => [" ", hop(walk, name, index)]))),
+    (current ? walks : carrying).map((walk) => h("p.path", h("b", walk.share ? percent(walk.share) : "backup"), walk.path.map((name, index) => [" ", hop(walk, name, index)]))),
   );
 }
 

@@ -11,19 +11,20 @@ const MOST_MOVES = 8_000_000;
 const LAST_STEP = 0.05;
 const MOST_NAMES_SHOWN = 80;
 const MOST_LINKS_SHOWN = 4000;
+const SEARCH_STEP = 0.25;
 const GOLDEN_ANGLE = 2.39996;
 
 export function stressLayout({ nodes, links }, aspect) {
   const all = [...nodes.values()];
   const switches = all.filter((node) => !node.isEndpoint);
   const showsNames = switches.length <= MOST_NAMES_SHOWN;
-  const cell = showsNames ? { x: 4.5 * PITCH, y: 2.2 * PITCH } : { x: PITCH, y: PITCH };
+  const cell = showsNames ? { x: 4.2 * PITCH, y: 2 * PITCH } : { x: PITCH, y: PITCH };
   const points = levelled(relax(switches));
-  const cells = stretched(points, (showsNames ? 4 : 7) * all.length, (aspect * cell.y) / cell.x);
-  const taken = new Set();
+  const cells = stretched(points, (showsNames ? 3 : 7) * all.length, (aspect * cell.y) / cell.x);
+  const taken = [];
   const placed = new Map(switches.map((node, index) => [node, nearestFree(cells[index], taken)]));
   for (const node of all.filter(({ isEndpoint }) => isEndpoint)) {
-    placed.set(node, nearestFree(centreOf(node.neighbours.map((each) => placed.get(each))), taken));
+    placed.set(node, nearestFree(beside(node.neighbours.map((each) => placed.get(each))), taken));
   }
   const { left, top, right, bottom } = bounds([...placed.values()]);
   const centre = ({ x, y }) => ({ x: (x - left + 0.5) * cell.x, y: (y - top + 0.5) * cell.y });
@@ -38,7 +39,7 @@ export function stressLayout({ nodes, links }, aspect) {
 }
 
 function relax(nodes) {
-  const points = nodes.map((_, i) => ({ x: Math.sqrt(i) * Math.cos(i * GOLDEN_ANGLE), y: Math.sqrt(i) * Math.sin(i * GOLDEN_ANGLE) }));
+  const points = nodes.map((_, index) => spiral(index, 1));
   const { hops, farthest } = distances(nodes);
   const rounds = Math.max(6, Math.min(ROUNDS, Math.floor(MOST_MOVES / hops.length)));
   const stride = strideThrough(hops.length);
@@ -100,18 +101,29 @@ function stretched(points, cellCount, aspect) {
   return points.map(({ x, y }) => ({ x: (columns * (x - left)) / width, y: (rows * (y - top)) / height }));
 }
 
-/** Each node takes a cell of its own, so none hides another. */
+/** Searches outwards in a spiral. Snapping to the grid would line nodes up, and hide links behind them. */
 function nearestFree(wanted, taken) {
-  for (let reach = 1; ; reach++) {
-    const around = (middle) => Array.from({ length: 2 * reach + 1 }, (_, index) => Math.round(middle) + index - reach);
-    const free = around(wanted.x).flatMap((x) => around(wanted.y).map((y) => ({ x, y }))).filter(({ x, y }) => !taken.has(`${x} ${y}`));
-    const distance = ({ x, y }) => Math.hypot(x - wanted.x, y - wanted.y);
-    const [best] = free.sort((a, b) => distance(a) - distance(b));
-    if (best) {
-      taken.add(`${best.x} ${best.y}`);
-      return best;
+  for (let index = 0; ; index++) {
+    const offset = spiral(index, SEARCH_STEP);
+    const place = { x: wanted.x + offset.x, y: wanted.y + offset.y };
+    if (taken.every(({ x, y }) => Math.abs(x - place.x) >= 1 || Math.abs(y - place.y) >= 1)) {
+      taken.push(place);
+      return place;
     }
   }
+}
+
+function spiral(index, step) {
+  const [radius, angle] = [step * Math.sqrt(index), index * GOLDEN_ANGLE];
+  return { x: radius * Math.cos(angle), y: radius * Math.sin(angle) };
+}
+
+/** An endpoint stands to one side of its switches, off the link between them. */
+function beside(points) {
+  const { x, y } = centreOf(points);
+  const [first, last] = [points[0], points.at(-1)];
+  const angle = first ? Math.atan2(last.y - first.y, last.x - first.x) : 0;
+  return { x: x - 0.7 * Math.sin(angle), y: y + 0.7 * Math.cos(angle) };
 }
 
 function centreOf(points) {

@@ -10,6 +10,7 @@ const MOST_TIERS = 6;
 const MOST_LINKS_WITHIN_TIERS = 0.1;
 const LONGEST_ROW = 16;
 const MOST_LINKS_SHOWN = 600;
+const WIDEST_OPEN_LAYOUT = 90 * PITCH;
 const [PADDING, TITLE, GAP] = [5, 13, 8];
 
 /** Whether links run up and down, as in a Clos, and not across, as in a wide-area network. */
@@ -26,12 +27,19 @@ export function tierLayout({ nodes, links }, aspect) {
   const hasEndpoints = ([, members]) => members.some((node) => node.isEndpoint);
   const [cores, pods] = [domains.filter((domain) => !hasEndpoints(domain)), domains.filter(hasEndpoints)];
   const size = ({ width, height }) => Math.max(width / aspect, height);
-  const open = arrange(cores, pods, Infinity, { tierGap: 2.5 * PITCH, bandGap: 5 * PITCH, longestRow: 4 * LONGEST_ROW });
-  if (links.length <= MOST_LINKS_SHOWN && open.width <= 90 * PITCH) return { ...open, showsLinks: true };
+  const open = links.length <= MOST_LINKS_SHOWN && openLayout(cores, pods, aspect);
+  if (open && open.width <= WIDEST_OPEN_LAYOUT) return open;
   const longestRow = Math.max(LONGEST_ROW, Math.ceil(Math.sqrt((aspect * nodes.size) / domains.length)));
   const spacing = { tierGap: 3, bandGap: 3 * GAP, longestRow };
   const candidates = domains.map((_, index) => arrange(cores, pods, index + 1, spacing));
   return candidates.reduce((best, layout) => (size(layout) < size(best) ? layout : best));
+}
+
+/** A small fabric has all its pods in one row, and as much room for its links as the frame can spare. */
+function openLayout(cores, pods, aspect) {
+  const spaced = (gap) => arrange(cores, pods, Infinity, { tierGap: gap, bandGap: 2 * gap, longestRow: 4 * LONGEST_ROW });
+  const gap = Math.max(2 * PITCH, spaced(0).width / aspect / 8);
+  return { ...spaced(gap), showsLinks: true };
 }
 
 function arrange(cores, pods, podsInRow, spacing) {

@@ -4,9 +4,11 @@ import { h, patch, svg } from "../lib/dom.js";
 import { count, groupBy, number, shortened } from "../lib/format.js";
 
 const [BOX_HEIGHT, ROW_HEIGHT, COLUMN_GAP, PADDING] = [17, 22, 16, 8];
-const COLUMN_WIDTH = { least: 78, most: 170 };
+const COLUMN_WIDTH = { least: 96, most: 170 };
 const LETTER_WIDTH = 6.05;
 const LEAST_ROWS = 6;
+// More lines across the cuts than this hide the tables, and are then drawn only for the table pointed at.
+const MOST_CROSSINGS_SHOWN = 24;
 
 export class ProgramGraph {
   #arrows = svg("svg.arrows", { "aria-hidden": "true" });
@@ -40,6 +42,9 @@ export class ProgramGraph {
   #draw(graph, width) {
     this.#boxes = graph.tables.flatMap((table) => table.segments.map((segment) => ({ table, segment, sources: [] })));
     this.#links = join(this.#boxes, graph.edges);
+    const crossings = this.#links.filter(crosses);
+    for (const { from } of crossings) from.handsOn = true;
+    this.root.classList.toggle("crowded", crossings.length > MOST_CROSSINGS_SHOWN);
     const bands = graph.carried_bytes.map((_, segment) => this.#boxes.filter((box) => box.segment === segment));
     const room = width - 2 * PADDING + COLUMN_GAP;
     for (const band of bands) arrange(band, Math.floor(room / COLUMN_WIDTH.least));
@@ -59,7 +64,7 @@ export class ProgramGraph {
 
   #drawArrows() {
     for (const link of this.#links) {
-      link.element = svg("path", { d: curve(link), class: link.from.segment !== link.to.segment && "crossing" });
+      link.element = svg("path", { d: curve(link), class: crosses(link) && "crossing" });
     }
     this.#arrows.replaceChildren(...this.#links.map(({ element }) => element));
   }
@@ -71,7 +76,7 @@ export class ProgramGraph {
     this.root.classList.toggle("lit", Boolean(box));
     for (const each of this.#boxes) each.element.classList.toggle("near", near.has(each) || each.table === box?.table);
     for (const link of this.#links) link.element.classList.toggle("near", own.includes(link));
-    patch(this.#readout, box ? readout(box, own) : h("span.muted", "Point at a table, or use the arrow keys, to see what it reads and who reads it. Orange lines cross a cut. A dashed table is repeated, so that its result need not be carried."));
+    patch(this.#readout, box ? readout(box, own) : h("span.muted", "Point at a table to see what it reads and who reads it. Orange: read beyond a cut. Dashed: repeated in several segments."));
   }
 
   /** One stop for Tab, and arrows within, so that 400 tables are no obstacle. */
@@ -86,6 +91,8 @@ export class ProgramGraph {
     next.focus();
   }
 }
+
+const crosses = ({ from, to }) => from.segment !== to.segment;
 
 /** A reader of a repeated table uses the nearest copy that is not after it. */
 function join(boxes, edges) {
@@ -116,11 +123,12 @@ function arrange(band, mostColumns) {
 }
 
 function drawBox(box, columnWidth) {
-  const { table, column, row } = box;
+  const { table, column, row, handsOn } = box;
+  const kinds = [table.segments.length > 1 && "repeated", handsOn && "hands-on"].filter(Boolean);
   const width = columnWidth - COLUMN_GAP;
   const style = `left: ${PADDING + column * columnWidth}px; top: ${row * ROW_HEIGHT}px; width: ${width}px; height: ${BOX_HEIGHT}px;`;
-  const attributes = { style, tabindex: -1, role: "img", "aria-label": table.name, class: table.segments.length > 1 && "repeated" };
-  return (box.element = h("span.table", attributes, shortened(table.name, Math.floor((width - 4) / LETTER_WIDTH))));
+  const attributes = { style, tabindex: -1, role: "img", "aria-label": table.name, class: kinds.join(" ") };
+  return (box.element = h("span.table", attributes, shortened(table.name, Math.floor((width - 5) / LETTER_WIDTH))));
 }
 
 function curve({ from, to }) {

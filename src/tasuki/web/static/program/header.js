@@ -2,7 +2,9 @@
 
 import { h } from "../lib/dom.js";
 import { count, shortened, sum } from "../lib/format.js";
+import { chips } from "../lib/parts.js";
 
+const MOST_VALUES_SHOWN = 5;
 const MOST_TICKS = 12;
 
 export function headerChart({ budget_bytes, tag_bytes, metadata_bytes, segments }) {
@@ -41,6 +43,6 @@ export function cutCaption({ carried, carried_bytes }) {
   return [
     h("b", `${count(carried_bytes, "byte")} carried`),
     bits > 0 && h("span.muted", `for ${count(bits, "bit")}:`),
-    carried.map((value) => h("span.chip", { title: story(value) }, shortened(value.name, 32), h("span.muted", ` ${value.bits}`))),
+    chips(carried.map((value) => h("span.chip", { title: story(value) }, shortened(value.name, 32), h("span.muted", ` ${value.bits}`))), MOST_VALUES_SHOWN),
   ];
 }

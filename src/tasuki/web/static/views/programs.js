@@ -65,7 +65,7 @@ function summary({ name, state, tenant_mtu_bytes, delivered, waiting_for, strand
       ["Tables", graph.tables.length],
       ["Segments", explanation.segments.length],
       ["Added bytes", [explanation.metadata_bytes, h("small", ` / ${explanation.budget_bytes}`)]],
-      ["Lower bound", [explanation.lower_bound_bytes, h("small", ` model: ${explanation.bound_model}`)]],
+      ["Lower bound", h("abbr", { title: `In this model: ${explanation.bound_model}` }, explanation.lower_bound_bytes)],
       ["Tenant MTU", number(tenant_mtu_bytes)],
       ["Delivered", number(delivered)],
     ),
