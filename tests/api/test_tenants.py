@@ -12,7 +12,7 @@ from tests.api.rig import RACKS, body, eventually
 from tests.support import samples
 
 TENANTS_MAY = re.compile(
-    r"/v1/(deployments|endpoints|events|drops|refusals|caller)|/metrics|/healthz|/readyz"
+    r"/v1/(deployments|endpoints|events|rollouts|drops|refusals|caller)|/metrics|/healthz|/readyz"
 )
 
 
