@@ -6,7 +6,7 @@ from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableE
 from tasuki.fabric import Reason, Refusal, Service
 from tasuki.place import Chain, Placement, gate
 from tasuki.rollout.facts.room import occupancy
-from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.situation import Situation, in_words
 from tasuki.rollout.facts.state import (
     Build,
     Deployment,
@@ -173,7 +173,7 @@ def request_maintenance(
     for deployment in given.state.deployments.values():
         if deployment.stuck:
             situation.update_deployment(deployment, stuck=())
-    message = f"Maintenance {name} asks for {len(switches)} switches."
+    message = f"Maintenance {name} asks for {in_words(switches)}."
     situation.record("maintenance_requested", message, switches=switches, author=author)
     return state
 

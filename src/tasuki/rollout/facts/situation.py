@@ -1,5 +1,6 @@
 """The stored state and the nodes' reports together, and the questions that every decision asks of them."""
 
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -82,3 +83,8 @@ class Situation:
 
     def record(self, kind: str, message: str, **details: Any) -> None:
         self.state.record(Event(self.now_s, kind, message, **details))
+
+
+def in_words(switches: Collection[str]) -> str:
+    """For an event's message: one or two by name, and more by their number."""
+    return " and ".join(sorted(switches)) if 0 < len(switches) <= 2 else f"{len(switches)} switches"

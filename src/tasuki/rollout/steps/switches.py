@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Phase, Pipeline
 from tasuki.rollout.facts.room import wanted_segments
-from tasuki.rollout.facts.situation import Situation
+from tasuki.rollout.facts.situation import Situation, in_words
 from tasuki.rollout.facts.state import Deployment, Duty, Stage
 from tasuki.rollout.steps.moves import awaited_by_maintenance
 from tasuki.rollout.steps.routes import harm, install, propose
@@ -77,9 +77,7 @@ def _finish_loading(situation: Situation, switch: str) -> None:
     report, ordered = situation.observed.reports[switch], situation.state.node(switch).pipeline
     if report.pipeline == ordered.number and not report.reprogramming:
         situation.update_node(switch, duty=Duty.LEAVING)
-        situation.record(
-            "reprogrammed", f"{switch} holds {len(ordered.segments)} segments.", switches=(switch,)
-        )
+        situation.record("reprogrammed", f"{switch} is reprogrammed.", switches=(switch,))
     elif report.rejected and not report.reprogramming and report.rejected_revision >= ordered.number:
         situation.update_node(switch, duty=Duty.LEAVING)
         _block(situation, switch, (Reason("rejected", report.rejected, subjects=(switch,)),))
@@ -186,7 +184,7 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
         trial.update_node(switch, duty=Duty.LEAVING, blocked=())
     reasons = _route_around(trial, frozenset(switches), allow_drops=allow_drops)
     if not reasons:
-        trial.record("draining", f"{len(switches)} switches begin to drain.", switches=tuple(switches))
+        trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
         return trial
     if len(switches) == 1:
         _block(situation, switches[0], reasons)
@@ -216,5 +214,5 @@ def _route_around(trial: Situation, switches: frozenset[str], *, allow_drops: bo
                 "version": release.version,
                 "switches": tuple(sorted(crossed)),
             }
-            trial.record("detoured", f"Traffic detours around {len(crossed)} switches.", **details)
+            trial.record("detoured", f"Traffic detours around {in_words(crossed)}.", **details)
     return ()
