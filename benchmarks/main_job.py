@@ -266,12 +266,14 @@ def run(options: argparse.Namespace, scratch: Path) -> Account:
         with exercise.traffic(min(options.pps, exercise.demand_pps)) as traffic:
             editor = Editor(exercise, traffic)
             run_edits(options, exercise, editor)
+            print(describe_bytes("right after the edits", bytes_now(exercise.client)))
+            time.sleep(options.settle)
             final = bytes_now(exercise.client)
             if options.drain:
                 print(drain(exercise.client, workload / "maintenance" / f"{options.drain}.json"))
             account = exercise.finish(traffic)
     print(describe_packets(account), *account.report.examples, sep="\n")
-    print(describe_bytes("after the edits", final))
+    print(describe_bytes(f"{options.settle:.0f} s after the edits", final))
     if fresh := bytes_from_scratch(workload / "fabric.json", editor.latest, scratch / "final"):
         ratio = sum(final[name] for name in fresh) / sum(fresh.values())
         print(f"{describe_bytes('from scratch', fresh)}; after the edits is {ratio:.3f} of that")
@@ -285,6 +287,7 @@ def main() -> None:
     parser.add_argument("--edits", type=int, default=20, help="how many of the workload's to submit")
     parser.add_argument("--gap", type=float, default=1, help="seconds between them")
     parser.add_argument("--burst", action="store_true", help="then submit every deployment's next at once")
+    parser.add_argument("--settle", type=float, default=0, help="then leave seconds for splits to improve")
     parser.add_argument("--drain", metavar="CASE", help="then drain maintenance/CASE.json")
     parser.add_argument("--reprogram-ms", type=int, help="instead of the fabric's")
     parser.add_argument("--pps", type=float, default=2000, help="of all tenants together")

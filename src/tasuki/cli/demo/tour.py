@@ -2,8 +2,8 @@
 
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import TypeVar
 
@@ -108,10 +108,11 @@ class _Tour:
         self._follow(traffic, lambda: time.monotonic() > until_s)
 
     def _narrate(self, traffic: Traffic, step: Callable[[], Result]) -> Result:
-        with ThreadPoolExecutor(1) as pool:
-            future = pool.submit(step)
-            self._follow(traffic, future.done)
-        return future.result()
+        # Unlike an executor, this pool does not make Ctrl-C wait for the step.
+        with ThreadPool(1) as pool:
+            outcome = pool.apply_async(step)
+            self._follow(traffic, outcome.ready)
+            return outcome.get()
 
     def _follow(self, traffic: Traffic, is_over: Callable[[], bool]) -> None:
         """Prints the orchestrator's timeline as it grows, above a running count of packets."""
