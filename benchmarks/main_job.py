@@ -31,7 +31,7 @@ from tasuki.cluster.exercise import Account, Exercise
 from tasuki.digests import digest
 from tasuki.emulator.traffic import Traffic, Version
 from tasuki.fabric import Fabric, load_fabric
-from tasuki.rollout.facts.state import KEPT_EVENTS
+from tasuki.rollout import KEPT_EVENTS
 from tasuki.workload import PRESETS, write_workload
 
 POLL_S = 1.0
