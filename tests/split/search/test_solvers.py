@@ -55,6 +55,13 @@ def test_the_search_returns_at_its_deadline_with_a_valid_split():
     check(problem, search(problem, time_limit_s=0))
 
 
+def test_a_search_with_no_time_at_all_still_gets_under_an_easy_budget():
+    problem = random_problem(2, 80)
+    budget = search(problem, solver="source-order").worst_bytes
+    assert search(problem, time_limit_s=0).worst_bytes > budget
+    assert search(problem, budget=budget, time_limit_s=0).worst_bytes <= budget
+
+
 def test_a_chain_has_a_bound_that_meets_its_cut():
     solution = search(chain(10, bits=12))
     assert (solution.worst_bits, solution.lower_bound_bits, len(solution.segments)) == (12, 12, 3)

@@ -2,9 +2,11 @@
 
 Runs start short and grow, so there is a fair answer soon, and they stop when several in a row gain
 nothing. Their length is a number of moves. The clock only hurries the run that the deadline would cut
-short, so until then a seed gives the same split on any machine.
+short, so until then a seed always gives the same split. The deadline gives way, by a few hundredths of a
+second, only where the answer would otherwise be a refusal.
 """
 
+import math
 import random
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
@@ -23,6 +25,7 @@ _HOT, _WARM, _COLD = 14.0, 5.0, 1.0
 _FIRST_MOVES_PER_UNIT = 300
 _MOST_MOVES_PER_UNIT = 2400
 _MOVES_PER_UNIT_IN_A_WINDOW = 80
+_RESCUE_MOVES_PER_UNIT = 60
 _WINDOW_WIDTHS = (0, 1, 2, 3, 5)
 _MOVES_PER_STRETCH = 8000
 _LEAST_STRETCHES = 6
@@ -45,13 +48,16 @@ def anneal(graph: Graph, limits: Limits, effort: Effort, start: Start | None = N
     """With a `start`, the search prefers splits that leave its segments as they are."""
     if graph.model.stages > MAX_STAGES or len(graph.problem.overhead_bits) > MAX_CLASSES:
         return graph.solution(cut_source_order(graph, limits.max_segments))
-    if start and start.segments and len((mended := mend(graph, start)).kept) <= MAX_SLOTS:
-        return _after_edit(graph, limits, effort, start, mended)
+    if start and start.segments:
+        mended = mend(graph, start)
+        if len(mended.kept) <= MAX_SLOTS and (mended.intact or any(slot.units for slot in mended.kept)):
+            return _after_edit(graph, limits, effort, start, mended)
     origin = fill_in_order(graph)
     if max(origin.segment_of) >= MAX_SLOTS:
         return graph.solution(cut_source_order(graph, limits.max_segments))
     search = _Search(graph, limits, effort, origin)
     search.run_until_stale(origin, kept=None)
+    search.rescue(kept=None)
     return search.solution
 
 
@@ -71,16 +77,15 @@ def _after_edit(graph: Graph, limits: Limits, effort: Effort, start: Start, mend
                 break
         else:
             search.run_until_stale(mended.assignment, mended.kept)
+            search.rescue(mended.kept)
         solution = search.solution
     usual_bits = min(start.worst_bits or solution.worst_bits, solution.worst_bits)
     return replace(solution, restart=replace(solution.restart, worst_bits=usual_bits))
 
 
 def within(limits: Limits, solution: Solution) -> bool:
-    segments = len(solution.segments)
-    return solution.worst_bytes <= limits.carried_budget_bytes and segments <= (
-        limits.max_segments or segments
-    )
+    short_enough = limits.max_segments is None or len(solution.segments) <= limits.max_segments
+    return short_enough and solution.worst_bytes <= limits.carried_budget_bytes
 
 
 def _windows(kept: tuple[Kept, ...], width: int) -> Iterator[tuple[Kept, ...]]:
@@ -118,6 +123,12 @@ class _Search:
                 self.run(origin, moves_per_unit, _HOT, self._thrift(number), kept)
             stale_runs = 0 if self._best_rank >> TOTAL_RANK_BITS < rank else stale_runs + 1
 
+    def rescue(self, kept: tuple[Kept, ...] | None) -> None:
+        """One short run past the deadline, if all that there is so far would be refused."""
+        if not within(self._limits, self.solution):
+            self._effort = replace(self._effort, deadline_s=math.inf)
+            self.run(self._best, _RESCUE_MOVES_PER_UNIT, _WARM, 1.0, kept)
+
     def run(
         self,
         state: Assignment,
@@ -134,7 +145,8 @@ class _Search:
         for stretch in range(stretches):
             if (now_s := clock()) >= deadline_s:
                 break
-            progress = max(stretch / (stretches - 1), (now_s - began_s) / (deadline_s - began_s))
+            stretch_by_clock = int(stretches * (now_s - began_s) / (deadline_s - began_s))
+            progress = max(stretch, stretch_by_clock) / (stretches - 1)
             state, slots = (state, kept) if kept else _spaced_out(state)
             prices = self._tariff.prices(worst_bits, heat * (_COLD / heat) ** progress, thrift, slots)
             walked = self._walk(prices, state, moves // stretches, self._random.getrandbits(64))
