@@ -31,6 +31,8 @@ _MOVES_PER_STRETCH = 8000
 _LEAST_STRETCHES = 6
 _PATIENCE_RUNS = 8
 _THRIFTS = (1.0, 0.3, 0.5, 1.0, 2.0, 0.3)
+_THRIFT_IF_TOO_LONG = 16
+_THRIFT_IF_OVER_BUDGET = 1 / 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -161,7 +163,8 @@ class _Search:
         thrift = _THRIFTS[run_number % len(_THRIFTS)]
         if not run_number or within(self._limits, self.solution):
             return thrift
-        return thrift / 8 if self.solution.worst_bytes > self._limits.carried_budget_bytes else thrift * 2
+        too_long = len(self.solution.segments) > (self._limits.max_segments or MAX_SLOTS)
+        return thrift * _THRIFT_IF_TOO_LONG if too_long else thrift * _THRIFT_IF_OVER_BUDGET
 
     def _is_over(self) -> bool:
         effort, solution = self._effort, self.solution
