@@ -34,10 +34,13 @@ class Meter:
         self._roles |= dict.fromkeys(traffic.pids, "generator")
         self._earlier = self._read()
 
-    def cores(self) -> str:
+    def cores(self) -> dict[str, float]:
         (then, before), self._earlier = self._earlier, self._read()
         now, used = self._earlier
-        return " ".join(f"{role} {(used[role] - before[role]) / (now - then):.1f}" for role in sorted(used))
+        return {role: (used[role] - before[role]) / (now - then) for role in sorted(used)}
+
+    def line(self) -> str:
+        return " ".join(f"{role} {cores:.1f}" for role, cores in self.cores().items())
 
     def _read(self) -> tuple[float, Counter[str]]:
         ticks: Counter[str] = Counter()
@@ -56,7 +59,7 @@ def watch(exercise: Exercise, traffic: Traffic, meter: Meter, seconds: float) ->
         report = traffic.report()
         drops = Account(report, exercise.drops()).drops_by_reason
         drops.pop("program", None)
-        print(report.progress_since(earlier), drops or "", "|", meter.cores(), flush=True)
+        print(report.progress_since(earlier), drops or "", "|", meter.line(), flush=True)
         earlier = report
 
 
@@ -146,7 +149,7 @@ def run(options: argparse.Namespace, cluster: RunningCluster, exercise: Exercise
             watch(exercise, traffic, meter, RAMP_STEP_S)
         if not options.ramp:
             lines = hold(options, exercise, traffic, meter)
-        lines.append(f"cores: {whole_run.cores()}")
+        lines.append(f"cores: {whole_run.line()}")
         account = exercise.finish(traffic)
     print(*lines, *describe(account), sep="\n")
     total = account.report.total
