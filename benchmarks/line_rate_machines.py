@@ -56,19 +56,27 @@ def send(options: argparse.Namespace, exercise: Exercise) -> None:
 
 def add(files: list[Path]) -> None:
     earlier = Report()
-    for steps in zip(*(msgspec.json.decode(file.read_bytes(), type=list[Step]) for file in files), strict=False):
+    for steps in zip(
+        *(msgspec.json.decode(file.read_bytes(), type=list[Step]) for file in files), strict=False
+    ):
         report = sum((step.account.report for step in steps), Report())
-        drops = max((step.account.drops for step in steps), key=lambda d: sum(sum(c.values()) for c in d.values()))
+        drops = max(
+            (step.account.drops for step in steps), key=lambda d: sum(sum(c.values()) for c in d.values())
+        )
         roles = sorted({role for step in steps for role in step.cores})
         print(report.progress_since(earlier))
         print("cores:", *(f"{role} {sum(step.cores.get(role, 0) for step in steps):.1f}" for role in roles))
         print(f"busiest machine: {max(step.cores['(machine)'] for step in steps):.1f} cores")
-        print(*(note for step in steps for note in step.notes), *describe(Account(report, drops)), "", sep="\n")
+        print(
+            *(note for step in steps for note in step.notes), *describe(Account(report, drops)), "", sep="\n"
+        )
         earlier = report
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     commands = parser.add_subparsers(dest="command", required=True)
     commands.add_parser("add").add_argument("files", type=Path, nargs="+")
     deploying, sending = commands.add_parser("deploy"), commands.add_parser("send")
