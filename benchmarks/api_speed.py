@@ -2,7 +2,7 @@
 
     python -m benchmarks.api_speed --state DIR
 
-`poll_cpu_us` is the leader's CPU time for one GET of a deployment, less what it uses when left alone.
+`poll_cpu_us` is the leader's CPU time for each of 600 GETs a second, less what it uses at rest.
 """
 
 import argparse
@@ -13,14 +13,17 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
 
 from tasuki.client import Client
 from tasuki.cluster import RunningCluster
 
 _REPEATS = 7
-_POLLS = 3000
+_POLLERS, _POLLS, _POLL_EVERY_S = 60, 50, 0.1
 
 
 def _seconds(action: Callable[[], object]) -> dict[str, float]:
@@ -42,11 +45,21 @@ def _cpu_s(pid: int, action: Callable[[], object]) -> float:
     return used_s() - before_s
 
 
-def _poll_cpu_us(client: Client, pid: int, name: str) -> int:
+def _poll(url: str, token: str, name: str) -> None:
+    """As check_live.py does while it waits for an edit: a new connection each time."""
+    for _ in range(_POLLS):
+        with closing(HTTPConnection(url)) as connection:
+            connection.request("GET", f"/v1/deployments/{name}", headers={"Authorization": f"Bearer {token}"})
+            connection.getresponse().read()
+        time.sleep(_POLL_EVERY_S)
+
+
+def _poll_cpu_us(pid: int, poll: Callable[[], None]) -> int:
     began_s = time.monotonic()
-    busy_s = _cpu_s(pid, lambda: [client.deployment(name) for _ in range(_POLLS)])
+    with ThreadPoolExecutor(_POLLERS) as pool:
+        busy_s = _cpu_s(pid, lambda: list(pool.map(lambda _: poll(), range(_POLLERS))))
     idle_s = _cpu_s(pid, partial(time.sleep, time.monotonic() - began_s))
-    return round((busy_s - idle_s) / _POLLS * 1e6)
+    return round((busy_s - idle_s) / (_POLLERS * _POLLS) * 1e6)
 
 
 def main() -> None:
@@ -56,8 +69,10 @@ def main() -> None:
     environment = os.environ | {"TASUKI_STATE": str(state)}
     with Client.from_state(state) as client:
         name = max(client.deployments(), key=lambda each: each.segments).name
-        pid = RunningCluster(state).processes()[client.cluster().leader].pid
-        print(json.dumps({"poll_cpu_us": _poll_cpu_us(client, pid, name), "load": os.getloadavg()[0]}))
+        cluster, status = RunningCluster(state), client.cluster()
+        pid = cluster.processes()[status.leader].pid
+        poll = partial(_poll, status.orchestrators[status.leader], cluster.token, name)
+        print(json.dumps({"poll_cpu_us": _poll_cpu_us(pid, poll), "load": os.getloadavg()[0]}))
         for read in (client.deployments, client.switches, client.fabric, client.cluster, client.metrics):
             print(json.dumps({"read": read.__name__, **_seconds(read)}))
     for line in ("--help", "status", "switches", f"explain {name}", f"graph {name}"):

@@ -88,6 +88,17 @@ def test_a_token_ends_with_its_replacement_or_its_tenant(rig):
     assert new.get("/v1/caller").status_code == 401
 
 
+def test_a_token_that_ends_in_the_middle_of_a_request_changes_nothing(rig):
+    token, content = rig.add_tenant("acme", vni := rig.vni()), body(vni)
+    head = f"PUT /v1/deployments/x HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n"
+    with rig.connect() as connection:
+        connection.sendall(f"{head}Expect: 100-continue\r\nContent-Length: {len(content)}\r\n\r\n".encode())
+        assert connection.recv(1000).startswith(b"HTTP/1.1 100")
+        rig.client.remove_tenant("acme")
+        connection.sendall(content)
+        assert connection.recv(1000).startswith(b"HTTP/1.1 401")
+
+
 def test_a_new_tenant_inherits_nothing_from_an_old_one_of_its_name(rig):
     vni, key = rig.vni(), {"Idempotency-Key": "k"}
     assert (

@@ -72,6 +72,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     known = state.named(edit.name)
     if ((known.id, known.version) if known else (edit.deployment, 0)) != (edit.deployment, edit.version - 1):
         raise ConflictError(f"{edit.name} changed while this edit was being placed.")
+    if edit.tenant and edit.tenant not in state.tenants:
+        raise ConflictError(f"Tenant {edit.tenant} was removed while this edit was being placed.")
     check_vnis(state, edit.deployment, build.chain.service)
     deployment = known or Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
     state.deployments[deployment.id] = deployment

@@ -121,7 +121,7 @@ class Admission:
         return intent.Edit(
             deployment,
             request.name,
-            tenancy.tenant_of(state, request.name),
+            caller.tenant or tenancy.tenant_of(state, request.name),
             caller.name,
             version,
             request.digest,

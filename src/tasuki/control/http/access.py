@@ -136,6 +136,8 @@ class GuardedRoute(APIRoute):
             with visit.desk.serving(visit.tenant):
                 if request.method != "GET":  # Nothing may change before the whole request has come.
                     request = _with_json(request, await _read_body(request, self.largest_body_bytes))
+                    if visit.tenant:  # Its token may have ended while its body was coming.
+                        request.scope["visit"] = await admit(request)
                 return await handle(request)
 
         return guarded

@@ -40,9 +40,9 @@ class Desk:
             self._requests[tenant] -= 1
 
     @contextlib.contextmanager
-    def submitting(self, state: State, tenant: str, name: str) -> Iterator[None]:
+    def submitting(self, state: State, tenant: str, name: str, most: int) -> Iterator[None]:
         """Deployments that are still being placed count too, or requests side by side would all pass."""
-        most, under_way = state.tenants[tenant].most_deployments, self._submissions[tenant]
+        under_way = self._submissions[tenant]
         held = {deployment.name for deployment in tenancy.deployments_of(state, tenant)}.union(under_way)
         if name not in held and len(held) >= most:
             raise QuotaError(f"{tenant} may have {most} deployments. Delete one, or ask the operator.")

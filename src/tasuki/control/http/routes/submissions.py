@@ -85,9 +85,12 @@ async def _submit(
     wanted, office, caller = await _read(visit, name, body), visit.office, visit.caller
     with contextlib.ExitStack() as stack:
         if caller.tenant:
-            stack.enter_context(visit.desk.submitting(office.leader.state, caller.tenant, wanted.name))
+            rights, state = visit.state.tenants[caller.tenant], office.leader.state
+            stack.enter_context(
+                visit.desk.submitting(state, caller.tenant, wanted.name, rights.most_deployments)
+            )
             # Receipts outlive a tenant, and its name may be given to another.
-            key = key and f"{visit.state.tenants[caller.tenant].created_s}/{key}"
+            key = key and f"{rights.created_s}/{key}"
         outcome = await office.admission.submit(
             wanted, caller, idempotency_key=key, base_version=base_version
         )
