@@ -15,6 +15,7 @@ from tasuki.store.ledger import Changes, Ledger
 
 T = TypeVar("T")
 
+_GATHER_S = 0.01
 _CHECKPOINT_PERIOD_S = 0.5
 _COMPACT_PERIOD_S = 15.0
 _RESIGN_TIMEOUT_S = 1.0
@@ -38,6 +39,8 @@ class Term:
         self._tasks: set[asyncio.Task[Any]] = set()
         self._next_confirmation: asyncio.Task[None] | None = None
         self._confirming = asyncio.Lock()
+        self._callers = 0
+        self._was_shared = False
 
     async def begin(self, *, heartbeat_s: float) -> None:
         """Read what earlier terms left. The heartbeat starts first, since reading may take a while."""
@@ -59,9 +62,11 @@ class Term:
         """Return only if this term was the latest at some instant after the call began.
 
         A read that is already under way proves nothing to a new caller, so callers share the next one.
+        In a crowd that one waits a moment for more of them. A lone caller does not wait.
         """
         if self._next_confirmation is None:
             self._next_confirmation = self._start(self._confirm())
+        self._callers += 1
         await asyncio.shield(self._next_confirmation)
 
     async def resign(self) -> None:
@@ -97,7 +102,9 @@ class Term:
 
     async def _confirm(self) -> None:
         async with self._confirming:
-            self._next_confirmation = None
+            if self._was_shared:
+                await asyncio.sleep(_GATHER_S)
+            self._next_confirmation, self._was_shared, self._callers = None, self._callers > 1, 0
             await self._fence.confirm()
 
     async def _compact(self) -> None:
