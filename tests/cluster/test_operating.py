@@ -14,7 +14,7 @@ from tasuki.cluster.etcd import find_etcd
 from tasuki.cluster.layout import drafting
 from tasuki.cluster.layout.machines import Authority
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
-from tasuki.errors import TasukiError
+from tasuki.errors import TasukiError, UnavailableError
 from tasuki.workload import clos
 from tests.cluster.test_up import tasuki
 from tests.southbound.rig import program
@@ -116,3 +116,7 @@ def test_two_machines_run_one_cluster_over_tls(tmp_path):
         tenant = stack.enter_context(closing(Tenant("across", 100, "pod0-rack0", "pod1-rack0")))
         tenant.deploy(b)
         assert tenant.gets_through(a)
+        with Client.from_state(a.state.path) as trusting, Client(a.api, a.token, patience_s=0) as wary:
+            assert trusting.deployment("across").state == "live"
+            with pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+                wary.deployments()

@@ -97,7 +97,7 @@ class FabricStatus(Document):
     """Of the switches that are not in service, and the endpoints that are down."""
     blocked: tuple[str, ...]
     """Switches that are wanted, and cannot be drained."""
-    broken_links: tuple[tuple[str, str], ...]
+    broken_links: tuple[tuple[str, ...], ...]
     """Those that broke between two live nodes, and that new routes keep off."""
     used: dict[str, dict[Resource, int]]
     """Of the switches that hold anything, summed over their stages."""

@@ -11,6 +11,7 @@ from tasuki.control.http import openapi, problems
 from tasuki.control.http.connections import BoundedConnection
 from tasuki.control.http.desk import Desk
 from tasuki.control.http.metrics import Timed
+from tasuki.control.http.polling import Polling
 from tasuki.control.http.routes import ROUTERS
 from tasuki.control.office import Seat
 
@@ -25,6 +26,7 @@ def create_app(seat: Seat) -> FastAPI:
     )
     app.state.desk = desk = Desk(seat)
     app.openapi = functools.cache(lambda: openapi.describe(app))  # type: ignore[method-assign]
+    app.add_middleware(Polling)
     app.add_middleware(Timed, metrics=desk.metrics)
     problems.install(app)
     for router in ROUTERS:
