@@ -22,7 +22,7 @@ export const MARKS = {
 export class FabricMap {
   #cells = new Map();
   #selected = null;
-  #layers = Object.fromEntries(["ground", "nodes", "routes", "marks", "selection", "hover"].map((name) => [name, svg(`g.${name}`)]));
+  #layers = Object.fromEntries(["ground", "nodes", "routes", "names", "marks", "selection", "hover"].map((name) => [name, svg(`g.${name}`)]));
   #tip = h("div.tip", { hidden: true });
   #drawing = svg(
     "svg.map",
@@ -50,7 +50,8 @@ export class FabricMap {
     const nodes = [...topology.nodes.values()];
     this.#cells = new Map(nodes.map((node) => [node.name, cell(node, this.places.get(node.name))]));
     const links = layout.showsLinks ? topology.links.map(([a, b]) => [a.name, b.name]) : [];
-    patch(this.#layers.ground, layout.cards.map(card), this.#lines("links", links), layout.showsNames && nodes.map(({ name }) => this.#name(name)));
+    patch(this.#layers.ground, layout.cards.map(card), this.#lines("links", links));
+    patch(this.#layers.names, layout.showsNames && nodes.map(({ name }) => this.#name(name)));
     this.#layers.nodes.replaceChildren(...this.#cells.values());
     this.#viewport.fit(layout);
   }
@@ -65,7 +66,7 @@ export class FabricMap {
       if (state) marks.push({ name, state });
     }
     patch(this.#layers.routes, this.#routes(walks), this.#lines("broken", brokenLinks));
-    patch(this.#layers.marks, this.#stops(walks), this.#marks(marks));
+    patch(this.#layers.marks, this.#stops(walks, new Set(marks.map(({ name }) => name))), this.#marks(marks));
     patch(this.#layers.selection, this.#outline(selected, { withLinks: !walks.length }));
     if (selected !== this.#selected && this.places.has(selected)) this.#viewport.reveal(this.places.get(selected));
     this.#selected = selected;
@@ -84,12 +85,12 @@ export class FabricMap {
     return [this.#lines("backup", spare.map(([, ends]) => ends)), this.#lines("carrying", [...carrying.values()])];
   }
 
-  /** Marks where the routes that carry traffic begin, and which segments run where. */
-  #stops(walks) {
+  /** Marks where the routes that carry traffic begin, and which segments run where. A state matters more. */
+  #stops(walks, troubled) {
     const carrying = walks.filter(({ share }) => share);
     const ports = new Set(carrying.flatMap(({ nodes }) => [nodes[0], nodes.at(-1)]));
     const runs = carrying.flatMap(({ path, runs }) => runs.map((hop, segment) => ({ name: path[hop], segment })));
-    const at = (name, ...shapes) => this.places.has(name) && svg("g", { transform: `translate(${this.places.get(name).x} ${this.places.get(name).y})` }, shapes);
+    const at = (name, ...shapes) => this.places.has(name) && !troubled.has(name) && svg("g", { transform: `translate(${this.places.get(name).x} ${this.places.get(name).y})` }, shapes);
     return [
       [...ports].map((name) => at(name, svg("circle.port", { r: SIDE / 2.6 }))),
       [...groupBy(runs, ({ name }) => name)].map(([name, here]) => {

@@ -11,6 +11,7 @@ const MOST_MOVES = 8_000_000;
 const LAST_STEP = 0.05;
 const MOST_NAMES_SHOWN = 80;
 const MOST_LINKS_SHOWN = 4000;
+const LEAST_CELLS = 220;
 const SEARCH_STEP = 0.25;
 const GOLDEN_ANGLE = 2.39996;
 
@@ -20,7 +21,7 @@ export function stressLayout({ nodes, links }, aspect) {
   const showsNames = switches.length <= MOST_NAMES_SHOWN;
   const cell = showsNames ? { x: 4.2 * PITCH, y: 2 * PITCH } : { x: PITCH, y: PITCH };
   const points = levelled(relax(switches));
-  const cells = stretched(points, (showsNames ? 3 : 7) * all.length, (aspect * cell.y) / cell.x);
+  const cells = stretched(points, Math.max(LEAST_CELLS, (showsNames ? 3 : 7) * all.length), (aspect * cell.y) / cell.x);
   const taken = [];
   const placed = new Map(switches.map((node, index) => [node, nearestFree(cells[index], taken)]));
   for (const node of all.filter(({ isEndpoint }) => isEndpoint)) {

@@ -1,7 +1,7 @@
 // A program's tables as a graph: one band for each segment, with each table to the right of what it reads.
 
 import { h, patch, svg } from "../lib/dom.js";
-import { count, groupBy, number, shortened } from "../lib/format.js";
+import { count, groupBy, shortened } from "../lib/format.js";
 
 const [BOX_HEIGHT, ROW_HEIGHT, COLUMN_GAP, PADDING] = [17, 22, 16, 8];
 const COLUMN_WIDTH = { least: 96, most: 170 };
@@ -143,7 +143,7 @@ function curve({ from, to }) {
 
 function readout(box, links) {
   const list = (title, end, some) =>
-    some.length > 0 && h("span", h("span.muted", `${title} `), some.map((link) => `${link[end].table.name} (${number(link.edge.bits / 8)} B)`).join(", "));
+    some.length > 0 && h("span", h("span.muted", `${title} `), some.map((link) => `${link[end].table.name} (${count(link.edge.bits, "bit")})`).join(", "));
   return [
     h("b.name", box.table.name),
     h("span.muted", `${box.table.sram_blocks} SRAM and ${count(box.table.tcam_blocks, "TCAM block")}`),

@@ -7,6 +7,7 @@ import { clock, count, duration } from "../lib/format.js";
 import { badge, choiceLinks, empty, eventList, facts, heading, section, switchLink } from "../lib/parts.js";
 
 const MOST_TICKS = 8;
+const MARGIN_SHARE = 0.04;
 const ROLLOUTS_SHOWN = 100;
 
 const keyOf = ({ deployment, version }) => `${deployment}/${version}`;
@@ -69,12 +70,13 @@ function timeline(rollout, nowS) {
   const turns = turnsOf(rollout);
   const underWay = state === "rolling_out" || (state !== "overtaken" && turns.some(({ loaded_s }) => !loaded_s));
   const times = turns.flatMap(({ draining_s, loading_s, loaded_s }) => [draining_s, loading_s, loaded_s]);
-  const endS = Math.max(startS + 0.001, flipped_s, live_s, ...times, underWay ? nowS : 0);
+  const lastS = Math.max(startS + 0.001, flipped_s, live_s, ...times, underWay ? nowS : 0);
+  const endS = lastS + (underWay ? 0 : MARGIN_SHARE * (lastS - startS));
   const at = (timeS) => `left: ${(100 * (timeS - startS)) / (endS - startS)}%;`;
   const bar = (kind, title, fromS, toS) => {
     const lastedS = (toS ?? endS) - fromS;
     const style = `${at(fromS)} width: ${(100 * lastedS) / (endS - startS)}%;`;
-    return fromS != null && h("span.bar", { class: toS ? kind : `${kind} open`, style, title: `${title}: ${duration(lastedS)}` });
+    return fromS != null && h("span.bar", { class: toS ? kind : `${kind} open`, style, title: toS ? `${title}: ${duration(lastedS)}` : title });
   };
   const lane = (label, bars, note) => h("div.lane", h("span", label), h("div.span", bars), h("span.number.muted", note));
   const turnLane = ({ switch: name, draining_s, loading_s, loaded_s }) => lane(
@@ -82,7 +84,7 @@ function timeline(rollout, nowS) {
     [bar("draining", "Draining", draining_s, loading_s), bar("reprogramming", "Reprogramming", loading_s, loaded_s)],
     loaded_s && duration(loaded_s - draining_s),
   );
-  const versionBars = [bar("preparing", "Preparing", startS, flipped_s), bar("flipping", "Flipping", flipped_s, live_s), live_s && bar("live", "Live", live_s, endS)];
+  const versionBars = [bar("preparing", "Preparing", startS, flipped_s), bar("flipping", "Flipping", flipped_s, live_s), live_s && bar("live", "Live", live_s, null)];
   return [
     h(
       "div.timeline",
