@@ -21,7 +21,7 @@ PATHS = (
     "cluster",
     "deployments",
     "fabric/status",
-    "events?limit=60",
+    "events?limit=100",
     "rollouts",
     "switches",
     "fabric",

@@ -67,7 +67,10 @@ class Session {
     const caller = (this.#caller ??= await get(["caller"]));
     const choices = chosen();
     const tab = this.tabs.find(({ name }) => name === choices.view) ?? VIEWS[0];
-    const [cluster, deployments] = await Promise.all([caller.tenant ? null : get(["cluster"]), get(["deployments"])]);
+    const [cluster, deployments] = await Promise.all([
+      caller.tenant ? null : get(["cluster"]),
+      get(["deployments"]),
+    ]);
     const context = { caller, cluster, deployments, choices, nowS: cluster?.now_s ?? Date.now() / 1000 };
     if (!this.#views.has(tab)) this.#views.set(tab, new tab.View());
     const view = this.#views.get(tab);
@@ -80,8 +83,15 @@ class Session {
     view.show(loaded, context);
     document.title = `${tab.title} · ${cluster?.fabric ?? caller.name} · Tasuki`;
     document.body.classList.remove("stale");
-    patch(element("tabs"), this.tabs.map((each, index) => tabLink(each, index, each === tab, context.choices)));
-    patch(element("identity"), cluster && [h("b", cluster.fabric), h("span", `led by ${cluster.leader}`)], h("span", caller.name));
+    patch(
+      element("tabs"),
+      this.tabs.map((each, index) => tabLink(each, index, each === tab, context.choices)),
+    );
+    patch(
+      element("identity"),
+      cluster && [h("b", cluster.fabric), h("span", `led by ${cluster.leader}`)],
+      h("span", caller.name),
+    );
     patch(element("notices"), cluster && troubles(cluster).map((text) => h("p.notice.bad", text)));
   }
 
@@ -89,15 +99,19 @@ class Session {
     if (error.status === Status.UNKNOWN_TOKEN) return signOut("The orchestrator does not know that token.");
     if (error.status === Status.OTHER_LEADER) return followLeader();
     if (!(error instanceof ApiError)) console.error(error);
-    const known = error.status === Status.NO_ANSWER ? Object.entries(this.#shown?.cluster?.orchestrators ?? {}) : [];
+    const known =
+      error.status === Status.NO_ANSWER ? Object.entries(this.#shown?.cluster?.orchestrators ?? {}) : [];
     const others = known.filter(([, host]) => host !== location.host);
     document.body.classList.add("stale");
-    patch(element("notices"), h(
-      "p.notice.warn",
-      `${error.message} Trying again.`,
-      this.#shown && ` What you see is from ${clock(this.#shown.nowS)}.`,
-      others.map(([name, host]) => h("a", { href: addressAt(host) }, `Go to ${name}`)),
-    ));
+    patch(
+      element("notices"),
+      h(
+        "p.notice.warn",
+        `${error.message} Trying again.`,
+        this.#shown && ` What you see is from ${clock(this.#shown.nowS)}.`,
+        others.map(([name, host]) => h("a", { href: addressAt(host) }, `Go to ${name}`)),
+      ),
+    );
   }
 }
 
@@ -108,7 +122,10 @@ function tabLink({ name, title }, index, current, { deployment }) {
 
 function troubles({ frozen, controllers }) {
   const silent = controllers.filter(({ alive }) => !alive).map(({ name }) => name);
-  return [frozen && `Nothing may change. ${frozen}`, silent.length > 0 && `Not answering: ${silent.join(", ")}.`].filter(Boolean);
+  return [
+    frozen && `Nothing may change. ${frozen}`,
+    silent.length > 0 && `Not answering: ${silent.join(", ")}.`,
+  ].filter(Boolean);
 }
 
 /** Asked for the page itself, a follower redirects to the leader, and the browser keeps the fragment. */

@@ -38,7 +38,8 @@ export function addressAt(host) {
 export async function get(parts, query = {}) {
   const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value != null));
   const response = await send(`v1/${parts.map(encodeURIComponent).join("/")}?${search}`);
-  if (response.type === "opaqueredirect") throw new ApiError(Status.OTHER_LEADER, "Another orchestrator leads.");
+  if (response.type === "opaqueredirect")
+    throw new ApiError(Status.OTHER_LEADER, "Another orchestrator leads.");
   if (response.ok) return response.json();
   const problem = await response.json().catch(() => ({}));
   throw new ApiError(response.status, problem.detail ?? `The orchestrator answered ${response.status}.`);

@@ -32,7 +32,8 @@ function nodes(children) {
 export function setAttribute(element, name, value) {
   if (value == null || value === false) element.removeAttribute(name);
   else if (element.getAttribute(name) === String(value)) return;
-  else if (name === "style") element.style.cssText = value; // The security policy forbids the attribute.
+  else if (name === "style")
+    element.style.cssText = value; // The security policy forbids the attribute.
   else element.setAttribute(name, value);
 }
 

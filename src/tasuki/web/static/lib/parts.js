@@ -6,29 +6,33 @@ import { clock, count, number, words } from "./format.js";
 
 const MOST_NAMES_SHOWN = 12;
 
-const TONES = new Map(Object.entries({
-  live: "good",
-  ready: "good",
-  in_service: "good",
-  rolling_out: "busy",
-  reprogramming: "busy",
-  draining: "warn",
-  paused: "warn",
-  detoured: "warn",
-  blocked: "bad",
-  stranded: "bad",
-  down: "bad",
-}));
+const TONES = new Map(
+  Object.entries({
+    live: "good",
+    ready: "good",
+    in_service: "good",
+    rolling_out: "busy",
+    reprogramming: "busy",
+    draining: "warn",
+    paused: "warn",
+    detoured: "warn",
+    blocked: "bad",
+    stranded: "bad",
+    down: "bad",
+  }),
+);
 
-const EVENT_TONES = new Map(Object.entries({
-  live: "good",
-  detoured: "warn",
-  restarted: "warn",
-  stranded: "bad",
-  rejected: "bad",
-  packets_lost: "bad",
-  register_writes_lost: "bad",
-}));
+const EVENT_TONES = new Map(
+  Object.entries({
+    live: "good",
+    detoured: "warn",
+    restarted: "warn",
+    stranded: "bad",
+    rejected: "bad",
+    packets_lost: "bad",
+    register_writes_lost: "bad",
+  }),
+);
 
 export const badge = (state) => h("span.badge", { class: TONES.get(state) }, words(state));
 
@@ -38,7 +42,8 @@ export const heading = (title, ...beside) => h("div.heading", h("h1", title), be
 
 export const empty = (title, ...advice) => h("div.empty", h("h2", title), h("p", advice));
 
-export const deploymentLink = (name) => h("a.name", { href: addressOf({ view: "programs", deployment: name }) }, name);
+export const deploymentLink = (name) =>
+  h("a.name", { href: addressOf({ view: "programs", deployment: name }) }, name);
 
 export const switchLink = (name, tone) =>
   h("a.chip", { href: addressOf({ view: "fabric", node: name }), class: tone }, name);
@@ -46,32 +51,58 @@ export const switchLink = (name, tone) =>
 /** A long list folds. */
 export function chips(all, mostShown = MOST_NAMES_SHOWN) {
   const [first, rest] = [all.slice(0, mostShown), all.slice(mostShown)];
-  const folded = rest.length > 1 ? h("details", h("summary", `${rest.length} more`), h("span.chips", rest)) : rest;
+  const folded =
+    rest.length > 1 ? h("details", h("summary", `${rest.length} more`), h("span.chips", rest)) : rest;
   return h("span.chips", first, folded);
 }
 
 /** Each fact is `[label, value, tone]`. */
 export function facts(...all) {
-  return h("dl.facts", all.filter(Boolean).map(([label, value, tone]) => h("div", h("dt", label), h("dd", { class: tone }, value))));
+  return h(
+    "dl.facts",
+    all
+      .filter(Boolean)
+      .map(([label, value, tone]) => h("div", h("dt", label), h("dd", { class: tone }, value))),
+  );
 }
 
 export function meter(used, limit, tone) {
   const width = limit ? Math.min(100, (100 * used) / limit) : 0;
-  return h("span.meter", { "aria-hidden": "true" }, used > 0 && h("span", { class: tone, style: `width: ${width}%;` }));
+  return h(
+    "span.meter",
+    { "aria-hidden": "true" },
+    used > 0 && h("span", { class: tone, style: `width: ${width}%;` }),
+  );
 }
 
 /** Each column is `{title, cell(row), kind}`, where a kind is a class such as `number` or `wide`. */
 export function table(columns, rows) {
   return h(
     "table",
-    h("thead", h("tr", columns.map(({ title, kind }) => h("th", { scope: "col", class: kind }, title)))),
-    h("tbody", rows.map((row) => h("tr", columns.map(({ cell, kind }) => h("td", { class: kind }, cell(row)))))),
+    h(
+      "thead",
+      h(
+        "tr",
+        columns.map(({ title, kind }) => h("th", { scope: "col", class: kind }, title)),
+      ),
+    ),
+    h(
+      "tbody",
+      rows.map((row) =>
+        h(
+          "tr",
+          columns.map(({ cell, kind }) => h("td", { class: kind }, cell(row))),
+        ),
+      ),
+    ),
   );
 }
 
 /** The links of a list to choose from. Each item is `{address, current, content}`. */
 export function choiceLinks(items) {
-  return items.map(({ address, current, content }) => h("a", { href: address, "aria-current": current && "true" }, content));
+  return items.map(({ address, current, content }) =>
+    h("a", { href: address, "aria-current": current && "true" }, content),
+  );
 }
 
 export function reason({ code, message, needed, available, proven, subjects, remedy }) {
@@ -79,7 +110,12 @@ export function reason({ code, message, needed, available, proven, subjects, rem
   return h(
     "div.reason",
     h("p", h("code.code", code), message),
-    amounts && h("p.amounts", meter(Math.min(needed, available), Math.max(needed, available)), `needs ${number(needed)}, has ${number(available)}`),
+    amounts &&
+      h(
+        "p.amounts",
+        meter(Math.min(needed, available), Math.max(needed, available)),
+        `needs ${number(needed)}, has ${number(available)}`,
+      ),
     subjects.length > 0 && chips(subjects.map((subject) => h("span.chip", subject))),
     remedy && h("p.remedy", remedy),
     proven && h("p.muted", "Proven: more time would not find a way."),
@@ -89,7 +125,12 @@ export function reason({ code, message, needed, available, proven, subjects, rem
 /** The latest first. */
 export function eventList(events, { named = true } = {}) {
   if (!events.length) return h("p.muted", "Nothing has happened yet.");
-  return h("ol.events", runsOf(events).reverse().map((run) => eventLine(run, named)));
+  return h(
+    "ol.events",
+    runsOf(events)
+      .reverse()
+      .map((run) => eventLine(run, named)),
+  );
 }
 
 /** A wave makes one event for each of its switches, and those are shown as one line. */
@@ -97,7 +138,8 @@ function runsOf(events) {
   const runs = [];
   for (const event of events) {
     const last = runs.at(-1)?.[0];
-    const alike = last?.kind === event.kind && last.deployment === event.deployment && event.switches.length === 1;
+    const alike =
+      last?.kind === event.kind && last.deployment === event.deployment && event.switches.length === 1;
     if (alike) runs.at(-1).push(event);
     else runs.push([event]);
   }
@@ -121,4 +163,9 @@ function eventLine(run, named) {
 }
 
 export const noDeployments = () =>
-  empty("Nothing is deployed yet", "Deploy a program with ", h("code", "tasuki apply FILE"), ", and it will appear here.");
+  empty(
+    "Nothing is deployed yet",
+    "Deploy a program with ",
+    h("code", "tasuki apply FILE"),
+    ", and it will appear here.",
+  );

@@ -22,11 +22,20 @@ export const MARKS = {
 export class FabricMap {
   #cells = new Map();
   #selected = null;
-  #layers = Object.fromEntries(["ground", "nodes", "routes", "names", "marks", "selection", "hover"].map((name) => [name, svg(`g.${name}`)]));
+  #layers = Object.fromEntries(
+    ["ground", "nodes", "routes", "names", "marks", "selection", "hover"].map((name) => [
+      name,
+      svg(`g.${name}`),
+    ]),
+  );
   #tip = h("div.tip", { hidden: true });
   #drawing = svg(
     "svg.map",
-    { tabindex: 0, role: "application", "aria-label": "Map of the fabric. Arrows choose a node, plus and minus zoom, and 0 shows all." },
+    {
+      tabindex: 0,
+      role: "application",
+      "aria-label": "Map of the fabric. Arrows choose a node, plus and minus zoom, and 0 shows all.",
+    },
     Object.values(this.#layers),
   );
   #viewport = new Viewport(this.#drawing);
@@ -37,7 +46,10 @@ export class FabricMap {
     this.root = h("div.frame", this.#drawing, this.#tip, this.#zoomButtons());
     this.#drawing.addEventListener("pointerover", (event) => this.#hover(event.target));
     this.#drawing.addEventListener("pointerleave", () => this.#hover(this.#drawing));
-    this.#drawing.addEventListener("click", ({ target }) => this.#viewport.dragged || select(target.dataset.node ?? null));
+    this.#drawing.addEventListener(
+      "click",
+      ({ target }) => this.#viewport.dragged || select(target.dataset.node ?? null),
+    );
     this.#drawing.addEventListener("keydown", (event) => this.#press(event));
   }
 
@@ -62,47 +74,72 @@ export class FabricMap {
     const marks = [];
     for (const [name, element] of this.#cells) {
       const { state, level } = lookOf(this.topology.nodes.get(name));
-      setAttribute(element, "class", `node ${state ?? `level-${level}`}${walks.length && !state && !crossed.has(name) ? " aside" : ""}`);
+      setAttribute(
+        element,
+        "class",
+        `node ${state ?? `level-${level}`}${walks.length && !state && !crossed.has(name) ? " aside" : ""}`,
+      );
       if (state) marks.push({ name, state });
     }
     patch(this.#layers.routes, this.#routes(walks), this.#lines("broken", brokenLinks));
     patch(this.#layers.marks, this.#stops(walks, new Set(marks.map(({ name }) => name))), this.#marks(marks));
     patch(this.#layers.selection, this.#outline(selected, { withLinks: !walks.length }));
-    if (selected !== this.#selected && this.places.has(selected)) this.#viewport.reveal(this.places.get(selected));
+    if (selected !== this.#selected && this.places.has(selected))
+      this.#viewport.reveal(this.places.get(selected));
     this.#selected = selected;
   }
 
   #lines(kind, links) {
     const known = links.filter((ends) => ends.every((name) => this.places.has(name)));
-    const strokes = known.map((ends) => ends.map((name) => this.places.get(name))).map(([a, b]) => `M${a.x} ${a.y}L${b.x} ${b.y}`);
+    const strokes = known
+      .map((ends) => ends.map((name) => this.places.get(name)))
+      .map(([a, b]) => `M${a.x} ${a.y}L${b.x} ${b.y}`);
     return svg(`path.${kind}`, { d: strokes.join("") });
   }
 
   #routes(walks) {
-    const linksOf = (some) => new Map(some.flatMap(({ nodes }) => stepsOf(nodes)).map((ends) => [linkName(ends), ends]));
+    const linksOf = (some) =>
+      new Map(some.flatMap(({ nodes }) => stepsOf(nodes)).map((ends) => [linkName(ends), ends]));
     const carrying = linksOf(walks.filter(({ share }) => share));
     const spare = [...linksOf(walks)].filter(([name]) => !carrying.has(name));
-    return [this.#lines("backup", spare.map(([, ends]) => ends)), this.#lines("carrying", [...carrying.values()])];
+    return [
+      this.#lines(
+        "backup",
+        spare.map(([, ends]) => ends),
+      ),
+      this.#lines("carrying", [...carrying.values()]),
+    ];
   }
 
   /** Marks where the routes that carry traffic begin, and which segments run where. A state matters more. */
   #stops(walks, troubled) {
     const carrying = walks.filter(({ share }) => share);
     const ports = new Set(carrying.flatMap(({ nodes }) => [nodes[0], nodes.at(-1)]));
-    const runs = carrying.flatMap(({ path, runs }) => runs.map((hop, segment) => ({ name: path[hop], segment })));
-    const at = (name, ...shapes) => this.places.has(name) && !troubled.has(name) && svg("g", { transform: `translate(${this.places.get(name).x} ${this.places.get(name).y})` }, shapes);
+    const runs = carrying.flatMap(({ path, runs }) =>
+      runs.map((hop, segment) => ({ name: path[hop], segment })),
+    );
+    const at = (name, ...shapes) =>
+      this.places.has(name) &&
+      !troubled.has(name) &&
+      svg("g", { transform: `translate(${this.places.get(name).x} ${this.places.get(name).y})` }, shapes);
     return [
       [...ports].map((name) => at(name, svg("circle.port", { r: SIDE / 2.6 }))),
       [...groupBy(runs, ({ name }) => name)].map(([name, here]) => {
         const segments = new Set(here.map(({ segment }) => segment));
-        return at(name, square("rect.host", { x: 0, y: 0 }, SIDE + 2), svg("text.segment", segments.size > 1 ? "+" : [...segments]));
+        return at(
+          name,
+          square("rect.host", { x: 0, y: 0 }, SIDE + 2),
+          svg("text.segment", segments.size > 1 ? "+" : [...segments]),
+        );
       }),
     ];
   }
 
   #marks(marks) {
     return [...groupBy(marks, ({ state }) => state)].map(([state, marked]) => {
-      const strokes = marked.map(({ name }) => this.places.get(name)).map(({ x, y }) => `M${x} ${y}${MARKS[state]}`);
+      const strokes = marked
+        .map(({ name }) => this.places.get(name))
+        .map(({ x, y }) => `M${x} ${y}${MARKS[state]}`);
       return svg(`path.mark.${state}`, { d: strokes.join("") });
     });
   }
@@ -133,18 +170,29 @@ export class FabricMap {
   }
 
   #zoomActions = {
-    "+": { title: "Zoom in", label: "+", act: () => this.#viewport.zoomBy(ZOOM_STEP, this.places.get(this.#selected)) },
+    "+": {
+      title: "Zoom in",
+      label: "+",
+      act: () => this.#viewport.zoomBy(ZOOM_STEP, this.places.get(this.#selected)),
+    },
     "-": { title: "Zoom out", label: "−", act: () => this.#viewport.zoomBy(1 / ZOOM_STEP) },
     0: { title: "Show all", label: "Fit", act: () => this.#viewport.fit() },
   };
 
   #zoomButtons() {
-    return h("div.zoom", ["+", "-", "0"].map((key) => {
-      const { title, label, act } = this.#zoomActions[key];
-      const button = h("button", { type: "button", title: `${title} (${key})`, "aria-label": title }, label);
-      button.addEventListener("click", act);
-      return button;
-    }));
+    return h(
+      "div.zoom",
+      ["+", "-", "0"].map((key) => {
+        const { title, label, act } = this.#zoomActions[key];
+        const button = h(
+          "button",
+          { type: "button", title: `${title} (${key})`, "aria-label": title },
+          label,
+        );
+        button.addEventListener("click", act);
+        return button;
+      }),
+    );
   }
 
   #press(event) {
@@ -182,5 +230,8 @@ function cell({ name, isEndpoint }, place) {
 }
 
 function card({ title, x, y, width, height }) {
-  return [svg("rect.card", { x, y, width, height, rx: 4 }), svg("text.title", { x: x + 6.5, y: y + 11 }, shortened(title, Math.floor(width / 5.5)))];
+  return [
+    svg("rect.card", { x, y, width, height, rx: 4 }),
+    svg("text.title", { x: x + 6.5, y: y + 11 }, shortened(title, Math.floor(width / 5.5))),
+  ];
 }

@@ -10,14 +10,25 @@ const STAGE_RESOURCES = ["table_slots", "sram_blocks", "tcam_blocks", "registers
 const nodeLink = (name, tone) => h("a.chip", { href: addressWith({ node: name }), class: tone }, name);
 
 const closable = (cleared, ...title) =>
-  h("div.heading", title, h("a.close", { href: addressWith(cleared), "aria-label": "Close", title: "Close" }, "×"));
+  h(
+    "div.heading",
+    title,
+    h("a.close", { href: addressWith(cleared), "aria-label": "Close", title: "Close" }, "×"),
+  );
 
 /** `uses` has `{used, limit}` by resource. */
 export function useTable(uses) {
-  return h("div.uses", Object.entries(RESOURCES).map(([resource, title]) => {
-    const { used, limit } = uses[resource];
-    return [h("span", title), meter(used, limit), h("span.number", number(used), h("span.muted", ` / ${number(limit)}`))];
-  }));
+  return h(
+    "div.uses",
+    Object.entries(RESOURCES).map(([resource, title]) => {
+      const { used, limit } = uses[resource];
+      return [
+        h("span", title),
+        meter(used, limit),
+        h("span.number", number(used), h("span.muted", ` / ${number(limit)}`)),
+      ];
+    }),
+  );
 }
 
 /** `detail` is null for an endpoint, and for a tenant, who may not see what else a switch holds. */
@@ -30,10 +41,27 @@ export function nodePanel(node, state, detail) {
   ];
 }
 
-function switchSections({ model, domain, p4runtime, device_id, reprogram_count, resources, stages, deployments, blocked }) {
-  const guests = deployments.map((name) => h("a.chip", { href: addressWith({ deployment: name, tenant: null, pair: null }) }, name));
+function switchSections({
+  model,
+  domain,
+  p4runtime,
+  device_id,
+  reprogram_count,
+  resources,
+  stages,
+  deployments,
+  blocked,
+}) {
+  const guests = deployments.map((name) =>
+    h("a.chip", { href: addressWith({ deployment: name, tenant: null, pair: null }) }, name),
+  );
   return [
-    h("p.muted", `${model} in ${domain}, reprogrammed ${count(reprogram_count, "time")}.`, h("br"), `P4Runtime ${p4runtime}, device ${device_id}.`),
+    h(
+      "p.muted",
+      `${model} in ${domain}, reprogrammed ${count(reprogram_count, "time")}.`,
+      h("br"),
+      `P4Runtime ${p4runtime}, device ${device_id}.`,
+    ),
     blocked.length > 0 && section("Why it cannot be drained", blocked.map(reason)),
     section("Use against limits", useTable(resources)),
     section("Stage by stage", stageChart(stages)),
@@ -43,11 +71,21 @@ function switchSections({ model, domain, p4runtime, device_id, reprogram_count, 
 
 function stageChart(stages) {
   const column = (resource, { used, limit }, stage) =>
-    h("span.column", { title: `Stage ${stage}: ${used} of ${limit} ${RESOURCES[resource]}` }, h("span", { style: `height: ${limit && (100 * used) / limit}%;` }));
-  return h("div.stages", STAGE_RESOURCES.map((resource) => [
-    h("span", RESOURCES[resource]),
-    h("span.columns", stages.map((stage, index) => column(resource, stage[resource], index))),
-  ]));
+    h(
+      "span.column",
+      { title: `Stage ${stage}: ${used} of ${limit} ${RESOURCES[resource]}` },
+      h("span", { style: `height: ${limit && (100 * used) / limit}%;` }),
+    );
+  return h(
+    "div.stages",
+    STAGE_RESOURCES.map((resource) => [
+      h("span", RESOURCES[resource]),
+      h(
+        "span.columns",
+        stages.map((stage, index) => column(resource, stage[resource], index)),
+      ),
+    ]),
+  );
 }
 
 export const pairOf = ({ from, to }) => `${from}-${to}`;
@@ -56,28 +94,50 @@ export const pairOf = ({ from, to }) => `${from}-${to}`;
 export function routesPanel(title, routed, { pair, deployment, tenant }) {
   const heading = h("h1.name", title);
   return [
-    deployment || tenant ? closable({ deployment: null, tenant: null, pair: null }, heading) : h("div.heading", heading),
+    deployment || tenant
+      ? closable({ deployment: null, tenant: null, pair: null }, heading)
+      : h("div.heading", heading),
     routed.map((each) => (deployment ? pairSections(each, pair) : summaryLine(each))),
   ];
 }
 
 function badges({ deployment, detoured }) {
-  return [badge(deployment.state), detoured && badge("detoured"), deployment.stranded.length > 0 && badge("stranded")];
+  return [
+    badge(deployment.state),
+    detoured && badge("detoured"),
+    deployment.stranded.length > 0 && badge("stranded"),
+  ];
 }
 
 function summaryLine(routed) {
   const { name } = routed.deployment;
-  return h("p.line", h("a.name", { href: addressWith({ deployment: name, tenant: null }) }, name), badges(routed));
+  return h(
+    "p.line",
+    h("a.name", { href: addressWith({ deployment: name, tenant: null }) }, name),
+    badges(routed),
+  );
 }
 
 function pairSections(routed, chosenPair) {
   const { name, version, segments, metadata_bytes, stranded, waiting_for } = routed.deployment;
   return [
-    h("p.line", badges(routed), h("a", { href: addressOf({ view: "programs", deployment: name }) }, "Program"), h("a", { href: addressOf({ view: "rollouts", deployment: name }) }, "Rollouts")),
+    h(
+      "p.line",
+      badges(routed),
+      h("a", { href: addressOf({ view: "programs", deployment: name }) }, "Program"),
+      h("a", { href: addressOf({ view: "rollouts", deployment: name }) }, "Rollouts"),
+    ),
     waiting_for && h("p.muted", `Waiting for ${waiting_for}.`),
     facts(["Version", version], ["Segments", segments], ["Added bytes", metadata_bytes]),
     stranded.length > 0 && section("No path", stranded.map(reason)),
-    section("Routes", routed.walks.length ? [...groupBy(routed.walks, pairOf)].map(([pair, walks]) => pairLines(pair, walks, pair === chosenPair)) : h("p.muted", "None yet.")),
+    section(
+      "Routes",
+      routed.walks.length
+        ? [...groupBy(routed.walks, pairOf)].map(([pair, walks]) =>
+            pairLines(pair, walks, pair === chosenPair),
+          )
+        : h("p.muted", "None yet."),
+    ),
   ];
 }
 
@@ -86,12 +146,31 @@ function pairLines(pair, walks, current) {
   const { from, to } = walks[0];
   const hop = ({ runs }, name, index) => {
     const here = runs.flatMap((at, segment) => (at === index ? [segment] : []));
-    return h("a", { href: addressWith({ node: name }), class: here.length > 0 && "runs" }, name, here.length > 0 && h("sup", here.join(",")));
+    return h(
+      "a",
+      { href: addressWith({ node: name }), class: here.length > 0 && "runs" },
+      name,
+      here.length > 0 && h("sup", here.join(",")),
+    );
   };
   return h(
     "div.pair",
-    h("a", { href: addressWith({ pair: current ? null : pair }), "aria-current": current && "true" }, `Port ${from} → ${to}`, h("span.muted", `${count(carrying.length, "route")}, ${count(walks.length - carrying.length, "backup")}`)),
-    (current ? walks : carrying).map((walk) => h("p.path", h("b", walk.share ? percent(walk.share) : "backup"), walk.path.map((name, index) => [" ", hop(walk, name, index)]))),
+    h(
+      "a",
+      { href: addressWith({ pair: current ? null : pair }), "aria-current": current && "true" },
+      `Port ${from} → ${to}`,
+      h(
+        "span.muted",
+        `${count(carrying.length, "route")}, ${count(walks.length - carrying.length, "backup")}`,
+      ),
+    ),
+    (current ? walks : carrying).map((walk) =>
+      h(
+        "p.path",
+        h("b", walk.share ? percent(walk.share) : "backup"),
+        walk.path.map((name, index) => [index ? " › " : " ", hop(walk, name, index)]),
+      ),
+    ),
   );
 }
 
@@ -100,21 +179,31 @@ export function overviewPanel({ status, events }, { cluster, deployments }) {
   const unsettled = deployments.filter(({ state, stranded }) => state !== "live" || stranded.length);
   const widest = Math.max(0, ...deployments.map(({ metadata_bytes }) => metadata_bytes));
   const down = Object.keys(status.states).filter((name) => status.states[name] === "down");
-  const names = (title, all) => all.length > 0 && section(title, chips(all.map((name) => nodeLink(name, "bad"))));
+  const names = (title, all) =>
+    all.length > 0 && section(title, chips(all.map((name) => nodeLink(name, "bad"))));
   return [
     facts(
       ["In service", [number(serving), h("small", ` / ${number(total)}`)]],
-      ["Live", [deployments.filter(({ state }) => state === "live").length, h("small", ` / ${deployments.length}`)]],
+      [
+        "Live",
+        [deployments.filter(({ state }) => state === "live").length, h("small", ` / ${deployments.length}`)],
+      ],
       ["Most bytes", [widest, h("small", ` / ${cluster.budget_bytes}`)]],
     ),
     names("Down", down),
     names("Cannot be drained", status.blocked),
-    status.broken_links.length > 0 && section("Broken links", chips(status.broken_links.map((ends) => h("span.chip.bad", ends.join(" – "))))),
+    status.broken_links.length > 0 &&
+      section("Broken links", chips(status.broken_links.map((ends) => h("span.chip.bad", ends.join(" – "))))),
     unsettled.length > 0 && section("Under way", unsettled.map(unsettledLines)),
     section("Latest events", eventList(events)),
   ];
 }
 
 function unsettledLines({ name, state, version, stranded }) {
-  return h("p.line", deploymentLink(name), h("span.muted", `v${version}`), badge(stranded.length ? "stranded" : state));
+  return h(
+    "p.line",
+    deploymentLink(name),
+    h("span.muted", `v${version}`),
+    badge(stranded.length ? "stranded" : state),
+  );
 }

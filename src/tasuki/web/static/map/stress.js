@@ -21,7 +21,11 @@ export function stressLayout({ nodes, links }, aspect) {
   const showsNames = switches.length <= MOST_NAMES_SHOWN;
   const cell = showsNames ? { x: 4.2 * PITCH, y: 2 * PITCH } : { x: PITCH, y: PITCH };
   const points = levelled(relax(switches));
-  const cells = stretched(points, Math.max(LEAST_CELLS, (showsNames ? 3 : 7) * all.length), (aspect * cell.y) / cell.x);
+  const cells = stretched(
+    points,
+    Math.max(LEAST_CELLS, (showsNames ? 3 : 7) * all.length),
+    (aspect * cell.y) / cell.x,
+  );
   const taken = [];
   const placed = new Map(switches.map((node, index) => [node, nearestFree(cells[index], taken)]));
   for (const node of all.filter(({ isEndpoint }) => isEndpoint)) {
@@ -46,8 +50,13 @@ function relax(nodes) {
   const stride = strideThrough(hops.length);
   for (let round = 0; round < rounds; round++) {
     const step = farthest ** 2 * (LAST_STEP / farthest ** 2) ** (round / (rounds - 1));
-    for (let done = 0, pair = round % hops.length; done < hops.length; done++, pair = (pair + stride) % hops.length) {
-      if (hops[pair]) pull(points[Math.floor(pair / nodes.length)], points[pair % nodes.length], hops[pair], step);
+    for (
+      let done = 0, pair = round % hops.length;
+      done < hops.length;
+      done++, pair = (pair + stride) % hops.length
+    ) {
+      if (hops[pair])
+        pull(points[Math.floor(pair / nodes.length)], points[pair % nodes.length], hops[pair], step);
     }
   }
   return points;
@@ -88,7 +97,11 @@ function levelled(points) {
   const centre = centreOf(points);
   const offsets = points.map(({ x, y }) => ({ x: x - centre.x, y: y - centre.y }));
   const total = (term) => offsets.reduce((sum, point) => sum + term(point), 0);
-  const angle = Math.atan2(2 * total(({ x, y }) => x * y), total(({ x, y }) => x * x - y * y)) / 2;
+  const angle =
+    Math.atan2(
+      2 * total(({ x, y }) => x * y),
+      total(({ x, y }) => x * x - y * y),
+    ) / 2;
   const [cos, sin] = [Math.cos(angle), Math.sin(angle)];
   return offsets.map(({ x, y }) => ({ x: x * cos + y * sin, y: y * cos - x * sin }));
 }

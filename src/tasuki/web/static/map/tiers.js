@@ -30,20 +30,23 @@ export function tierLayout({ nodes, links }, aspect) {
   const open = links.length <= MOST_LINKS_SHOWN && openLayout(cores, pods, aspect);
   if (open && open.width <= WIDEST_OPEN_LAYOUT) return open;
   const longestRow = Math.max(LONGEST_ROW, Math.ceil(Math.sqrt((aspect * nodes.size) / domains.length)));
-  const spacing = { tierGap: 3, bandGap: 3 * GAP, longestRow };
+  const spacing = { tierGap: 5, bandGap: 3 * GAP, longestRow };
   const candidates = domains.map((_, index) => arrange(cores, pods, index + 1, spacing));
   return candidates.reduce((best, layout) => (size(layout) < size(best) ? layout : best));
 }
 
 /** A small fabric has all its pods in one row, and as much room for its links as the frame can spare. */
 function openLayout(cores, pods, aspect) {
-  const spaced = (gap) => arrange(cores, pods, Infinity, { tierGap: gap, bandGap: 2 * gap, longestRow: 4 * LONGEST_ROW });
+  const spaced = (gap) =>
+    arrange(cores, pods, Infinity, { tierGap: gap, bandGap: 2 * gap, longestRow: 4 * LONGEST_ROW });
   const gap = Math.max(2 * PITCH, spaced(0).width / aspect / 8);
   return { ...spaced(gap), showsLinks: true };
 }
 
 function arrange(cores, pods, podsInRow, spacing) {
-  const [coreCards, podCards] = [cores, pods].map((group) => group.map(([title, members]) => card(title, members, spacing)));
+  const [coreCards, podCards] = [cores, pods].map((group) =>
+    group.map(([title, members]) => card(title, members, spacing)),
+  );
   const widest = Math.max(...(podCards.length ? podCards : coreCards).map(({ width }) => width));
   const bands = [coreCards, podCards].map((cards) => wrap(cards, podsInRow * (widest + GAP)));
   const width = Math.max(...bands.flat().map(rowWidth));

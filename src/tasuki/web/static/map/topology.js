@@ -26,7 +26,10 @@ export class Topology {
     return new Topology(
       switches.map(({ name, domain, model }) => ({ name, domain, limits: limits.get(model) })),
       endpoints.map(({ name }) => name),
-      [...links.map(({ a, b }) => [a, b]), ...endpoints.flatMap(({ name, switches }) => switches.map((each) => [name, each]))],
+      [
+        ...links.map(({ a, b }) => [a, b]),
+        ...endpoints.flatMap(({ name, switches }) => switches.map((each) => [name, each])),
+      ],
     );
   }
 
@@ -34,7 +37,11 @@ export class Topology {
     const switches = new Set(walks.flatMap(({ path }) => path));
     const endpoints = new Set(walks.flatMap(({ nodes }) => [nodes[0], nodes.at(-1)]));
     const links = new Map(walks.flatMap(({ nodes }) => stepsOf(nodes)).map((ends) => [linkName(ends), ends]));
-    return new Topology([...switches].map((name) => ({ name })), [...endpoints], [...links.values()]);
+    return new Topology(
+      [...switches].map((name) => ({ name })),
+      [...endpoints],
+      [...links.values()],
+    );
   }
 }
 
@@ -61,7 +68,10 @@ export function hopsFrom(starts) {
 /** A deployment's routes, each with `nodes`: its path from endpoint to endpoint. */
 export function walksOf({ ports, routes }) {
   const endpoints = new Map(ports.map(({ port, endpoint }) => [port, endpoint]));
-  return routes.map((route) => ({ ...route, nodes: [endpoints.get(route.from), ...route.path, endpoints.get(route.to)] }));
+  return routes.map((route) => ({
+    ...route,
+    nodes: [endpoints.get(route.from), ...route.path, endpoints.get(route.to)],
+  }));
 }
 
 export const stepsOf = (names) => names.slice(1).map((name, index) => [names[index], name]);

@@ -33,7 +33,10 @@ export class Viewport {
     const before = this.#zoom;
     this.#zoom = Math.max(1, Math.min(MOST_PIXELS_PER_UNIT.zoomed / this.#fittedScale(), before * factor));
     const kept = before / this.#zoom;
-    this.#moveTo({ x: fixed.x + (this.#centre.x - fixed.x) * kept, y: fixed.y + (this.#centre.y - fixed.y) * kept });
+    this.#moveTo({
+      x: fixed.x + (this.#centre.x - fixed.x) * kept,
+      y: fixed.y + (this.#centre.y - fixed.y) * kept,
+    });
   }
 
   reveal(point) {
@@ -44,7 +47,11 @@ export class Viewport {
   #fittedScale() {
     const { clientWidth, clientHeight } = this.drawing;
     const { width, height } = this.#size;
-    return Math.min(clientWidth / (width + 2 * MARGIN), clientHeight / (height + 2 * MARGIN), MOST_PIXELS_PER_UNIT.fitted);
+    return Math.min(
+      clientWidth / (width + 2 * MARGIN),
+      clientHeight / (height + 2 * MARGIN),
+      MOST_PIXELS_PER_UNIT.fitted,
+    );
   }
 
   /** The drawing cannot be pushed out of sight: the less it is zoomed, the nearer it stays to the middle. */
@@ -61,7 +68,10 @@ export class Viewport {
     const scale = this.#fittedScale() * this.#zoom;
     if (!scale) return;
     const [width, height] = [this.drawing.clientWidth / scale, this.drawing.clientHeight / scale];
-    this.drawing.setAttribute("viewBox", [this.#centre.x - width / 2, this.#centre.y - height / 2, width, height].join(" "));
+    this.drawing.setAttribute(
+      "viewBox",
+      [this.#centre.x - width / 2, this.#centre.y - height / 2, width, height].join(" "),
+    );
   }
 
   #pointOf({ clientX, clientY }) {

@@ -8,20 +8,22 @@ import { deploymentLink, empty, facts, heading, meter, reason, section, table } 
 // Nodes report twice a second, so a rate from one poll to the next would flicker.
 const RATE_WINDOW_S = 5;
 
-const MEANINGS = new Map(Object.entries({
-  program: "The program's own verdict. No fault of the fabric.",
-  no_such_port: "The program chose a port that the deployment lacks.",
-  too_big: "Longer than the tenant's MTU.",
-  no_path: "No path with all the program's segments was left.",
-  link_overload: "A link was full.",
-  switch_failure: "Lost with a node that failed. An upper bound.",
-  hold_overflow: "Too many packets waited for a register to change hands.",
-  over_budget: "It would have carried more than the budget.",
-  unknown_vni: "No port at that endpoint has the VNI.",
-  unknown_tag: "Its routes were gone.",
-  malformed: "Not VXLAN, or cut short.",
-  endpoint_overload: "Hosts sent faster than their endpoint could read.",
-}));
+const MEANINGS = new Map(
+  Object.entries({
+    program: "The program's own verdict. No fault of the fabric.",
+    no_such_port: "The program chose a port that the deployment lacks.",
+    too_big: "Longer than the tenant's MTU.",
+    no_path: "No path with all the program's segments was left.",
+    link_overload: "A link was full.",
+    switch_failure: "Lost with a node that failed. An upper bound.",
+    hold_overflow: "Too many packets waited for a register to change hands.",
+    over_budget: "It would have carried more than the budget.",
+    unknown_vni: "No port at that endpoint has the VNI.",
+    unknown_tag: "Its routes were gone.",
+    malformed: "Not VXLAN, or cut short.",
+    endpoint_overload: "Hosts sent faster than their endpoint could read.",
+  }),
+);
 
 const keyOf = (drops) => `${drops.deployment} ${drops.reason}`;
 const packetsOf = (rows) => sum(rows.map(({ packets }) => packets));
@@ -38,7 +40,10 @@ export class DropsView {
   }
 
   show(all, { deployments, nowS }) {
-    const rows = this.#withRates(all.filter(({ packets }) => packets), nowS);
+    const rows = this.#withRates(
+      all.filter(({ packets }) => packets),
+      nowS,
+    );
     const total = (key) => sum(deployments.map((deployment) => deployment[key]));
     const faults = packetsOf(rows.filter(isFault));
     const stranded = deployments.filter((deployment) => deployment.stranded.length);
@@ -52,23 +57,34 @@ export class DropsView {
         ["Dropped otherwise", number(faults), faults > 0 && "bad"],
         ["Register losses", number(total("register_losses")), total("register_losses") > 0 && "bad"],
       ),
-      stranded.map(({ name, stranded: reasons }) => section(["No path now for ", deploymentLink(name)], reasons.map(reason))),
+      stranded.map(({ name, stranded: reasons }) =>
+        section(["No path now for ", deploymentLink(name)], reasons.map(reason)),
+      ),
       rows.length
-        ? [section("By reason", byReason(rows)), section("By tenant and deployment", byDeployment(rows, deployments))]
+        ? [
+            section("By reason", byReason(rows)),
+            section("By tenant and deployment", byDeployment(rows, deployments)),
+          ]
         : empty("No packet has been dropped", "Each one that is will be counted here, with its reason."),
     );
   }
 
   #withRates(rows, nowS) {
     const counts = new Map(rows.map((row) => [keyOf(row), row.packets]));
-    this.#samples = [...this.#samples.filter(({ atS }, index, all) => atS > nowS - RATE_WINDOW_S || index === all.length - 1), { atS: nowS, counts }];
+    this.#samples = [
+      ...this.#samples.filter(
+        ({ atS }, index, all) => atS > nowS - RATE_WINDOW_S || index === all.length - 1,
+      ),
+      { atS: nowS, counts },
+    ];
     const [first] = this.#samples;
     const rate = (row) => Math.max(0, row.packets - (first.counts.get(keyOf(row)) ?? 0)) / (nowS - first.atS);
     return rows.map((row) => ({ ...row, pps: nowS > first.atS ? rate(row) : 0 }));
   }
 }
 
-const rateCell = (rows) => ppsOf(rows) > 0 && h("span", { class: rows.some(isFault) && "bad" }, `${number(Math.ceil(ppsOf(rows)))}/s`);
+const rateCell = (rows) =>
+  ppsOf(rows) > 0 && h("span", { class: rows.some(isFault) && "bad" }, `${number(Math.ceil(ppsOf(rows)))}/s`);
 
 /** The fabric's faults first, and the largest of those first. */
 function reasonsOf(rows) {
@@ -77,13 +93,19 @@ function reasonsOf(rows) {
 }
 
 function byReason(rows) {
-  return table([
-    { title: "Reason", cell: ([first]) => h("code.code", first.reason) },
-    { title: "Packets", kind: "number", cell: (some) => number(packetsOf(some)) },
-    { title: "Share", cell: (some) => meter(packetsOf(some), packetsOf(rows), isFault(some[0]) ? "bad" : "plain") },
-    { title: "Now", kind: "number", cell: rateCell },
-    { title: "Meaning", kind: "wide", cell: ([first]) => h("span.muted", MEANINGS.get(first.reason)) },
-  ], reasonsOf(rows));
+  return table(
+    [
+      { title: "Reason", cell: ([first]) => h("code.code", first.reason) },
+      { title: "Packets", kind: "number", cell: (some) => number(packetsOf(some)) },
+      {
+        title: "Share",
+        cell: (some) => meter(packetsOf(some), packetsOf(rows), isFault(some[0]) ? "bad" : "plain"),
+      },
+      { title: "Now", kind: "number", cell: rateCell },
+      { title: "Meaning", kind: "wide", cell: ([first]) => h("span.muted", MEANINGS.get(first.reason)) },
+    ],
+    reasonsOf(rows),
+  );
 }
 
 function byDeployment(rows, deployments) {
@@ -94,14 +116,28 @@ function byDeployment(rows, deployments) {
   const reasonColumn = ([{ reason: code }]) => ({
     title: words(code),
     kind: "number",
-    cell: (some) => some.filter((row) => row.reason === code).map((row) => h("span", { class: isFault(row) && "bad" }, number(row.packets))),
+    cell: (some) =>
+      some
+        .filter((row) => row.reason === code)
+        .map((row) => h("span", { class: isFault(row) && "bad" }, number(row.packets))),
   });
-  const share = (some) => entered.get(some[0].deployment) > 0 && percent(packetsOf(some) / entered.get(some[0].deployment));
-  return table([
-    { title: "Tenant", cell: ([{ tenant, deployment }]) => tenant ?? h("span.muted", deployment ? "operator" : "none") },
-    { title: "Deployment", kind: "wide", cell: ([{ deployment }]) => (deployment ? deploymentLink(deployment) : h("span.muted", "none")) },
-    ...reasonsOf(rows).map(reasonColumn),
-    { title: "Of entered", kind: "number", cell: share },
-    { title: "Faults now", kind: "number", cell: (some) => rateCell(some.filter(isFault)) },
-  ], groups);
+  const share = (some) =>
+    entered.get(some[0].deployment) > 0 && percent(packetsOf(some) / entered.get(some[0].deployment));
+  return table(
+    [
+      {
+        title: "Tenant",
+        cell: ([{ tenant, deployment }]) => tenant ?? h("span.muted", deployment ? "operator" : "none"),
+      },
+      {
+        title: "Deployment",
+        kind: "wide",
+        cell: ([{ deployment }]) => (deployment ? deploymentLink(deployment) : h("span.muted", "none")),
+      },
+      ...reasonsOf(rows).map(reasonColumn),
+      { title: "Of entered", kind: "number", cell: share },
+      { title: "Faults now", kind: "number", cell: (some) => rateCell(some.filter(isFault)) },
+    ],
+    groups,
+  );
 }

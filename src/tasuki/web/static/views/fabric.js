@@ -13,7 +13,7 @@ import { Topology, walksOf } from "../map/topology.js";
 
 const LEVELS = 5;
 const MOST_DEPLOYMENTS_ROUTED = 16;
-const EVENTS_SHOWN = 60;
+const EVENTS_SHOWN = 100;
 // A stage counts as used once it holds one table, so stages would make nearly every host look full.
 const FILLING = Object.keys(RESOURCES).filter((resource) => resource !== "stages");
 const NO_STATUS = { states: {}, blocked: [], broken_links: [], used: {} };
@@ -24,22 +24,53 @@ export class FabricView {
   #states = new Map();
   #used = new Map();
   #map = new FabricMap({ describe: (name) => this.#describe(name), select: (node) => choose({ node }) });
-  #search = h("input", { id: "search", type: "search", list: "node-names", placeholder: "Find a node  /", "aria-label": "Find a node" });
+  #search = h("input", {
+    id: "search",
+    type: "search",
+    list: "node-names",
+    placeholder: "Find a node  /",
+    "aria-label": "Find a node",
+  });
   #names = h("datalist", { id: "node-names" });
   #routes = h("select");
-  #shade = h("select", option("", "Fullest resource"), Object.entries(RESOURCES).map(([name, title]) => option(name, title)));
-  #layout = h("select", option("", "Automatic"), option("tiers", "By domain and tier"), option("graph", "By distance"));
+  #shade = h(
+    "select",
+    option("", "Fullest resource"),
+    Object.entries(RESOURCES).map(([name, title]) => option(name, title)),
+  );
+  #layout = h(
+    "select",
+    option("", "Automatic"),
+    option("tiers", "By domain and tier"),
+    option("graph", "By distance"),
+  );
   #fabricControls = h("span.controls", h("label", "Shade", this.#shade), h("label", "Layout", this.#layout));
   #legend = h("div.legend");
   #panel = h("aside.panel", { "aria-label": "Details" });
   #blank = h("div.blank");
 
   constructor() {
-    const toolbar = h("div.toolbar", this.#search, this.#names, h("label", "Routes", this.#routes), this.#fabricControls);
-    this.root = h("div.fabric", h("div.stage", toolbar, this.#blank, this.#map.root, this.#legend), this.#panel);
+    const toolbar = h(
+      "div.toolbar",
+      this.#search,
+      this.#names,
+      h("label", "Routes", this.#routes),
+      this.#fabricControls,
+    );
+    this.root = h(
+      "div.fabric",
+      h("div.stage", toolbar, this.#blank, this.#map.root, this.#legend),
+      this.#panel,
+    );
     this.#search.addEventListener("change", () => this.#find(this.#search.value.trim().toLowerCase()));
     this.#routes.addEventListener("change", () => {
-      choose({ deployment: null, tenant: null, pair: null, node: null, ...Object.fromEntries(new URLSearchParams(this.#routes.value)) });
+      choose({
+        deployment: null,
+        tenant: null,
+        pair: null,
+        node: null,
+        ...Object.fromEntries(new URLSearchParams(this.#routes.value)),
+      });
     });
     this.#shade.addEventListener("change", () => choose({ shade: this.#shade.value }));
     this.#layout.addEventListener("change", () => choose({ layout: this.#layout.value }));
@@ -47,7 +78,8 @@ export class FabricView {
 
   async load({ cluster, deployments, choices }) {
     const wanted = deployments.filter(({ name, tenant }) =>
-      choices.deployment ? name === choices.deployment : !cluster || tenant === choices.tenant);
+      choices.deployment ? name === choices.deployment : !cluster || tenant === choices.tenant,
+    );
     const [status, events, ...routed] = await Promise.all([
       cluster ? get(["fabric", "status"]) : NO_STATUS,
       get(["events"], { limit: EVENTS_SHOWN }),
@@ -68,19 +100,33 @@ export class FabricView {
   show(loaded, context) {
     const { status, routed, topology } = loaded;
     const { choices, cluster, deployments } = context;
-    this.#states = new Map([...status.blocked.map((name) => [name, "blocked"]), ...Object.entries(status.states)]);
+    this.#states = new Map([
+      ...status.blocked.map((name) => [name, "blocked"]),
+      ...Object.entries(status.states),
+    ]);
     this.#used = new Map(Object.entries(status.used));
     this.#showControls(context);
     patch(this.#panel, this.#details(loaded, context));
-    patch(this.#legend, legend(this.#states, { withStates: Boolean(cluster), withRoutes: routed.length > 0 }));
-    patch(this.#blank, !topology.nodes.size && (deployments.length ? empty("No routes yet", "They appear when a version goes live.") : noDeployments()));
+    patch(
+      this.#legend,
+      legend(this.#states, { withStates: Boolean(cluster), withRoutes: routed.length > 0 }),
+    );
+    patch(
+      this.#blank,
+      !topology.nodes.size &&
+        (deployments.length
+          ? empty("No routes yet", "They appear when a version goes live.")
+          : noDeployments()),
+    );
     this.#map.root.hidden = this.#legend.hidden = !topology.nodes.size;
     if (!topology.nodes.size) return;
     this.#draw(loaded, cluster ? choices.layout : "graph");
     const resources = Object.hasOwn(RESOURCES, choices.shade) ? [choices.shade] : FILLING;
     this.#map.paint({
       lookOf: (node) => ({ state: this.#states.get(node.name), level: this.#level(node, resources) }),
-      walks: routed.flatMap(({ walks }) => walks).filter((walk) => !choices.pair || pairOf(walk) === choices.pair),
+      walks: routed
+        .flatMap(({ walks }) => walks)
+        .filter((walk) => !choices.pair || pairOf(walk) === choices.pair),
       brokenLinks: status.broken_links,
       selected: choices.node,
     });
@@ -98,7 +144,9 @@ export class FabricView {
     const value = (choice) => new URLSearchParams(choice).toString();
     const groups = [...groupBy(deployments, (each) => each.tenant)].map(([owner, owned]) => {
       const options = owned.map(({ name }) => option(value({ deployment: name }), name));
-      return owner && cluster ? h("optgroup", { label: owner }, option(value({ tenant: owner }), `All of ${owner}`), options) : options;
+      return owner && cluster
+        ? h("optgroup", { label: owner }, option(value({ tenant: owner }), `All of ${owner}`), options)
+        : options;
     });
     patch(this.#routes, option("", cluster ? "None" : "All of yours"), groups);
     setChoice(this.#routes, value(deployment ? { deployment } : tenant ? { tenant } : {}));
@@ -113,7 +161,7 @@ export class FabricView {
     if (node) return nodePanel(node, cluster && this.#stateOf(node), detail);
     if (cluster && !routed.length) return overviewPanel(loaded, context);
     const routes = routesPanel(choices.deployment ?? choices.tenant ?? caller.name, routed, choices);
-    return [routes, !cluster && section("Latest events", eventList(events))];
+    return [routes, section("Latest events", eventList(events))];
   }
 
   #stateOf({ name }) {
@@ -130,13 +178,23 @@ export class FabricView {
   #describe(name) {
     const node = this.#map.topology.nodes.get(name);
     const used = this.#used.get(name) ?? {};
-    const uses = node.limits && Object.entries(node.limits).map(([resource, limit]) => [resource, { used: used[resource] ?? 0, limit }]);
-    return [h("p.line", h("b.name", name), node.domain != null && badge(this.#stateOf(node))), uses && useTable(Object.fromEntries(uses))];
+    const uses =
+      node.limits &&
+      Object.entries(node.limits).map(([resource, limit]) => [
+        resource,
+        { used: used[resource] ?? 0, limit },
+      ]);
+    return [
+      h("p.line", h("b.name", name), node.domain != null && badge(this.#stateOf(node))),
+      uses && useTable(Object.fromEntries(uses)),
+    ];
   }
 
   #find(text) {
     const names = [...(this.#map.topology?.nodes.keys() ?? [])];
-    const node = names.find((name) => name.toLowerCase() === text) ?? names.find((name) => name.toLowerCase().includes(text));
+    const node =
+      names.find((name) => name.toLowerCase() === text) ??
+      names.find((name) => name.toLowerCase().includes(text));
     this.#search.setCustomValidity(node ? "" : "No node has such a name.");
     if (this.#search.reportValidity()) choose({ node: text && node });
   }
@@ -160,16 +218,29 @@ function crossedBy(routed) {
 }
 
 function legend(states, { withStates, withRoutes }) {
-  const key = (width, ...shapes) => svg("svg.key", { viewBox: `-6 -6 ${width} 12`, width, height: 12, "aria-hidden": "true" }, shapes);
-  const box = (kind, x = 0) => svg("rect", { class: kind, x: x - 5.5, y: -5.5, width: 11, height: 11, rx: 2 });
+  const key = (width, ...shapes) =>
+    svg("svg.key", { viewBox: `-6 -6 ${width} 12`, width, height: 12, "aria-hidden": "true" }, shapes);
+  const box = (kind, x = 0) =>
+    svg("rect", { class: kind, x: x - 5.5, y: -5.5, width: 11, height: 11, rx: 2 });
   const line = (kind) => key(22, svg(`path.${kind}`, { d: "M-5 0h20" }));
   const counts = groupBy(states.values(), (state) => state);
   const levels = Array.from({ length: LEVELS + 1 }, (_, level) => box(`node level-${level}`, 12 * level));
   return [
     withStates && h("span", "empty", key(12 * levels.length, levels), "full"),
     h("span", key(12, svg("circle.node.level-0", { r: 4.2 })), "endpoint"),
-    withStates && Object.entries(MARKS).map(([state, mark]) =>
-      h("span", key(12, box(`node ${state}`), svg(`path.mark.${state}`, { d: `M0 0${mark}` })), words(state), counts.has(state) && h("b", number(counts.get(state).length)))),
-    withRoutes && [h("span", line("carrying"), "route"), h("span", line("backup"), "backup"), h("span", key(12, box("host"), svg("text.segment", 0)), "segment")],
+    withStates &&
+      Object.entries(MARKS).map(([state, mark]) =>
+        h(
+          "span",
+          key(12, box(`node ${state}`), svg(`path.mark.${state}`, { d: `M0 0${mark}` })),
+          words(state),
+          counts.has(state) && h("b", number(counts.get(state).length)),
+        ),
+      ),
+    withRoutes && [
+      h("span", line("carrying"), "route"),
+      h("span", line("backup"), "backup"),
+      h("span", key(12, box("host"), svg("text.segment", 0)), "segment"),
+    ],
   ];
 }

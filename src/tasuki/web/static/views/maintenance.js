@@ -16,7 +16,14 @@ export class MaintenanceView {
     patch(
       this.root,
       heading("Maintenance"),
-      requests.length ? requests.map(card) : empty("No maintenance is under way", "Take switches out of service with ", h("code", "tasuki drain"), "."),
+      requests.length
+        ? requests.map(card)
+        : empty(
+            "No maintenance is under way",
+            "Take switches out of service with ",
+            h("code", "tasuki drain"),
+            ".",
+          ),
     );
   }
 }
@@ -28,10 +35,30 @@ function card({ name, state, switches, allow_drops, created_s, drained, blocked 
   const alike = [...groupBy(blocked, ({ reasons }) => JSON.stringify(reasons)).values()];
   return h(
     "article",
-    h("header", h("b.name", name), badge(state), h("span.muted", `since ${clock(created_s)}${allow_drops ? ", drops allowed" : ""}`)),
-    h("p.amounts", meter(drained.length, switches.length, "good"), `${drained.length} of ${count(switches.length, "switch")} drained`),
+    h(
+      "header",
+      h("b.name", name),
+      badge(state),
+      h("span.muted", `since ${clock(created_s)}${allow_drops ? ", drops allowed" : ""}`),
+    ),
+    h(
+      "p.amounts",
+      meter(drained.length, switches.length, "good"),
+      `${drained.length} of ${count(switches.length, "switch")} drained`,
+    ),
     group("Safe to power off", drained, "good"),
-    group("Draining", switches.filter((each) => !settled.has(each)), "warn"),
-    alike.map((some) => [group("Blocked, and still carrying traffic", some.map((each) => each.switch), "bad"), some[0].reasons.map(reason)]),
+    group(
+      "Draining",
+      switches.filter((each) => !settled.has(each)),
+      "warn",
+    ),
+    alike.map((some) => [
+      group(
+        "Blocked, and still carrying traffic",
+        some.map((each) => each.switch),
+        "bad",
+      ),
+      some[0].reasons.map(reason),
+    ]),
   );
 }

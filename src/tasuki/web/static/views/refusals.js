@@ -16,12 +16,26 @@ export class RefusalsView {
     patch(
       this.root,
       heading("Refusals"),
-      h("p.muted", "A refused deployment changes nothing. These are the latest since this orchestrator took the lead."),
-      refusals.length ? refusals.toReversed().map(card) : empty("Nothing has been refused", "To see beforehand whether a change fits, run ", h("code", "tasuki plan FILE"), "."),
+      h(
+        "p.muted",
+        "A refused deployment changes nothing. These are the latest since this orchestrator took the lead.",
+      ),
+      refusals.length
+        ? refusals.toReversed().map(card)
+        : empty(
+            "Nothing has been refused",
+            "To see beforehand whether a change fits, run ",
+            h("code", "tasuki plan FILE"),
+            ".",
+          ),
     );
   }
 }
 
 function card({ at_s, deployment, author, reasons }) {
-  return h("article", h("header", h("b.name", deployment), h("span.muted", `${clock(at_s)}, sent by ${author}`)), reasons.map(reason));
+  return h(
+    "article",
+    h("header", h("b.name", deployment), h("span.muted", `${clock(at_s)}, sent by ${author}`)),
+    reasons.map(reason),
+  );
 }

@@ -17,22 +17,44 @@ export function headerChart({ budget_bytes, tag_bytes, metadata_bytes, segments 
       h(
         "div.track",
         { style: `background-size: ${100 / scaleBytes}% 100%;` },
-        h("div.wire", h("span.tag", { style: width(tag_bytes), title: `The tag: ${count(tag_bytes, "byte")}` }, "tag"), segment.carried_bytes > 0 && h("span.carried", { style: width(segment.carried_bytes), title: `Values: ${count(segment.carried_bytes, "byte")}` })),
-        h("div.values", h("span.gap", { style: width(tag_bytes) }), segment.carried.map((value) => h("span", { style: width(value.bits / 8), title: `${value.name}: ${count(value.bits, "bit")}` }))),
+        h(
+          "div.wire",
+          h("span.tag", { style: width(tag_bytes), title: `The tag: ${count(tag_bytes, "byte")}` }, "tag"),
+          segment.carried_bytes > 0 &&
+            h("span.carried", {
+              style: width(segment.carried_bytes),
+              title: `Values: ${count(segment.carried_bytes, "byte")}`,
+            }),
+        ),
+        h(
+          "div.values",
+          h("span.gap", { style: width(tag_bytes) }),
+          segment.carried.map((value) =>
+            h("span", { style: width(value.bits / 8), title: `${value.name}: ${count(value.bits, "bit")}` }),
+          ),
+        ),
       ),
       h("span.number", { class: bytes === metadata_bytes ? "widest" : "muted" }, `${bytes} B`),
     ];
   });
   return [
     h("div.header-chart", h("span"), ruler(scaleBytes), h("span.number.muted", "budget"), rows),
-    h("p.muted", "The bar is what is added to the packet. The line under it is the values that cross the cut: what reaches past the bar costs nothing, as it shares bits or rides in the packet's own headers."),
+    h(
+      "p.muted",
+      "The bar is what is added to the packet. The line under it is the values that cross the cut: what reaches past the bar costs nothing, as it shares bits or rides in the packet's own headers.",
+    ),
   ];
 }
 
 function ruler(scaleBytes) {
   const stepBytes = 2 ** Math.max(0, Math.ceil(Math.log2(scaleBytes / MOST_TICKS)));
   const ticks = Array.from({ length: Math.round(scaleBytes / stepBytes) }, (_, index) => index * stepBytes);
-  return h("div.ruler", [...ticks, scaleBytes].map((bytes) => h("span", { style: `left: ${(100 * bytes) / scaleBytes}%;` }, bytes)));
+  return h(
+    "div.ruler",
+    [...ticks, scaleBytes].map((bytes) =>
+      h("span", { style: `left: ${(100 * bytes) / scaleBytes}%;` }, bytes),
+    ),
+  );
 }
 
 /** The values that cross one cut, in words. */
@@ -43,6 +65,11 @@ export function cutCaption({ carried, carried_bytes }) {
   return [
     h("b", `${count(carried_bytes, "byte")} carried`),
     bits > 0 && h("span.muted", `for ${count(bits, "bit")}:`),
-    chips(carried.map((value) => h("span.chip", { title: story(value) }, shortened(value.name, 32), h("span.muted", ` ${value.bits}`))), MOST_VALUES_SHOWN),
+    chips(
+      carried.map((value) =>
+        h("span.chip", { title: story(value) }, shortened(value.name, 32), h("span.muted", ` ${value.bits}`)),
+      ),
+      MOST_VALUES_SHOWN,
+    ),
   ];
 }

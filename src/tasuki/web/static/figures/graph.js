@@ -20,8 +20,13 @@ export class ProgramGraph {
   #captions = [];
 
   constructor() {
-    this.root = h("div.program-graph", h("div.scroller", h("div.canvas", this.#bands, this.#arrows)), this.#readout);
-    for (const kind of ["pointerover", "focusin"]) this.#bands.addEventListener(kind, ({ target }) => this.#light(target));
+    this.root = h(
+      "div.program-graph",
+      h("div.scroller", h("div.canvas", this.#bands, this.#arrows)),
+      this.#readout,
+    );
+    for (const kind of ["pointerover", "focusin"])
+      this.#bands.addEventListener(kind, ({ target }) => this.#light(target));
     this.#bands.addEventListener("pointerleave", () => this.#light(null));
     this.#bands.addEventListener("keydown", (event) => this.#press(event));
     // Captions wrap and the window changes, so the arrows follow wherever the boxes have come to be.
@@ -40,23 +45,37 @@ export class ProgramGraph {
   }
 
   #draw(graph, width) {
-    this.#boxes = graph.tables.flatMap((table) => table.segments.map((segment) => ({ table, segment, sources: [] })));
+    this.#boxes = graph.tables.flatMap((table) =>
+      table.segments.map((segment) => ({ table, segment, sources: [] })),
+    );
     this.#links = join(this.#boxes, graph.edges);
     const crossings = this.#links.filter(crosses);
     for (const { from } of crossings) from.handsOn = true;
     this.root.classList.toggle("crowded", crossings.length > MOST_CROSSINGS_SHOWN);
-    const bands = graph.carried_bytes.map((_, segment) => this.#boxes.filter((box) => box.segment === segment));
+    const bands = graph.carried_bytes.map((_, segment) =>
+      this.#boxes.filter((box) => box.segment === segment),
+    );
     const room = width - 2 * PADDING + COLUMN_GAP;
     for (const band of bands) arrange(band, Math.floor(room / COLUMN_WIDTH.least));
     const columns = Math.max(0, ...this.#boxes.map(({ column }) => column)) + 1;
     const columnWidth = Math.floor(Math.max(COLUMN_WIDTH.least, Math.min(COLUMN_WIDTH.most, room / columns)));
     this.#captions = bands.map(() => ({ above: h("div.caption"), below: h("div.cut") }));
     this.#bands.style.minWidth = `${columns * columnWidth + 2 * PADDING - COLUMN_GAP}px`;
-    this.#bands.replaceChildren(...bands.flatMap((band, segment) => {
-      const { above, below } = this.#captions[segment];
-      const rows = Math.max(0, ...band.map(({ row }) => row + 1));
-      return [above, h("div.band", { style: `height: ${rows * ROW_HEIGHT + PADDING}px;` }, band.map((box) => drawBox(box, columnWidth))), below];
-    }));
+    this.#bands.replaceChildren(
+      ...bands.flatMap((band, segment) => {
+        const { above, below } = this.#captions[segment];
+        const rows = Math.max(0, ...band.map(({ row }) => row + 1));
+        return [
+          above,
+          h(
+            "div.band",
+            { style: `height: ${rows * ROW_HEIGHT + PADDING}px;` },
+            band.map((box) => drawBox(box, columnWidth)),
+          ),
+          below,
+        ];
+      }),
+    );
     if (this.#boxes.length) this.#bands.querySelector(".table").tabIndex = 0;
     this.#drawArrows();
     this.#light(null);
@@ -74,9 +93,18 @@ export class ProgramGraph {
     const own = this.#links.filter(({ from, to }) => from === box || to === box);
     const near = new Set(own.flatMap(({ from, to }) => [from, to]));
     this.root.classList.toggle("lit", Boolean(box));
-    for (const each of this.#boxes) each.element.classList.toggle("near", near.has(each) || each.table === box?.table);
+    for (const each of this.#boxes)
+      each.element.classList.toggle("near", near.has(each) || each.table === box?.table);
     for (const link of this.#links) link.element.classList.toggle("near", own.includes(link));
-    patch(this.#readout, box ? readout(box, own) : h("span.muted", "Point at a table to see what it reads and who reads it. Orange: read beyond a cut. Dashed: repeated in several segments."));
+    patch(
+      this.#readout,
+      box
+        ? readout(box, own)
+        : h(
+            "span.muted",
+            "Point at a table to see what it reads and who reads it. Orange: read beyond a cut. Dashed: repeated in several segments.",
+          ),
+    );
   }
 
   /** One stop for Tab, and arrows within, so that 400 tables are no obstacle. */
@@ -103,7 +131,8 @@ function join(boxes, edges) {
       if (!from) return [];
       if (from.segment === to.segment) to.sources.push(from);
       return [{ from, to, edge }];
-    }));
+    }),
+  );
 }
 
 /** Tables come in program order. Each takes the first column with room, and the free row nearest its source's. */
@@ -128,7 +157,11 @@ function drawBox(box, columnWidth) {
   const width = columnWidth - COLUMN_GAP;
   const style = `left: ${PADDING + column * columnWidth}px; top: ${row * ROW_HEIGHT}px; width: ${width}px; height: ${BOX_HEIGHT}px;`;
   const attributes = { style, tabindex: -1, role: "img", "aria-label": table.name, class: kinds.join(" ") };
-  return (box.element = h("span.table", attributes, shortened(table.name, Math.floor((width - 5) / LETTER_WIDTH))));
+  return (box.element = h(
+    "span.table",
+    attributes,
+    shortened(table.name, Math.floor((width - 5) / LETTER_WIDTH)),
+  ));
 }
 
 function curve({ from, to }) {
@@ -143,11 +176,24 @@ function curve({ from, to }) {
 
 function readout(box, links) {
   const list = (title, end, some) =>
-    some.length > 0 && h("span", h("span.muted", `${title} `), some.map((link) => `${link[end].table.name} (${count(link.edge.bits, "bit")})`).join(", "));
+    some.length > 0 &&
+    h(
+      "span",
+      h("span.muted", `${title} `),
+      some.map((link) => `${link[end].table.name} (${count(link.edge.bits, "bit")})`).join(", "),
+    );
   return [
     h("b.name", box.table.name),
     h("span.muted", `${box.table.sram_blocks} SRAM and ${count(box.table.tcam_blocks, "TCAM block")}`),
-    list("reads", "from", links.filter(({ to }) => to === box)),
-    list("read by", "to", links.filter(({ from }) => from === box)),
+    list(
+      "reads",
+      "from",
+      links.filter(({ to }) => to === box),
+    ),
+    list(
+      "read by",
+      "to",
+      links.filter(({ from }) => from === box),
+    ),
   ];
 }
