@@ -27,6 +27,7 @@ from tasuki.api.deployments import (
 )
 from tasuki.api.fabric import (
     BlockedSwitch,
+    BrokenLink,
     CapturedPacket,
     CaptureRequest,
     Endpoint,
@@ -69,6 +70,7 @@ __all__ = [
     "PROBLEM_MEDIA_TYPE",
     "Acknowledgement",
     "BlockedSwitch",
+    "BrokenLink",
     "Caller",
     "CaptureRequest",
     "CapturedPacket",

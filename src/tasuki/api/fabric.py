@@ -87,6 +87,13 @@ class SwitchDetail(Switch):
     stages: tuple[dict[Resource, Use], ...]
 
 
+class BrokenLink(Document):
+    """It broke between two live nodes, and new routes keep off it for a while."""
+
+    a: str
+    b: str
+
+
 class FabricStatus(Document):
     """What changes about the fabric, short enough to ask for every second. What is as usual is left out."""
 
@@ -97,8 +104,7 @@ class FabricStatus(Document):
     """Of the switches that are not in service, and the endpoints that are down."""
     blocked: tuple[str, ...]
     """Switches that are wanted, and cannot be drained."""
-    broken_links: tuple[tuple[str, ...], ...]
-    """Those that broke between two live nodes, and that new routes keep off."""
+    broken_links: tuple[BrokenLink, ...]
     used: dict[str, dict[Resource, int]]
     """Of the switches that hold anything, summed over their stages."""
 

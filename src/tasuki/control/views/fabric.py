@@ -31,7 +31,7 @@ def fabric_status(situation: Situation) -> api.FabricStatus:
         links=len(shown.links),
         states={name: state for name, state in states.items() if state != "in_service"},
         blocked=tuple(name for name, node in situation.state.nodes.items() if node.blocked),
-        broken_links=tuple((min(ends), max(ends)) for ends in situation.outage().links),
+        broken_links=tuple(api.BrokenLink(a=min(ends), b=max(ends)) for ends in situation.outage().links),
         used={name: used for name in shown.switches if (used := _used(reports.get(name, _UNHEARD)))},
     )
 

@@ -102,7 +102,8 @@ export class ProgramGraph {
         ? readout(box, own)
         : h(
             "span.muted",
-            "Point at a table to see what it reads and who reads it. Orange: read beyond a cut. Dashed: repeated in several segments.",
+            "Point at a table to see what it reads and who reads it. ",
+            "Orange: read beyond a cut. Dashed: repeated in several segments.",
           ),
     );
   }
@@ -155,7 +156,8 @@ function drawBox(box, columnWidth) {
   const { table, column, row, handsOn } = box;
   const kinds = [table.segments.length > 1 && "repeated", handsOn && "hands-on"].filter(Boolean);
   const width = columnWidth - COLUMN_GAP;
-  const style = `left: ${PADDING + column * columnWidth}px; top: ${row * ROW_HEIGHT}px; width: ${width}px; height: ${BOX_HEIGHT}px;`;
+  const corner = `left: ${PADDING + column * columnWidth}px; top: ${row * ROW_HEIGHT}px;`;
+  const style = `${corner} width: ${width}px; height: ${BOX_HEIGHT}px;`;
   const attributes = { style, tabindex: -1, role: "img", "aria-label": table.name, class: kinds.join(" ") };
   return (box.element = h(
     "span.table",

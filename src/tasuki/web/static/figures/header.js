@@ -41,7 +41,8 @@ export function headerChart({ budget_bytes, tag_bytes, metadata_bytes, segments 
     h("div.header-chart", h("span"), ruler(scaleBytes), h("span.number.muted", "budget"), rows),
     h(
       "p.muted",
-      "The bar is what is added to the packet. The line under it is the values that cross the cut: what reaches past the bar costs nothing, as it shares bits or rides in the packet's own headers.",
+      "The bar is what is added to the packet. The line under it is the values that cross the cut: ",
+      "what reaches past the bar costs nothing, as it shares bits or rides in the packet's own headers.",
     ),
   ];
 }
@@ -61,7 +62,11 @@ function ruler(scaleBytes) {
 export function cutCaption({ carried, carried_bytes }) {
   const bits = sum(carried.map((value) => value.bits));
   const story = ({ name, writers, readers }) =>
-    `${name}\nWritten by: ${writers.join(", ") || "the packet's arrival"}\nRead by: ${readers.join(", ") || "the packet's way out"}`;
+    [
+      name,
+      `Written by: ${writers.join(", ") || "the packet's arrival"}`,
+      `Read by: ${readers.join(", ") || "the packet's way out"}`,
+    ].join("\n");
   return [
     h("b", `${count(carried_bytes, "byte")} carried`),
     bits > 0 && h("span.muted", `for ${count(bits, "bit")}:`),

@@ -7,6 +7,7 @@ import { linkName, stepsOf } from "./topology.js";
 import { Viewport } from "./viewport.js";
 
 const SIDE = PITCH - 3;
+const LAYERS = ["ground", "nodes", "routes", "names", "marks", "selection", "hover"];
 const ZOOM_STEP = 1.5;
 const DIRECTIONS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 
@@ -22,12 +23,7 @@ export const MARKS = {
 export class FabricMap {
   #cells = new Map();
   #selected = null;
-  #layers = Object.fromEntries(
-    ["ground", "nodes", "routes", "names", "marks", "selection", "hover"].map((name) => [
-      name,
-      svg(`g.${name}`),
-    ]),
-  );
+  #layers = Object.fromEntries(LAYERS.map((name) => [name, svg(`g.${name}`)]));
   #tip = h("div.tip", { hidden: true });
   #drawing = svg(
     "svg.map",
@@ -46,10 +42,9 @@ export class FabricMap {
     this.root = h("div.frame", this.#drawing, this.#tip, this.#zoomButtons());
     this.#drawing.addEventListener("pointerover", (event) => this.#hover(event.target));
     this.#drawing.addEventListener("pointerleave", () => this.#hover(this.#drawing));
-    this.#drawing.addEventListener(
-      "click",
-      ({ target }) => this.#viewport.dragged || select(target.dataset.node ?? null),
-    );
+    this.#drawing.addEventListener("click", ({ target }) => {
+      if (!this.#viewport.dragged) select(target.dataset.node ?? null);
+    });
     this.#drawing.addEventListener("keydown", (event) => this.#press(event));
   }
 
@@ -74,19 +69,17 @@ export class FabricMap {
     const marks = [];
     for (const [name, element] of this.#cells) {
       const { state, level } = lookOf(this.topology.nodes.get(name));
-      setAttribute(
-        element,
-        "class",
-        `node ${state ?? `level-${level}`}${walks.length && !state && !crossed.has(name) ? " aside" : ""}`,
-      );
+      const aside = walks.length > 0 && !state && !crossed.has(name);
+      setAttribute(element, "class", `node ${state ?? `level-${level}`}${aside ? " aside" : ""}`);
       if (state) marks.push({ name, state });
     }
     patch(this.#layers.routes, this.#routes(walks), this.#lines("broken", brokenLinks));
     patch(this.#layers.marks, this.#stops(walks, new Set(marks.map(({ name }) => name))), this.#marks(marks));
     patch(this.#layers.selection, this.#outline(selected, { withLinks: !walks.length }));
-    if (selected !== this.#selected && this.places.has(selected))
-      this.#viewport.reveal(this.places.get(selected));
+    const newlySelected = selected !== this.#selected && this.places.get(selected);
+    if (newlySelected) this.#viewport.reveal(newlySelected);
     this.#selected = selected;
+    this.#hover(this.#layers.nodes.querySelector(":hover") ?? this.#drawing);
   }
 
   #lines(kind, links) {
@@ -101,14 +94,8 @@ export class FabricMap {
     const linksOf = (some) =>
       new Map(some.flatMap(({ nodes }) => stepsOf(nodes)).map((ends) => [linkName(ends), ends]));
     const carrying = linksOf(walks.filter(({ share }) => share));
-    const spare = [...linksOf(walks)].filter(([name]) => !carrying.has(name));
-    return [
-      this.#lines(
-        "backup",
-        spare.map(([, ends]) => ends),
-      ),
-      this.#lines("carrying", [...carrying.values()]),
-    ];
+    const spare = [...linksOf(walks).values()].filter((ends) => !carrying.has(linkName(ends)));
+    return [this.#lines("backup", spare), this.#lines("carrying", [...carrying.values()])];
   }
 
   /** Marks where the routes that carry traffic begin, and which segments run where. A state matters more. */

@@ -193,7 +193,10 @@ export function overviewPanel({ status, events }, { cluster, deployments }) {
     names("Down", down),
     names("Cannot be drained", status.blocked),
     status.broken_links.length > 0 &&
-      section("Broken links", chips(status.broken_links.map((ends) => h("span.chip.bad", ends.join(" – "))))),
+      section(
+        "Broken links",
+        chips(status.broken_links.map(({ a, b }) => h("span.chip.bad", `${a} – ${b}`))),
+      ),
     unsettled.length > 0 && section("Under way", unsettled.map(unsettledLines)),
     section("Latest events", eventList(events)),
   ];

@@ -127,7 +127,7 @@ export class FabricView {
       walks: routed
         .flatMap(({ walks }) => walks)
         .filter((walk) => !choices.pair || pairOf(walk) === choices.pair),
-      brokenLinks: status.broken_links,
+      brokenLinks: status.broken_links.map(({ a, b }) => [a, b]),
       selected: choices.node,
     });
   }
