@@ -1,0 +1,133 @@
+"""The two ways in from outside: the HTTP API, and the processes that `tasuki up` lists."""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import ssl
+import subprocess
+import sys
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+from .record import Note
+from .workload import read_json
+
+PATIENCE_S = 240
+NO_ANSWER = 0
+
+
+@dataclass(frozen=True)
+class Answer:
+    status: int
+    document: Any
+    began: float  # The first attempt.
+    asked: float  # The attempt that was answered.
+    ended: float
+    doubts: int  # Attempts whose outcome was unknown.
+
+    @property
+    def times(self) -> Note:
+        return {"began": self.began, "asked": self.asked, "ended": self.ended}
+
+
+class Api:
+    def __init__(self, cluster_file: Path) -> None:
+        info = read_json(cluster_file)
+        self._token = info["token"]
+        self._addresses = [urlsplit(url).netloc for url in info["api"]]
+        self._leader = self._addresses[0]
+        self._tls = ssl.create_default_context(cafile=info["authority"]) if info.get("authority") else None
+
+    def get(self, path: str) -> Any:
+        answer = self.call("GET", path)
+        if answer.status != 200:
+            raise TimeoutError(f"GET {path} ended with {answer.status}: {answer.document}")
+        return answer.document
+
+    def call(self, method: str, path: str, body: Any = None, *, key: str = "", token: str = "") -> Answer:
+        """Repeats a request until its outcome is known, or patience ends with NO_ANSWER."""
+        headers = {"Authorization": f"Bearer {token or self._token}", "Content-Type": "application/json"}
+        headers |= {"Idempotency-Key": key} if key else {}
+        payload = None if body is None else json.dumps(body).encode()
+        began, doubts = time.time(), 0
+        while (asked := time.time()) < began + PATIENCE_S:
+            status, document = self._attempt(method, path, payload, headers)
+            if status == NO_ANSWER or status >= 500:
+                doubts += 1
+                self._leader = random.choice(self._addresses)
+            elif status not in (307, 408, 429):
+                return Answer(status, document, began, asked, time.time(), doubts)
+            time.sleep(0.02 if status == 307 else 0.15)
+        return Answer(NO_ANSWER, {}, began, asked, time.time(), doubts)
+
+    def _attempt(self, method: str, path: str, payload: bytes | None, headers: Note) -> tuple[int, Any]:
+        timeout_s = 4 if method == "GET" else 45
+        if self._tls:
+            connection = http.client.HTTPSConnection(self._leader, timeout=2, context=self._tls)
+        else:
+            connection = http.client.HTTPConnection(self._leader, timeout=2)
+        try:
+            connection.connect()
+            connection.sock.settimeout(timeout_s)
+            connection.request(method, path, payload, headers)
+            response = connection.getresponse()
+            if response.status == 307:
+                self._leader = urlsplit(response.headers["Location"]).netloc
+            return response.status, json.loads(response.read() or "{}")
+        except (OSError, http.client.HTTPException, ValueError):
+            return NO_ANSWER, {}
+        finally:
+            connection.close()
+
+
+@dataclass(frozen=True)
+class Processes:
+    """The processes of a cluster on this machine."""
+
+    state: Path
+
+    def listed(self) -> list[Note]:
+        return read_json(self.state / "cluster.json")["processes"]
+
+    def named(self, *roles: str) -> list[str]:
+        return sorted(process["name"] for process in self.listed() if process["role"] in roles)
+
+    def signal(self, names: Sequence[str], number: int) -> None:
+        for process in self.listed():
+            if process["name"] in names and process.get("running", True):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(process["pid"], number)
+
+    def start(self, names: Sequence[str], *, wipe: bool) -> None:
+        def start_one(name: str) -> None:
+            arguments = ["node", "start", name, "--state", self.state, *(["--wipe"] if wipe else [])]
+            subprocess.run([command(), *arguments], check=True, stdout=subprocess.DEVNULL)
+
+        with ThreadPoolExecutor(12) as pool:
+            list(pool.map(start_one, names))
+
+
+def command() -> Path:
+    return Path(os.environ.get("TASUKI_COMMAND") or Path(sys.executable).with_name("tasuki"))
+
+
+@contextlib.contextmanager
+def started_cluster(fabric: Path, state: Path) -> Iterator[Processes]:
+    options = ["--store", "etcd", "--orchestrators", "3", "--no-restart"]
+    with subprocess.Popen([command(), "up", fabric, "--state", state, *options]) as supervisor:
+        try:
+            deadline = time.time() + PATIENCE_S
+            while not (state / "cluster.json").exists():
+                if supervisor.poll() is not None or time.time() > deadline:
+                    raise TimeoutError("the cluster did not come up")
+                time.sleep(0.2)
+            yield Processes(state)
+        finally:
+            supervisor.terminate()

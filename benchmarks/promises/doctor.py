@@ -1,0 +1,140 @@
+"""python -m benchmarks.promises.doctor RECORD: shows that each check can fail.
+
+For each check, one lie is planted in a copy of a real record, and the check must find a breach that it did
+not find before. The record should come from a run with the default phases.
+"""
+
+import copy
+import sys
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from .record import Note, Record, read_record
+from .verdicts import PROMISES, TARGETS
+from .verdicts.evidence import Evidence
+
+Lie = Callable[[Record], Record | None]
+
+
+def _first(record: Record, kind: str, **fields: object) -> Note:
+    return next(note for note in record.notes[kind] if fields.items() <= note.items())
+
+
+def _pulse(record: Record) -> Note:
+    return record.notes["statuses"][-1]["rows"]["probe.pulse"]
+
+
+def _pulse_arrivals(record: Record) -> np.ndarray:
+    """Rows of `received`, for the busiest flow of the deployment that has a register and is never deleted."""
+    packets = record.sent[record.received["serial"]]
+    own = packets["stream"] == len(record.setup["streams"]) - 2
+    return np.flatnonzero(own & (packets["flow"] == np.bincount(packets["flow"][own]).argmax()))
+
+
+def _fail(record: Record, role: str, names: list[str], before_s: float) -> None:
+    """Replaces the faults by one, just before the last of `_pulse_arrivals`."""
+    at = record.sent["at"][record.received["serial"][_pulse_arrivals(record)[-1]]] - before_s
+    fault = {"role": role, "how": "kill", "names": names, "at": at, "struck": at, "until": at + 9}
+    record.notes["fault"] = [fault] if names else []
+
+
+def _lose(role: str, count: int, before_s: float = 2) -> Lie:
+    def lie(record: Record) -> Record:
+        _fail(record, role, [s["name"] for s in record.setup["fabric"]["switches"][:count]], before_s)
+        record.notes["copies"] = []
+        return replace(record, received=np.delete(record.received, _pulse_arrivals(record)[-1]))
+
+    return lie
+
+
+def _repeat_count(count: int) -> Lie:
+    def lie(record: Record) -> None:
+        _fail(record, "switch", [s["name"] for s in record.setup["fabric"]["switches"][:count]], 0.5)
+        before, last = _pulse_arrivals(record)[-2:]
+        record.received["count"][last] = record.received["count"][before]
+        for reading in record.notes["statuses"]:
+            reading["rows"].get("probe.pulse", {})["register_losses"] = 0
+
+    return lie
+
+
+def _mangle(record: Record) -> None:
+    record.received["outcome"][0] ^= 2
+
+
+def _serve_first_version(record: Record) -> None:
+    for row in range(-1, -200, -1):
+        _, stream, flow = record.sent[record.received["serial"][row]]
+        record.received["outcome"][row] = next(iter(record.setup["streams"][stream]["versions"].values()))[
+            flow
+        ]["outcome"]
+
+
+def _freeze_counts(record: Record) -> None:
+    for reading in record.notes["statuses"][:-1]:
+        for row in reading["rows"].values():
+            row["drops"] = {}
+
+
+def _silence_events(record: Record) -> None:
+    _fail(record, "endpoint", [record.setup["fabric"]["endpoints"][0]["name"]], 0)
+    record.notes["event"] = []
+
+
+def _slow_fail_over(record: Record) -> None:
+    _first(record, "fault", role="leader", how="kill")["at"] -= 10
+
+
+def _never_rebuild(record: Record) -> None:
+    notes = [note for note in record.notes["copies"] if note["name"] == "probe.pulse" and all(note["loaded"])]
+    at = notes[0]["ended"] + 0.001
+    fault = {"role": "switch", "how": "kill", "at": at, "struck": at, "until": at + 99}
+    record.notes["fault"] = [fault | {"names": notes[0]["loaded"][0][:1]}]
+    record.notes["copies"] = [note | {"loaded": notes[0]["loaded"]} for note in notes]
+
+
+LIES: dict[str, Lie] = {
+    "acknowledgements_last": lambda r: _pulse(r).update(version=_pulse(r)["version"] - 1),
+    "keys_apply_once": lambda r: _first(r, "write", action="repeat")["answer"].update(version=-1),
+    "misfits_are_refused": lambda r: _first(r, "write", action="misfit")["answer"].update(reasons=[]),
+    "versions_go_live": lambda r: _pulse(r).update(live_version=1),
+    "maintenance_lasts": lambda r: _first(r, "drain").update(statuses=[202, 404]),
+    "limits_hold": lambda r: _first(r, "switches")["least_room"].update(sram_blocks=[-1, "a switch"]),
+    "tenants_are_apart": lambda r: _first(r, "trespass", method="DELETE").update(status=204),
+    "one_version_each": _mangle,
+    "live_means_live": _serve_first_version,
+    "none_made_up": lambda r: replace(r, received=np.append(r.received, r.received[:1])),
+    "budget_holds": lambda r: _first(r, "capture")["lengths"].append([0, 0, 1500]),
+    "changes_lose_nothing": _lose("switch", 0),
+    "drained_may_go_off": _lose("drained", 1),
+    "one_failure_costs_a_second": _lose("switch", 1),
+    "several_failures_cost_a_second": _lose("switch", 2),
+    "drops_are_counted": lambda r: _pulse(r).update(drops={"no_path": 10**9}),
+    "counts_keep_up": _freeze_counts,
+    "endpoint_gaps_are_reported": _silence_events,
+    "registers_keep_count": _repeat_count(0),
+    "lost_writes_are_reported": _repeat_count(1),
+    "edits_resume": _slow_fail_over,
+    "traffic_returns": _lose("switch", 1, 0.3),
+    "copies_return": _never_rebuild,
+    "good_edits_pass": lambda r: r.notes["write"].append(_first(r, "write", action="edit") | {"status": 409}),
+}
+
+
+def main(folder: Path) -> int:
+    true, unnoticed = read_record(folder), 0
+    honest = Evidence(true)
+    for check in PROMISES + TARGETS:
+        doctored = copy.deepcopy(true)
+        doctored = LIES[check.__name__](doctored) or doctored
+        found = sorted(set(check(Evidence(doctored)).breaches) - set(check(honest).breaches))
+        print(f"{check.__name__:32}{found[0][:110] if found else 'THE LIE WENT UNNOTICED'}")
+        unnoticed += not found
+    return 1 if unnoticed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(Path(sys.argv[1])))

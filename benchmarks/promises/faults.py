@@ -1,0 +1,160 @@
+"""Faults, drawn from a seed. A phase runs one or more lanes side by side, each a fault after another."""
+
+import contextlib
+import itertools
+import random
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from .cluster import Api, Processes
+from .record import Recorder
+
+PHASES = {
+    "calm": (),
+    "control": ("control", "drains"),
+    "leader": ("leader",),
+    "switches": ("switches",),
+    "together": ("control", "nodes", "drains"),
+    "mass": ("mass",),
+}
+MOST_AT_ONCE = 80
+
+
+@dataclass(frozen=True)
+class Saboteur:
+    api: Api
+    processes: Processes
+    recorder: Recorder
+    rng: random.Random
+    claimed: set[str]  # Shared by the lanes, so that no two of them hold one node.
+    claiming: threading.Lock
+
+    def run(self, lane: str, stop: threading.Event) -> None:
+        """Goes through the lane's faults in a shuffled order, so that even a short run meets most."""
+        faults = self._lanes()[lane]
+        self.rng.shuffle(faults)
+        for fault in itertools.cycle(faults):
+            if stop.wait(self.rng.uniform(1, 4)):
+                return
+            fault()
+            if lane == "mass":
+                return
+
+    def _lanes(self) -> dict[str, list[Callable[[], None]]]:
+        return {
+            "leader": [lambda: self._leader("kill")],
+            "control": [
+                lambda: self._leader("kill"),
+                lambda: self._leader("pause"),
+                lambda: self._one("controller", "kill"),
+                lambda: self._one("controller", "pause"),
+                lambda: self._one("store", "kill"),
+                lambda: self._one("store", "pause"),
+                self._wipe_store,
+                self._blackout,
+            ],
+            "switches": [
+                lambda: self._switches("kill", 1, 15),
+                lambda: self._switches("wipe", 1, 3),
+                lambda: self._switches("pause", 1, 5),
+            ],
+            "nodes": [
+                lambda: self._switches("wipe", 1, 0.2),
+                lambda: self._switches("kill", 2, 4),
+                lambda: self._switches("pause", 1, self.rng.uniform(0.5, 5)),
+                lambda: self._endpoint("kill"),
+                lambda: self._endpoint("pause"),
+            ],
+            "drains": [self._drain],
+            "mass": [self._mass],
+        }
+
+    def _fail(self, role: str, how: str, names: list[str], hold_s: float) -> None:
+        at = time.time()
+        self.processes.signal(names, signal.SIGSTOP if how == "pause" else signal.SIGKILL)
+        struck = time.time()
+        time.sleep(hold_s)
+        try:
+            if how == "pause":
+                self.processes.signal(names, signal.SIGCONT)
+            else:
+                self.processes.start(names, wipe=how == "wipe")
+        finally:
+            self.recorder.note(
+                "fault", role=role, how=how, names=names, at=at, struck=struck, until=time.time()
+            )
+
+    def _one(self, role: str, how: str) -> None:
+        self._fail(role, how, [self.rng.choice(self.processes.named(role))], self.rng.uniform(1, 6))
+
+    def _leader(self, how: str) -> None:
+        """Waits a little for a rollout to be under way. A killed leader stays dead until it is replaced."""
+        for _ in range(50):
+            if any(row["live_version"] != row["version"] for row in self.api.get("/v1/deployments")):
+                break
+            time.sleep(0.1)
+        hold_s = 10 if how == "kill" else self.rng.uniform(1, 6)
+        self._fail("leader", how, [self.api.get("/v1/cluster")["leader"]], hold_s)
+
+    def _wipe_store(self) -> None:
+        """Always the same member, since only one bad disk at a time is promised to be harmless."""
+        self._fail("store", "wipe", self.processes.named("store")[:1], self.rng.uniform(0.2, 3))
+
+    def _blackout(self) -> None:
+        self._fail("control", "kill", self.processes.named("store", "orchestrator", "controller"), 2)
+
+    def _switches(self, how: str, count: int, hold_s: float) -> None:
+        busy = sorted(
+            {name for route in self._routes()["routes"] if route["share"] for name in route["path"]}
+        )
+        hosts = sorted(self._hosts().intersection(busy))
+        with self._claim(hosts if hosts and self.rng.random() < 0.7 else busy, count) as names:
+            self._fail("switch", how, names, hold_s)
+
+    def _endpoint(self, how: str) -> None:
+        self._fail("endpoint", how, [self.rng.choice(self._routes()["ports"])["endpoint"]], 2)
+
+    def _mass(self) -> None:
+        with self._claim(self.processes.named("switch"), self._many()) as names:
+            self._fail("switch", "kill", names, 35)
+
+    def _drain(self) -> None:
+        """Powers off whatever is said to be drained, the moment that it is said."""
+        path = f"/v1/maintenance/check-{self.rng.getrandbits(32):x}"
+        pool = sorted(self._hosts() | set(self.rng.sample(self.processes.named("switch"), self._many())))
+        with self._claim(pool, self.rng.randint(1, min(12, self._many()))) as names:
+            put = self.api.call("PUT", path, {"switches": names})
+            while (seen := self.api.call("GET", path)).document.get("state") == "draining":
+                if time.time() > put.ended + 30:
+                    break
+                time.sleep(0.1)
+            self._fail("drained", "wipe", seen.document.get("drained", []), 2)
+            gone = self.api.call("DELETE", path)
+            times = {"at": put.began, "ready": seen.ended, "until": gone.ended}
+            state = seen.document.get("state")
+            self.recorder.note("drain", names=names, statuses=[put.status, seen.status], state=state, **times)
+        time.sleep(4)
+
+    def _many(self) -> int:
+        return max(1, min(MOST_AT_ONCE, len(self.processes.named("switch")) // 15))
+
+    def _hosts(self) -> set[str]:
+        return {host for row in self.api.get("/v1/deployments") for host in row["hosts"]}
+
+    def _routes(self) -> dict[str, list]:
+        names = [row["name"] for row in self.api.get("/v1/deployments") if "scratch" not in row["name"]]
+        return self.api.get(f"/v1/deployments/{self.rng.choice(names)}/routes")
+
+    @contextlib.contextmanager
+    def _claim(self, pool: list[str], count: int) -> Iterator[list[str]]:
+        with self.claiming:
+            free = [name for name in pool if name not in self.claimed]
+            names = self.rng.sample(free, min(count, len(free)))
+            self.claimed.update(names)
+        try:
+            yield names
+        finally:
+            self.claimed.difference_update(names)

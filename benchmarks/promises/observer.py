@@ -1,0 +1,107 @@
+"""Reads what the cluster says of itself, and what it costs, all through a run."""
+
+import contextlib
+import random
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from .cluster import Api, Processes
+from .record import Note, Recorder
+from .traffic import MAGIC, MARK
+
+STATUS_KEYS = ("version", "live_version", "metadata_bytes", "drops", "register_losses", "waiting_for")
+
+
+@dataclass
+class Observer:
+    api: Api
+    recorder: Recorder
+    names: list[str]
+    rng: random.Random
+    _turn: int = 0
+    _last_event: int = 0
+
+    def statuses(self) -> Note:
+        answer = self.api.call("GET", "/v1/deployments")
+        if answer.status != 200:
+            return {}
+        rows = {row["name"]: {key: row.get(key) for key in STATUS_KEYS} for row in answer.document}
+        self.recorder.note("statuses", rows=rows, **answer.times)
+        return rows
+
+    def copies(self) -> None:
+        """Where the next deployment's segments can run."""
+        self._turn += 1
+        name = self.names[self._turn % len(self.names)]
+        answer = self.api.call("GET", f"/v1/deployments/{name}/explanation")
+        if answer.status == 200:
+            hosts = [segment["hosts"] for segment in answer.document["segments"]]
+            loaded = [[host["switch"] for host in some if host["loaded"]] for some in hosts]
+            self.recorder.note("copies", name=name, loaded=loaded, **answer.times)
+
+    def events(self) -> None:
+        answer = self.api.call("GET", f"/v1/events?after={self._last_event}&limit=4096")
+        for event in answer.document if answer.status == 200 else ():
+            self._last_event = max(self._last_event, event["serial"])
+            self.recorder.note("event", what=event.pop("kind"), **event)
+
+    def switches(self) -> None:
+        """Totals, and the fullest use of each resource, in the fabric and in one switch's stages."""
+        switches = self.api.get("/v1/switches")
+        one = self.rng.choice([switch for switch in switches if switch["deployments"]] or switches)
+        uses = [(switch["name"], switch["resources"]) for switch in switches]
+        totals = Counter()
+        for _, resources in uses:
+            totals.update({resource: use["used"] for resource, use in resources.items()})
+        uses += [(one["name"], stage) for stage in self.api.get(f"/v1/switches/{one['name']}")["stages"]]
+        fullest: Note = {}
+        for name, resources in uses:
+            for resource, use in resources.items():
+                room = [use["limit"] - use["used"], name]
+                fullest[resource] = min(fullest.get(resource, room), room)
+        totals["empty_switches"] = sum(not switch["resources"]["stages"]["used"] for switch in switches)
+        self.recorder.note("switches", at=time.time(), least_room=fullest, totals=totals)
+
+    def capture(self) -> None:
+        """The true lengths of our packets on a link just after a segment has run."""
+        answer = self.api.call("GET", f"/v1/deployments/{self.rng.choice(self.names)}/routes")
+        routes = [route for route in answer.document.get("routes", ()) if route["share"]]
+        links = [route["path"][at : at + 2] for route in routes for at in route["runs"]]
+        if not (links := [link for link in links if len(set(link)) == 2]):
+            return
+        node, neighbour = self.rng.choice(links)
+        answer = self.api.call(
+            "POST", "/v1/captures", {"node": node, "neighbour": neighbour, "duration_s": 1}
+        )
+        lengths = set()
+        for packet in answer.document if answer.status == 200 else ():
+            data = bytes.fromhex(packet["data"])
+            if data[-MARK.size :].startswith(MAGIC):
+                lengths.add((*MARK.unpack(data[-MARK.size :])[1:3], len(data)))
+        self.recorder.note("capture", link=[node, neighbour], lengths=sorted(lengths), **answer.times)
+
+    def footprint(self, processes: Processes) -> None:
+        """Each role's proportional memory, children included, and the room that the store takes on disk."""
+        megabytes = Counter()
+        for process in processes.listed():
+            megabytes[f"{process['role']}_mb"] += _memory_kb(process["pid"]) / 1024
+        for file in (processes.state / "disks").rglob("*"):
+            with contextlib.suppress(OSError):
+                megabytes["store_db_mb" if file.name == "db" else "store_log_mb"] += (
+                    file.stat().st_size / 2**20
+                )
+        self.recorder.note("footprint", at=time.time(), totals=megabytes)
+
+
+def _memory_kb(pid: int) -> int:
+    try:
+        lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
+        children = [
+            c for task in Path(f"/proc/{pid}/task").glob("*/children") for c in task.read_text().split()
+        ]
+    except OSError:
+        return 0
+    own = sum(int(line.split()[1]) for line in lines if line.startswith("Pss:"))
+    return own + sum(_memory_kb(int(child)) for child in children)

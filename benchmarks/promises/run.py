@@ -1,0 +1,160 @@
+"""One run: deploy the workload, keep clients and traffic going through the phases, and let it all settle."""
+
+import contextlib
+import os
+import random
+import threading
+import time
+import traceback
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from . import traffic
+from .clients import Writer, admit_tenant, trespass
+from .cluster import PATIENCE_S, Api, Processes
+from .faults import PHASES, Saboteur
+from .observer import Observer
+from .record import Recorder
+from .workload import TENANT, Stream, read_json, read_streams
+
+Job = Callable[[threading.Event], None]
+QUIET_S = 7  # Longer than counts may lag.
+LONGEST_PHASE_S = 90
+
+
+@dataclass(frozen=True)
+class Settings:
+    workload: Path
+    seed: int
+    minutes: float
+    phases: list[str]
+    pps: int
+    gap_s: float
+    listen: str
+    commit: str
+
+
+@dataclass(frozen=True)
+class Run:
+    settings: Settings
+    api: Api
+    recorder: Recorder
+    processes: Processes | None  # None when the faults come from elsewhere.
+
+    def play(self) -> None:
+        streams, folder = read_streams(self.settings.workload), self.recorder.folder
+        self._note_setup(streams)
+        observer = Observer(self.api, self.recorder, [s.name for s in streams], self._rng("observer"))
+        receiver = traffic.open_receiver(self.settings.listen)
+        writers = self._writers(streams, "{}:{}".format(*receiver.getsockname()))
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(Writer.edit, writers))
+        if not self._settle(observer):
+            raise TimeoutError("the first versions did not go live")
+        vxlan = {row["name"]: row["vxlan"] for row in self.api.get("/v1/endpoints")}
+        flows = traffic.flows_of(streams, vxlan)
+        with receiver, traffic.receiving(receiver, streams, folder), self._jobs(self._watches(observer)):
+            with traffic.sending(flows, self.settings.pps, self.settings.seed, folder):
+                with self._jobs(self._clients(writers)):
+                    self._phases()
+                self._settle(observer)
+                time.sleep(3)
+            time.sleep(QUIET_S)
+            observer.statuses()
+            drops, overflowed = self.api.get("/v1/drops"), traffic.overflowed(receiver)
+        observer.events()
+        self.recorder.note("end", at=time.time(), drops=drops, overflowed=overflowed)
+
+    def _note_setup(self, streams: list[Stream]) -> None:
+        self.recorder.note(
+            "setup",
+            at=time.time(),
+            settings=vars(self.settings) | {"workload": self.settings.workload.name},
+            fabric=read_json(self.settings.workload / "fabric.json"),
+            streams=[stream.describe() for stream in streams],
+        )
+
+    def _rng(self, purpose: str) -> random.Random:
+        return random.Random(f"{self.settings.seed} {purpose}")
+
+    def _writers(self, streams: list[Stream], deliver_to: str) -> list[Writer]:
+        token = admit_tenant(self.api)
+        return [
+            Writer(
+                self.api, self.recorder, s, deliver_to, self._rng(s.name), token * s.name.startswith(TENANT)
+            )
+            for s in streams
+        ]
+
+    def _clients(self, writers: list[Writer]) -> list[Job]:
+        *others, pulse, scratch = writers
+        return [
+            *(partial(writer.work, self.settings.gap_s * len(others)) for writer in others),
+            pulse.pulse,
+            partial(scratch.work, 4),
+            partial(trespass, scratch, others[0].stream),
+        ]
+
+    def _watches(self, observer: Observer) -> list[Job]:
+        periods_s = {observer.statuses: 0.3, observer.copies: 0.08, observer.events: 2}
+        periods_s |= {observer.switches: 5, observer.capture: 2}
+        if self.processes:
+            periods_s[partial(observer.footprint, self.processes)] = 20
+        return [partial(_every, period_s, read) for read, period_s in periods_s.items()]
+
+    def _phases(self) -> None:
+        """The phases share the time, in as many rounds as it takes to keep each of them short."""
+        phases, total_s = self.settings.phases, self.settings.minutes * 60
+        rounds = max(1, round(total_s / len(phases) / LONGEST_PHASE_S))
+        claimed, claiming = set(), threading.Lock()
+        for turn, phase in enumerate(phases * rounds):
+            print(f"{time.strftime('%X')} {phase}, at a load of {os.getloadavg()[0]:.0f}", flush=True)
+            self.recorder.note("phase", name=phase, at=time.time(), load=os.getloadavg()[0])
+            lanes = []
+            for lane in PHASES[phase] if self.processes else ():
+                rng = self._rng(f"{turn} {lane}")
+                saboteur = Saboteur(self.api, self.processes, self.recorder, rng, claimed, claiming)
+                lanes.append(partial(saboteur.run, lane))
+            with self._jobs(lanes):
+                deadline = time.time() + total_s / len(phases) / rounds
+                while time.time() < deadline and not (self.recorder.folder / "stop").exists():
+                    time.sleep(0.2)
+
+    def _settle(self, observer: Observer) -> bool:
+        deadline = time.time() + PATIENCE_S
+        while time.time() < deadline:
+            rows = observer.statuses()
+            if rows and all(row["live_version"] == row["version"] for row in rows.values()):
+                return True
+            time.sleep(0.5)
+        return False
+
+    @contextlib.contextmanager
+    def _jobs(self, jobs: list[Job]) -> Iterator[None]:
+        """A job that breaks is noted, and fails the run: the record would look calmer than it should."""
+        stop = threading.Event()
+
+        def guarded(job: Job) -> None:
+            try:
+                job(stop)
+            except Exception:
+                traceback.print_exc()
+                self.recorder.note("mishap", at=time.time(), what=traceback.format_exc(limit=-1))
+
+        threads = [threading.Thread(target=guarded, args=(job,), daemon=True) for job in jobs]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            stop.set()
+        for thread in threads:
+            thread.join()
+
+
+def _every(period_s: float, read: Callable[[], object], stop: threading.Event) -> None:
+    while not stop.wait(period_s):
+        read()

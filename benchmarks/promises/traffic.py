@@ -1,0 +1,109 @@
+"""Tenants' hosts. Sender and receiver are processes of their own, so that no client's work delays them."""
+
+import contextlib
+import itertools
+import multiprocessing
+import random
+import socket
+import struct
+import time
+from collections.abc import Iterator
+from multiprocessing.synchronize import Event
+from pathlib import Path
+
+from .workload import MARK_BYTES, Stream, outcome_of
+
+MARK = struct.Struct("!4sHHQ")  # MAGIC, stream, flow, serial
+MAGIC = b"oath"
+STRANGER = 2**63  # The serial of a datagram that bears no mark.
+VXLAN_BYTES = 8
+SO_RCVBUFFORCE = 33
+
+Flow = tuple[int, int, bytes, tuple[str, int]]  # stream, flow, datagram less its mark, address
+
+
+def open_receiver(host: str) -> socket.socket:
+    receiver = socket.socket(type=socket.SOCK_DGRAM)
+    receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 27)
+    with contextlib.suppress(PermissionError):
+        receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 27)
+    receiver.bind((host, 0))
+    return receiver
+
+
+def overflowed(receiver: socket.socket) -> int:
+    """Datagrams that the kernel dropped at our own door, which would pass for the cluster's losses."""
+    rows = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()]
+    return sum(int(row[-1]) for row in rows if row[1].endswith(f":{receiver.getsockname()[1]:04X}"))
+
+
+def flows_of(streams: list[Stream], vxlan: dict[str, str]) -> list[Flow]:
+    flows = []
+    for index, stream in enumerate(streams):
+        for flow in stream.steady_flows():
+            endpoint, vni = stream.versions[0].entrance(flow)
+            host, _, port = vxlan[endpoint].rpartition(":")
+            frame = bytes.fromhex(stream.versions[0].vectors["packets"][flow]["in"])
+            header = b"\x08\0\0\0" + vni.to_bytes(3) + b"\0"
+            flows.append((index, flow, header + frame[:-MARK_BYTES], (host, int(port))))
+    return flows
+
+
+def _send(flows: list[Flow], pps: int, seed: int, file: Path, stop: Event) -> None:
+    """A tenth of the flows are busy, since only packets close together can overtake each other."""
+    rng = random.Random(seed)
+    weights = list(itertools.accumulate(20 if rng.random() < 0.1 else 1 for _ in flows))
+    serials, due = itertools.count(), time.time()
+    with socket.socket(type=socket.SOCK_DGRAM) as sender, file.open("wb") as log:
+        while not stop.is_set():
+            # After a stall, carry on at the same rate: a burst would overload links by our own fault.
+            due = max(due + 5 / pps, time.time() - 0.02)
+            time.sleep(max(0, due - time.time()))
+            for stream, flow, datagram, address in rng.choices(flows, cum_weights=weights, k=5):
+                log.write(struct.pack("<dHH", time.time(), stream, flow))
+                sender.sendto(datagram + MARK.pack(MAGIC, stream, flow, next(serials)), address)
+
+
+def _receive(receiver: socket.socket, counters_at: list[int | None], file: Path, stop: Event) -> None:
+    receiver.settimeout(0.2)
+    with file.open("wb") as log:
+        while True:
+            try:
+                datagram = receiver.recv(1 << 16)
+            except TimeoutError:
+                if stop.is_set():
+                    return
+                continue
+            frame = datagram[VXLAN_BYTES:]
+            magic, stream, _, serial = MARK.unpack(frame[-MARK_BYTES:].rjust(MARK_BYTES))
+            if magic != MAGIC or stream >= len(counters_at):
+                stream, serial = 0, STRANGER
+            at = counters_at[stream]
+            count = 0 if at is None else int.from_bytes(frame[at : at + 4])
+            outcome = outcome_of(int.from_bytes(datagram[4:7]), frame, at)
+            log.write(struct.pack("<dQQI", time.time(), serial, outcome, count))
+
+
+@contextlib.contextmanager
+def _beside(target: object, *arguments: object) -> Iterator[None]:
+    context = multiprocessing.get_context("spawn")
+    stop = context.Event()
+    process = context.Process(target=target, args=(*arguments, stop), daemon=True)
+    process.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        process.join()
+    if process.exitcode:
+        raise ChildProcessError("a host died, so the record is incomplete")
+
+
+def sending(flows: list[Flow], pps: int, seed: int, folder: Path) -> contextlib.AbstractContextManager[None]:
+    return _beside(_send, flows, pps, seed, folder / "sent.bin")
+
+
+def receiving(
+    receiver: socket.socket, streams: list[Stream], folder: Path
+) -> contextlib.AbstractContextManager[None]:
+    return _beside(_receive, receiver, [stream.counter_at for stream in streams], folder / "received.bin")

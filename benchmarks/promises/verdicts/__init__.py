@@ -1,0 +1,64 @@
+"""Holds a record against each promise and target. Nothing here talks to a cluster."""
+
+from collections.abc import Callable
+
+from ..record import Record
+from . import packets, requests, timing
+from .evidence import Evidence, Finding
+
+Check = Callable[[Evidence], Finding]
+SHOWN_BREACHES = 8
+
+PROMISES: tuple[Check, ...] = (
+    requests.acknowledgements_last,
+    requests.keys_apply_once,
+    requests.misfits_are_refused,
+    requests.versions_go_live,
+    requests.maintenance_lasts,
+    requests.limits_hold,
+    requests.tenants_are_apart,
+    packets.one_version_each,
+    packets.live_means_live,
+    packets.none_made_up,
+    packets.budget_holds,
+    packets.changes_lose_nothing,
+    packets.drained_may_go_off,
+    packets.one_failure_costs_a_second,
+    packets.several_failures_cost_a_second,
+    packets.drops_are_counted,
+    packets.counts_keep_up,
+    packets.endpoint_gaps_are_reported,
+    packets.registers_keep_count,
+    packets.lost_writes_are_reported,
+)
+TARGETS: tuple[Check, ...] = (
+    timing.edits_resume,
+    timing.traffic_returns,
+    timing.copies_return,
+    timing.good_edits_pass,
+)
+
+
+def report(record: Record) -> tuple[str, bool]:
+    """One verdict for each check, then the figures; and whether the run passed."""
+    seen, lines = Evidence(record), [str(record.setup["settings"])]
+    flaws = [f"UNSOUND: {mishap['what']}" for mishap in record.notes["mishap"]]
+    flaws += ["UNSOUND: the run did not finish"] * (not record.notes["end"])
+    flaws += [
+        f"UNSOUND: the receiver dropped {end['overflowed']}"
+        for end in record.notes["end"]
+        if end["overflowed"]
+    ]
+    passed = not flaws
+    for check in PROMISES + TARGETS:
+        finding = check(seen)
+        good, bad = ("held", "BROKEN") if check in PROMISES else ("met", "MISSED")
+        verdict = bad if finding.breaches else good if finding.cases else "untried"
+        lines.append(f"{verdict:8}{check.__name__:32}{finding.cases:9}  {finding.remark}".rstrip())
+        lines += [f"        {breach[:300]}" for breach in finding.breaches[:SHOWN_BREACHES]]
+        if len(finding.breaches) > SHOWN_BREACHES:
+            lines.append(f"        and {len(finding.breaches) - SHOWN_BREACHES} more")
+        passed &= not finding.breaches
+    phases = [f"{p['name']} at {record.when(p['at'])} (load {p['load']:.0f})" for p in record.notes["phase"]]
+    lines += ["", ", ".join(phases), timing.describe_faults(seen), *timing.describe_losses(seen)]
+    return "\n".join([*lines, "", *timing.describe_levels(seen), *flaws]), passed

@@ -1,0 +1,143 @@
+"""The record, sorted out: each deployment's line of writes, and what became of each packet."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import numpy as np
+
+from ..record import Note, Record
+from ..workload import DROPPED
+from .excuses import Excuses
+
+FLIGHT_S = 5  # A packet that never arrived may have met a version submitted this long after it was sent.
+
+
+@dataclass(frozen=True)
+class Finding:
+    """`cases` says how much was examined, so that a check with nothing to look at is not taken for a pass."""
+
+    cases: int
+    breaches: list[str] = field(default_factory=list)
+    remark: str = ""
+
+
+def took_effect(write: Note) -> bool:
+    return 200 <= write["status"] < 300 and write["action"] != "repeat"
+
+
+def spread(seconds: list[float]) -> str:
+    if not seconds:
+        return ""
+    median, p99 = np.quantile(seconds, [0.5, 0.99], method="higher")
+    return f"median {median:.3f} s, p99 {p99:.3f} s, worst {max(seconds):.3f} s"
+
+
+@dataclass(frozen=True)
+class Fates:
+    """By serial."""
+
+    copies: np.ndarray
+    arrived: np.ndarray
+    count: np.ndarray
+    matches_any: np.ndarray  # Some acknowledged version, submitted before it arrived, gives this output.
+    matches_live: np.ndarray  # So does one that is no older than what was live when it was sent.
+    droppable: np.ndarray  # Such a version's program drops it.
+
+
+@dataclass(frozen=True)
+class Evidence:
+    record: Record
+
+    @cached_property
+    def streams(self) -> list[Note]:
+        return self.record.setup["streams"]
+
+    @cached_property
+    def changes(self) -> defaultdict[str, list[Note]]:
+        """Each deployment's acknowledged versions and deletions, in order."""
+        changes = defaultdict(list)
+        for write in filter(took_effect, self.record.notes["write"]):
+            changes[write["name"]].append(write)
+        return changes
+
+    @cached_property
+    def readings(self) -> list[Note]:
+        return sorted(self.record.notes["statuses"], key=lambda reading: reading["ended"])
+
+    @cached_property
+    def excuses(self) -> Excuses:
+        return Excuses(self.record)
+
+    def versions(self, name: str) -> list[Note]:
+        return [write for write in self.changes[name] if write["action"] != "delete"]
+
+    @cached_property
+    def _live_times(self) -> dict[str, np.ndarray]:
+        times = {}
+        for name in (stream["name"] for stream in self.streams):
+            by_number = defaultdict(list)
+            for index, write in enumerate(self.versions(name)):
+                by_number[write["answer"]["version"]].append((write["began"], index))
+            seen = np.full(len(self.versions(name)), np.inf)
+            for reading in self.readings:
+                number = reading["rows"].get(name, {}).get("live_version")
+                if known := [index for began, index in by_number[number] if began < reading["asked"]]:
+                    seen[known[-1]] = min(seen[known[-1]], reading["ended"])
+            times[name] = np.minimum.accumulate(seen[::-1])[::-1]
+        return times
+
+    def live_at(self, name: str) -> np.ndarray:
+        """For each version, when it or a later one was first said to be live."""
+        return self._live_times[name]
+
+    @cached_property
+    def fates(self) -> Fates:
+        sent, received = self.record.sent, self.record.received
+        received = received[received["serial"] < len(sent)][::-1]
+        serials = received["serial"].astype(np.int64)
+        arrived, outcome, count = sent["at"] + FLIGHT_S, np.zeros(len(sent), "u8"), np.zeros(len(sent), "i8")
+        arrived[serials], outcome[serials], count[serials] = (received[c] for c in ("at", "outcome", "count"))
+        fates = Fates(
+            np.bincount(serials, minlength=len(sent)), arrived, count, *np.zeros((3, len(sent)), bool)
+        )
+        for index, stream in enumerate(self.streams):
+            self._match(stream, np.flatnonzero(sent["stream"] == index), outcome, fates)
+        return fates
+
+    def _match(self, stream: Note, serials: np.ndarray, outcome: np.ndarray, fates: Fates) -> None:
+        sent, writes = self.record.sent[serials], self.versions(stream["name"])
+        oldest = np.searchsorted(self.live_at(stream["name"]), sent["at"]) - 1
+        newest = np.searchsorted([write["began"] for write in writes], fates.arrived[serials]) - 1
+        for file, flows in stream["versions"].items():
+            uses = np.array([-2] + [index for index, write in enumerate(writes) if write["file"] == file])
+            last_use = uses[np.searchsorted(uses, newest, side="right") - 1]
+            expected = np.array([flow["outcome"] for flow in flows], "u8")[sent["flow"]]
+            same, current = expected == outcome[serials], last_use >= np.maximum(oldest, 0)
+            fates.matches_any[serials] |= same & (last_use >= 0)
+            fates.matches_live[serials] |= same & current
+            fates.droppable[serials] |= (expected == DROPPED) & current
+
+    @cached_property
+    def lasting(self) -> np.ndarray:
+        """By serial: its deployment was never deleted."""
+        return ~np.array([stream["transient"] for stream in self.streams])[self.record.sent["stream"]]
+
+    @cached_property
+    def losses(self) -> defaultdict[str, list[int]]:
+        """The serials of packets that should have arrived and did not, by their circumstance."""
+        lost = np.flatnonzero((self.fates.copies == 0) & ~self.fates.droppable & self.lasting)
+        losses = defaultdict(list)
+        for serial, packet in zip(lost.tolist(), self.record.sent[lost].tolist(), strict=True):
+            losses[self.excuses.circumstance(*packet)].append(serial)
+        return losses
+
+    def bunches(self, serials: list[int] | np.ndarray, what: str) -> list[str]:
+        """One line for each run of these packets, by deployment."""
+        lines, sent = [], self.record.sent[np.sort(np.asarray(serials, np.int64))]
+        for index in np.unique(sent["stream"]):
+            times = sent["at"][sent["stream"] == index]
+            for run in np.split(times, np.flatnonzero(np.diff(times) > 3) + 1):
+                span = f"sent from {self.record.when(run[0])} to {self.record.when(run[-1])}"
+                lines.append((run[0], f"{self.streams[index]['name']}: {len(run)} packets {what}, {span}"))
+        return [line for _, line in sorted(lines)]

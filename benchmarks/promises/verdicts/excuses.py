@@ -1,0 +1,89 @@
+"""When the promises allow a packet to be lost. Control faults, edits and drains allow nothing."""
+
+from collections import defaultdict
+from functools import cache
+
+from ..record import Note, Record
+
+CRASH_S = 1  # The contract's allowance after a failure. Packets sent this long before it are in flight.
+RETURN_S = 10  # The contract's allowance for a node to carry traffic again.
+RECALL_S = 15  # Hosts seen this long before a failure may still have been the ones in use.
+
+AT_CRASH = "within 1 s of a failure"
+NO_PATH = "with no path left"
+NO_ENTRANCE = "sent to a failed endpoint"
+CALM = "with no node failed"
+POWERED_OFF = "while drained switches were off"
+AFTER_ONE = "over 1 s after one failure, with a path left"
+AFTER_SEVERAL = "over 1 s after several failures, with a path left"
+
+
+class Excuses:
+    def __init__(self, record: Record) -> None:
+        self._record, fabric = record, record.setup["fabric"]
+        self.failures = [f for f in record.notes["fault"] if f["role"] in ("switch", "endpoint", "machine")]
+        self._uplinks = {endpoint["name"]: endpoint["switches"] for endpoint in fabric["endpoints"]}
+        self._neighbours = {switch["name"]: set() for switch in fabric["switches"]}
+        for link in fabric["links"]:
+            self._neighbours[link["a"]].add(link["b"])
+            self._neighbours[link["b"]].add(link["a"])
+        self.copies = defaultdict(list)
+        for note in record.notes["copies"]:
+            self.copies[note["name"]].append(note)
+        self._loadings = [e for e in record.notes["event"] if e["what"] in ("reprogramming", "reprogrammed")]
+        self._out_of_service = cache(self._find_out_of_service)
+        self._islands, self._reach = cache(self._find_islands), cache(self._find_reach)
+
+    def failures_around(self, start: float, end: float) -> list[Note]:
+        return [f for f in self.failures if f["at"] - CRASH_S < end and start < f["until"] + RETURN_S]
+
+    def ends(self, stream: int, flow: int) -> list[str]:
+        return next(iter(self._record.setup["streams"][stream]["versions"].values()))[flow]["ends"]
+
+    def circumstance(self, at: float, stream: int, flow: int) -> str:
+        if not (failures := self.failures_around(at, at)):
+            off = [f for f in self._record.notes["fault"] if f["role"] == "drained"]
+            return POWERED_OFF if any(f["at"] - CRASH_S < at < f["until"] for f in off) else CALM
+        ends = self.ends(stream, flow)
+        if any(ends[0] in failure["names"] for failure in failures):
+            return NO_ENTRANCE
+        if not set.intersection(*(self._reach(stream, end, int(at * 4) / 4) for end in ends if end)):
+            return NO_PATH
+        if any(f["at"] - CRASH_S < at < f["struck"] + CRASH_S for f in failures):
+            return AT_CRASH
+        return AFTER_ONE if len({name for f in failures for name in f["names"]}) == 1 else AFTER_SEVERAL
+
+    def _find_reach(self, stream: int, endpoint: str, at: float) -> set[int]:
+        """The connected parts of the fabric that this endpoint touches and that hold every segment."""
+        failures = self.failures_around(at, at + 0.25)
+        failed = {name for failure in failures for name in failure["names"]}
+        island = self._islands(frozenset(failed | self._out_of_service(at)))
+        reach = set() if endpoint in failed else {island[s] for s in self._uplinks[endpoint] if s in island}
+        since = min(failure["at"] for failure in failures) - RECALL_S
+        for seen in self.copies[self._record.setup["streams"][stream]["name"]]:
+            if since < seen["ended"] < at + 3 and all(seen["loaded"]):
+                for hosts in filter(failed.intersection, seen["loaded"]):
+                    reach &= {island[host] for host in hosts if host in island}
+        return reach
+
+    def _find_out_of_service(self, at: float) -> set[str]:
+        """Switches in maintenance, or being reprogrammed. They matter only beside a failure."""
+        notes = self._record.notes
+        out = {name for d in notes["drain"] if d["at"] < at < d["until"] + RETURN_S for name in d["names"]}
+        loading = set()
+        for event in self._loadings:
+            if event["what"] == "reprogramming" and event["at_s"] < at + CRASH_S:
+                loading.update(event["switches"])
+            elif event["what"] == "reprogrammed" and event["at_s"] < at - CRASH_S:
+                loading.difference_update(event["switches"])
+        return out | loading
+
+    def _find_islands(self, out: frozenset[str]) -> dict[str, int]:
+        island: dict[str, int] = {}
+        for number, first in enumerate(self._neighbours):
+            frontier = [first]
+            while frontier:
+                if (switch := frontier.pop()) not in island and switch not in out:
+                    island[switch] = number
+                    frontier += self._neighbours[switch]
+        return island

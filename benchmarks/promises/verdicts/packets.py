@@ -1,0 +1,189 @@
+"""Promises about packets."""
+
+from collections import Counter
+
+import numpy as np
+
+from ..record import Note
+from . import excuses
+from .evidence import Evidence, Finding
+
+COUNTS_LAG_S = 5
+
+
+def one_version_each(seen: Evidence) -> Finding:
+    delivered = seen.fates.copies > 0
+    mixed = np.flatnonzero(delivered & ~seen.fates.matches_any)
+    return Finding(int(delivered.sum()), seen.bunches(mixed, "matched no acknowledged version"))
+
+
+def live_means_live(seen: Evidence) -> Finding:
+    delivered = seen.fates.copies > 0
+    stale = np.flatnonzero(delivered & seen.fates.matches_any & ~seen.fates.matches_live)
+    return Finding(int(delivered.sum()), seen.bunches(stale, "met a version older than the live one"))
+
+
+def none_made_up(seen: Evidence) -> Finding:
+    breaches = seen.bunches(np.flatnonzero(seen.fates.copies > 1), "arrived more than once")
+    if strangers := int((seen.record.received["serial"] >= len(seen.record.sent)).sum()):
+        breaches.append(f"{strangers} packets arrived that were never sent")
+    return Finding(len(seen.record.received), breaches)
+
+
+def budget_holds(seen: Evidence) -> Finding:
+    """By what each acknowledgement says, and by the true length of packets captured on links."""
+    budget = seen.record.setup["fabric"]["metadata_budget_bytes"]
+    said = {
+        s["name"]: max(w["answer"]["metadata_bytes"] for w in seen.versions(s["name"])) for s in seen.streams
+    }
+    breaches = [f"{name} was acknowledged with {most} bytes" for name, most in said.items() if most > budget]
+    measured = []
+    for capture in seen.record.notes["capture"]:
+        for index, flow, length in capture["lengths"]:
+            stream = seen.streams[index]
+            measured.append(length - max(flows[flow]["bytes"] for flows in stream["versions"].values()))
+            if measured[-1] > min(budget, said[stream["name"]]):
+                breaches.append(f"{stream['name']} carried {measured[-1]} bytes on {capture['link']}")
+    remark = f"at most {max(said.values())} bytes acknowledged, {max(measured, default=0)} captured"
+    return Finding(len(measured), breaches, remark)
+
+
+def _none_lost(seen: Evidence, circumstance: str, cases: int) -> Finding:
+    return Finding(cases, seen.bunches(seen.losses[circumstance], f"lost {circumstance}"))
+
+
+def changes_lose_nothing(seen: Evidence) -> Finding:
+    at = seen.record.sent["at"]
+    calm = seen.lasting.copy()
+    for failure in seen.excuses.failures:
+        calm &= (at < failure["at"] - excuses.CRASH_S) | (at > failure["until"] + excuses.RETURN_S)
+    return _none_lost(seen, excuses.CALM, int(calm.sum()))
+
+
+def drained_may_go_off(seen: Evidence) -> Finding:
+    off = [name for f in seen.record.notes["fault"] if f["role"] == "drained" for name in f["names"]]
+    return _none_lost(seen, excuses.POWERED_OFF, len(off))
+
+
+def one_failure_costs_a_second(seen: Evidence) -> Finding:
+    return _none_lost(seen, excuses.AFTER_ONE, len(seen.excuses.failures))
+
+
+def several_failures_cost_a_second(seen: Evidence) -> Finding:
+    failures = seen.excuses.failures
+    several = [
+        f for f in failures if len(f["names"]) > 1 or len(seen.excuses.failures_around(f["at"], f["at"])) > 1
+    ]
+    return _none_lost(seen, excuses.AFTER_SEVERAL, len(several))
+
+
+def _must_be_counted(seen: Evidence, index: int) -> np.ndarray:
+    """When the missing packets were sent, less those that a failed endpoint may never have seen."""
+    missing = seen.record.sent[(seen.record.sent["stream"] == index) & (seen.fates.copies == 0)]
+    for failure in seen.excuses.failures:
+        flows = [f for f in np.unique(missing["flow"]) if seen.excuses.ends(index, f)[0] in failure["names"]]
+        during = (missing["at"] > failure["at"] - excuses.CRASH_S) & (
+            missing["at"] < failure["until"] + excuses.RETURN_S
+        )
+        missing = missing[~(during & np.isin(missing["flow"], flows))]
+    return missing["at"]
+
+
+def _lasting(seen: Evidence) -> list[tuple[int, str]]:
+    return [(index, stream["name"]) for index, stream in enumerate(seen.streams) if not stream["transient"]]
+
+
+def drops_are_counted(seen: Evidence) -> Finding:
+    """In the end every missing packet is counted, and only `switch_failure` counts more than are missing."""
+    breaches, cases, totals = [], 0, Counter()
+    for index, name in _lasting(seen):
+        drops = Counter(seen.readings[-1]["rows"].get(name, {}).get("drops"))
+        missing = (seen.record.sent["stream"] == index) & (seen.fates.copies == 0)
+        least, most = len(_must_be_counted(seen, index)), int(missing.sum())
+        by_program = drops["program"] + drops["no_such_port"]
+        if drops.total() < least or drops.total() - drops["switch_failure"] > most:
+            breaches.append(
+                f"{name}: {least} to {most} are missing, and {drops.total()} counted: {dict(drops)}"
+            )
+        elif by_program > (missing & seen.fates.droppable).sum():
+            breaches.append(f"{name}: {by_program} are put down to the program, which drops fewer")
+        cases, totals = cases + most, totals + drops
+    return Finding(cases, breaches, f"counted {dict(totals)}")
+
+
+def counts_keep_up(seen: Evidence) -> Finding:
+    """One more second is allowed, for the packet to reach the place where it is dropped."""
+    breaches = []
+    for index, name in _lasting(seen):
+        due, behind = _must_be_counted(seen, index), []
+        for reading in seen.readings:
+            counted = sum(reading["rows"].get(name, {}).get("drops", {}).values())
+            if counted < len(due) and reading["asked"] - due[counted] > COUNTS_LAG_S + excuses.CRASH_S:
+                behind.append((reading["asked"] - due[counted], reading["asked"]))
+        if behind:
+            lag_s, at = max(behind)
+            first = f"{len(behind)} readings were behind, from {seen.record.when(behind[0][1])}"
+            breaches.append(f"{name}: {first}, at worst by {lag_s:.1f} s at {seen.record.when(at)}")
+    return Finding(len(seen.readings), breaches)
+
+
+def endpoint_gaps_are_reported(seen: Evidence) -> Finding:
+    kills = [f for f in seen.excuses.failures if f["role"] == "endpoint" and f["how"] != "pause"]
+    breaches = [
+        f"no event tells of {kill['names'][0]}, killed at {seen.record.when(kill['at'])}"
+        for kill in kills
+        if not any(
+            kill["at"] < event["at_s"] < kill["until"] + 60 and kill["names"][0] in event["message"]
+            for event in seen.record.notes["event"]
+        )
+    ]
+    return Finding(len(kills), breaches)
+
+
+def _register_slips(seen: Evidence, index: int) -> list[tuple[int, float, float]]:
+    """Packets whose count does not follow that of their flow's last, with when both were sent."""
+    sent, slips = seen.record.sent, []
+    own = np.flatnonzero(sent["stream"] == index)
+    for flow in np.unique(sent["flow"][own]):
+        serials = own[sent["flow"][own] == flow]
+        places = np.flatnonzero(seen.fates.copies[serials] > 0)
+        steps = np.diff(seen.fates.count[serials[places]], prepend=0)
+        for k in np.flatnonzero((steps < 1) | (steps > np.diff(places, prepend=-1))):
+            serial, before = serials[places[k]], serials[places[k - 1] if k else 0]
+            slips.append((serial, sent["at"][before], sent["at"][serial]))
+    return slips
+
+
+def _counted(seen: Evidence) -> list[tuple[int, str]]:
+    return [(index, name) for index, name in _lasting(seen) if seen.streams[index]["counted"]]
+
+
+def registers_keep_count(seen: Evidence) -> Finding:
+    """With no node failed, a flow's packets count 1, 2, 3 in the order in which they were sent."""
+    slips = [slip for index, _ in _counted(seen) for slip in _register_slips(seen, index)]
+    calm = [serial for serial, start, end in slips if not seen.excuses.failures_around(start, end)]
+    cases = np.isin(seen.record.sent["stream"], [index for index, _ in _counted(seen)]).sum()
+    return Finding(int(cases), seen.bunches(calm, "broke their flow's count"))
+
+
+def _repeats(seen: Evidence, index: int) -> np.ndarray:
+    """Packets that bear a count which an earlier one of their flow bore. Overtaking cannot cause that."""
+    serials = np.flatnonzero((seen.record.sent["stream"] == index) & (seen.fates.copies > 0))
+    marks = seen.record.sent["flow"][serials].astype("i8") << 32 | seen.fates.count[serials]
+    return np.delete(serials, np.unique(marks, return_index=True)[1])
+
+
+def lost_writes_are_reported(seen: Evidence) -> Finding:
+    def losses(reading: Note, name: str) -> int:
+        return reading["rows"].get(name, {}).get("register_losses") or 0
+
+    silent, cases, times = [], 0, [reading["ended"] for reading in seen.readings]
+    for index, name in _counted(seen):
+        repeats = set(_repeats(seen, index).tolist())
+        for serial, start, end in _register_slips(seen, index):
+            if serial in repeats and (failures := seen.excuses.failures_around(start, end)):
+                span = min(f["at"] for f in failures), max(f["until"] for f in failures) + 30
+                before, after = (seen.readings[max(0, k - 1)] for k in np.searchsorted(times, span))
+                silent += [serial] * (losses(after, name) <= losses(before, name))
+                cases += 1
+    return Finding(cases, seen.bunches(silent, "repeated a count, and no loss of writes was reported"))

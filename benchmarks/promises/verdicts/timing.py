@@ -1,0 +1,120 @@
+"""Targets for how long things take. Unlike a broken promise, a miss may be a busy machine's."""
+
+from collections import Counter
+
+import numpy as np
+
+from ..record import Note
+from . import excuses
+from .evidence import Evidence, Finding, spread
+
+FAIL_OVER_S = 10
+TRAFFIC_BACK_S = 0.2
+COPIES_BACK_S = 30
+
+
+def _within(seen: Evidence, waits: list[tuple[Note, float]], limit_s: float) -> Finding:
+    breaches = [
+        f"{wait_s:.3f} s after {fault['names'][0]} at {seen.record.when(fault['at'])}"
+        for fault, wait_s in waits
+        if wait_s > limit_s
+    ]
+    return Finding(len(waits), breaches, spread([wait_s for _, wait_s in waits]))
+
+
+def _lone_kills(seen: Evidence) -> list[Note]:
+    kills = [f for f in seen.excuses.failures if f["role"] == "switch" and f["how"] != "pause"]
+    return [kill for kill in kills if len(kill["names"]) == 1]
+
+
+def edits_resume(seen: Evidence) -> Finding:
+    writes = [write for changes in seen.changes.values() for write in changes if write["action"] == "edit"]
+    waits = []
+    for fault in seen.record.notes["fault"]:
+        later = [write["ended"] for write in writes if write["asked"] > fault["struck"]]
+        if (fault["role"], fault["how"]) == ("leader", "kill") and later:
+            waits.append((fault, min(later) - fault["at"]))
+    return _within(seen, waits, FAIL_OVER_S)
+
+
+def traffic_returns(seen: Evidence) -> Finding:
+    """From the kill to the sending of the last packet that was lost though it had a path."""
+    lost = seen.record.sent["at"][seen.losses[excuses.AT_CRASH] + seen.losses[excuses.AFTER_ONE]]
+    waits = []
+    for kill in _lone_kills(seen):
+        if len(seen.excuses.failures_around(kill["at"], kill["at"] + 2)) == 1 or kill["how"] == "kill":
+            waits.append((kill, lost[lost < kill["at"] + 3].max(initial=kill["at"]) - kill["at"]))
+    return _within(seen, waits, TRAFFIC_BACK_S)
+
+
+def copies_return(seen: Evidence) -> Finding:
+    """Until each deployment that had a copy on the switch is next seen with all of its copies loaded."""
+    waits = []
+    for kill in _lone_kills(seen):
+        ends = []
+        for stream in (stream for stream in seen.streams if not stream["transient"]):
+            notes = seen.excuses.copies[stream["name"]]
+            before = [note["loaded"] for note in notes if note["ended"] < kill["at"]]
+            if before and any(kill["names"][0] in hosts for hosts in before[-1]):
+                whole = (
+                    n["ended"]
+                    for n in notes
+                    if n["asked"] > kill["at"] and _is_whole(n, kill, stream["copies"])
+                )
+                ends.append(next(whole, seen.readings[-1]["ended"]))
+        waits += [(kill, max(ends) - kill["at"])] if ends else []
+    return _within(seen, waits, COPIES_BACK_S)
+
+
+def _is_whole(note: Note, kill: Note, copies: int) -> bool:
+    dead = set(kill["names"]) if note["asked"] < kill["until"] else set()
+    return all(len(set(hosts) - dead) >= copies for hosts in note["loaded"])
+
+
+def good_edits_pass(seen: Evidence) -> Finding:
+    edits = [write for write in seen.record.notes["write"] if write["action"] == "edit"]
+    breaches = [
+        f"{edit['name']}, {seen.record.when(edit['began'])}: {edit['status']} {edit['answer'].get('detail')}"
+        for edit in edits
+        if edit["status"] not in (200, 201)
+    ]
+    waits = []
+    for name in (stream["name"] for stream in seen.streams[:-2]):
+        waits += [live - w["began"] for w, live in zip(seen.versions(name), seen.live_at(name), strict=True)][
+            1:
+        ]
+    return Finding(len(edits), breaches, f"the workload's {len(waits)}, submit to live: {spread(waits)}")
+
+
+def describe_losses(seen: Evidence) -> list[str]:
+    lines = [f"lost {circumstance}: {len(lost)}" for circumstance, lost in seen.losses.items() if lost]
+    times = seen.record.sent["at"]
+    for failure in (failure for failure in seen.excuses.failures if len(failure["names"]) > 2):
+        lines.append(f"{len(failure['names'])} nodes, {failure['how']} at {seen.record.when(failure['at'])}:")
+        for circumstance, lost in seen.losses.items():
+            after = times[lost] - failure["at"]
+            after = after[
+                (after > -excuses.CRASH_S) & (after < failure["until"] + excuses.RETURN_S - failure["at"])
+            ]
+            lines += (
+                [f"  {len(after)} lost {circumstance}, the last after {after.max():.2f} s"]
+                if len(after)
+                else []
+            )
+    delays = (seen.fates.arrived - times)[seen.fates.copies > 0]
+    return [*lines, f"delay of the {len(delays)} that arrived, of {len(times)}: {spread(delays.tolist())}"]
+
+
+def describe_levels(seen: Evidence) -> list[str]:
+    """The mean of each measure in each fifth of the run. One that leaks keeps rising to the last."""
+    lines = []
+    for samples in (seen.record.notes["footprint"], seen.record.notes["switches"]):
+        fifths = [part for part in np.array_split(np.array(samples), 5) if len(part)]
+        for measure in samples[0]["totals"] if samples else ():
+            means = (np.mean([sample["totals"].get(measure, 0) for sample in part]) for part in fifths)
+            lines.append(f"{measure:16}" + "".join(f"{mean:10.0f}" for mean in means))
+    return lines
+
+
+def describe_faults(seen: Evidence) -> str:
+    return str(dict(Counter(f"{fault['how']} {fault['role']}" for fault in seen.record.notes["fault"])))
