@@ -27,7 +27,7 @@ class Blobs:
     @contextlib.asynccontextmanager
     async def holding(self, blobs: Mapping[str, bytes], state: State) -> AsyncIterator[None]:
         """Stores those that `state` lacks, and keeps all from being swept until a manifest can name them."""
-        stored = _named_by(state)
+        stored = _named_by(state) if blobs else set()
         self._held.update(blobs.keys())
         try:
             await self._term.put_blobs([content for digest, content in blobs.items() if digest not in stored])

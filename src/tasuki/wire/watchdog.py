@@ -6,7 +6,7 @@ paused or starved, and has not yet read what its peers sent meanwhile, blames no
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 TICK_S = 0.25
 _TICKS_TO_PROBE = 2
@@ -16,8 +16,9 @@ _TICKS_TO_GIVE_UP = 6
 class Watch:
     """One peer's silence."""
 
-    def __init__(self, timeout: asyncio.Timeout) -> None:
+    def __init__(self, timeout: asyncio.Timeout, patience: Callable[[], int]) -> None:
         self._timeout = timeout
+        self._patience = patience
         self._quiet_ticks = 0
         self._probe_due = asyncio.Event()
 
@@ -34,7 +35,7 @@ class Watch:
         self._quiet_ticks += 1
         if self._quiet_ticks in (_TICKS_TO_PROBE, _TICKS_TO_PROBE + 1):
             self._probe_due.set()
-        elif self._quiet_ticks == _TICKS_TO_GIVE_UP and not self._timeout.expired():
+        elif self._quiet_ticks >= _TICKS_TO_GIVE_UP * self._patience() and not self._timeout.expired():
             self._timeout.reschedule(0)
 
 
@@ -52,10 +53,10 @@ class Watchdog:
                     watch.tick()
 
     @contextlib.asynccontextmanager
-    async def watching(self) -> AsyncIterator[Watch]:
-        """Ends the block with TimeoutError if the peer goes unheard for about 1.5 s."""
+    async def watching(self, patience: Callable[[], int] = lambda: 1) -> AsyncIterator[Watch]:
+        """Ends the block with TimeoutError if the peer goes unheard for about 1.5 s times `patience`."""
         async with asyncio.timeout(None) as timeout:
-            watch = Watch(timeout)
+            watch = Watch(timeout, patience)
             self._watches.add(watch)
             try:
                 yield watch

@@ -1,13 +1,14 @@
 """The way of an edit up to its acknowledgement. Solvers only propose: the gate decides, in the leader."""
 
 import asyncio
-import contextlib
 import secrets
 import time
 import weakref
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import islice
+from typing import TypeVar
 
 import structlog
 
@@ -37,11 +38,12 @@ FIRST_SEARCH_S = 3.0
 LAST_CHANCE_SEARCH_S = 8.0
 QUEUE_SEARCH_S = 5.0
 """However many first versions wait, their searches together should take about this long."""
-REFUSE_AFTER_S = 20.0
+MOST_SPLITS = 8
 RELEASE_WAIT_S = 10.0
 RELEASE_POLL_S = 0.05
 MOST_CONFLICTS = 12
 
+Fitted = TypeVar("Fitted")
 log = structlog.get_logger()
 
 
@@ -81,35 +83,23 @@ class Admission:
                 return receipt
             if base_version not in (None, edit.version - 1):
                 raise ConflictError(f"{request.name} is at version {edit.version - 1}, not {base_version}.")
-            refusals = []
-            async with contextlib.aclosing(self._compilations(edit, request, caller)) as compilations:
-                async for compiled in compilations:
-                    outcome = (
-                        compiled
-                        if isinstance(compiled, Refusal)
-                        else await self._store(edit, request, compiled)
-                    )
-                    if isinstance(outcome, State):
-                        metadata_bytes = outcome.versions[
-                            version_key(edit.deployment, edit.version)
-                        ].metadata_bytes
-                        return Receipt(request.digest, edit.version, metadata_bytes, outcome.serial)
-                    refusals.append(outcome)
-            return refusals[0]
+            await self._check(edit, request)
+            store = partial(self._store, edit, request)
+            outcome = await self.first_that_fits(edit.deployment, edit.version, request, caller.tenant, store)
+            if isinstance(outcome, Refusal):
+                return outcome
+            version = outcome.versions[version_key(edit.deployment, edit.version)]
+            return Receipt(request.digest, edit.version, version.metadata_bytes, outcome.serial)
 
     async def dry_run(self, request: Request, caller: Caller) -> Proposal | Refusal:
-        edit, refusals = self._edit(request, caller, None), []
-        async with contextlib.aclosing(self._compilations(edit, request, caller)) as compilations:
-            async for compiled in compilations:
-                if isinstance(compiled, Refusal):
-                    refusals.append(compiled)
-                    continue
-                async with self._solvers.placing:
-                    placement = await self._place(edit.deployment, compiled.build.chain)
-                if isinstance(placement, Placement):
-                    return Proposal(compiled, placement)
-                refusals.append(placement)
-        return refusals[0]
+        async def propose(compiled: Compiled) -> Proposal | Refusal:
+            async with self._solvers.placing:
+                placement = await self._place(edit.deployment, compiled.build.chain)
+            return placement if isinstance(placement, Refusal) else Proposal(compiled, placement)
+
+        edit = self._edit(request, caller, None)
+        await self._check(edit, request)
+        return await self.first_that_fits(edit.deployment, edit.version, request, caller.tenant, propose)
 
     def _edit(self, request: Request, caller: Caller, idempotency_key: str | None) -> intent.Edit:
         state = self._leader.state
@@ -136,37 +126,41 @@ class Admission:
             raise InputError("This Idempotency-Key was already used, for a different request.")
         return receipt
 
-    async def _compilations(
-        self, edit: intent.Edit, request: Request, caller: Caller
-    ) -> AsyncGenerator[Compiled | Refusal, None]:
-        """The best split first. Each later one gives up bytes to suit the room that is left."""
-        check_deliveries(request.service, self._deliver_to_networks)
-        await self._await_vnis(edit, request)
-        deadline_s, situation = time.monotonic() + REFUSE_AFTER_S, self._leader.situation()
-        room = await asyncio.to_thread(occupancy, situation, besides=edit.deployment)
+    async def first_that_fits(
+        self,
+        deployment: str,
+        version: int,
+        request: Request,
+        tenant: str | None,
+        fit: Callable[[Compiled], Awaitable[Fitted | Refusal]],
+    ) -> Fitted | Refusal:
+        """Tries the best split first. Each later one gives up bytes to suit the room that is left."""
+        situation, refusals = self._leader.situation(), []
+        room = await asyncio.to_thread(occupancy, situation, besides=deployment)
         choices = split_limits(situation.network, request.service, room, switches_to_avoid(situation))
-        for attempt, limits in enumerate(choices):
-            job = replace(
-                await self.job(edit.deployment, edit.version, request, limits), may_keep_split=not attempt
-            )
-            async with self._solvers.turn(caller.tenant):
-                compiled = await self._solvers.run(partial(compile_version, job, self._search_s(job)))
-                if (
-                    isinstance(compiled, Refusal)
-                    and not attempt
-                    and not any(r.proven for r in compiled.reasons)
-                ):
-                    compiled = await self._solvers.run(
-                        partial(compile_version, replace(job, improve=True), LAST_CHANCE_SEARCH_S)
-                    )
-            yield compiled
-            if time.monotonic() > deadline_s or (
-                isinstance(compiled, Refusal) and _is_final(compiled, situation)
-            ):
-                return
+        for attempt, limits in enumerate(islice(choices, MOST_SPLITS)):
+            job = replace(await self.job(deployment, version, request, limits), may_keep_split=not attempt)
+            compiled = await self._compile(job, tenant, insist=not attempt)
+            outcome = compiled if isinstance(compiled, Refusal) else await fit(compiled)
+            if not isinstance(outcome, Refusal):
+                return outcome
+            refusals.append(outcome)
+            if isinstance(compiled, Refusal) and _is_final(compiled, situation):
+                break
+        return refusals[0]
 
-    async def _await_vnis(self, edit: intent.Edit, request: Request) -> None:
-        """Whoever deletes a deployment and applies it again should not have to ask twice."""
+    async def _compile(self, job: Job, tenant: str | None, *, insist: bool) -> Compiled | Refusal:
+        async with self._solvers.turn(tenant):
+            search_s = self._search_s(job) if insist else EDIT_SEARCH_S
+            compiled = await self._solvers.run(partial(compile_version, job, search_s))
+            if insist and isinstance(compiled, Refusal) and not any(r.proven for r in compiled.reasons):
+                longer = partial(compile_version, replace(job, improve=True), LAST_CHANCE_SEARCH_S)
+                return await self._solvers.run(longer)
+            return compiled
+
+    async def _check(self, edit: intent.Edit, request: Request) -> None:
+        """Waits for a VNI that is being released, so that to delete and apply again just works."""
+        check_deliveries(request.service, self._deliver_to_networks)
         deadline_s = time.monotonic() + RELEASE_WAIT_S
         while True:
             try:

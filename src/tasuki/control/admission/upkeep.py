@@ -9,15 +9,15 @@ from functools import partial
 
 import structlog
 
-from tasuki.control.admission.builds import compile_version
+from tasuki.control.admission.builds import Compiled, compile_version
 from tasuki.control.admission.edits import Admission
-from tasuki.control.admission.request import read_request
+from tasuki.control.admission.request import Request, read_request
 from tasuki.control.admission.solvers import Solvers
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.fabric import Refusal
-from tasuki.place import Chain, Occupancy, split_limits
-from tasuki.rollout import Deployment, Release, Situation, intent, version_key, wanted_moves
+from tasuki.place import Chain, Occupancy, Placement, split_limits
+from tasuki.rollout import Deployment, Release, Situation, State, intent, version_key, wanted_moves
 
 LOOK_EVERY_S = 0.1
 QUIET_S = 20.0
@@ -36,7 +36,7 @@ class Upkeep:
         self._solvers = solvers
         self._moving: set[str] = set()
         self._improving: set[str] = set()
-        self._improved_sources: dict[str, str] = {}
+        self._tried_splits: dict[str, str] = {}
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -46,24 +46,47 @@ class Upkeep:
                     continue
                 situation = self._leader.situation()
                 for name, avoid in wanted_moves(situation).items():
-                    target = situation.state.release(situation.state.deployments[name].target)
+                    deployment = situation.state.deployments[name]
+                    target = situation.state.release(deployment.target)
                     if target and name not in self._moving:
                         self._moving.add(name)
-                        tasks.create_task(_busy(self._moving, name, self._move(name, target, avoid)))
+                        tasks.create_task(_busy(self._moving, name, self._move(deployment, target, avoid)))
                 if chosen := self._next_to_improve(situation):
                     self._improving.add(name := chosen[0].id)
                     tasks.create_task(_busy(self._improving, name, self._improve(situation, *chosen)))
 
-    async def _move(self, deployment: str, old: Release, avoid: frozenset[str]) -> None:
+    async def _move(self, deployment: Deployment, old: Release, avoid: frozenset[str]) -> None:
+        """If the segments fit nowhere else it splits again, but not on every retry."""
         why = "Copies move off switches that are dead, blocked or under maintenance."
-        outcome = await self._admission.place_and_commit(
-            deployment,
-            old.build,
-            lambda placement, s: intent.rearrange(s, old, old.build, placement, why),
-            avoid=avoid,
-        )
+        move = partial(self._rearrange, deployment, old, why=why, avoid=avoid)
+        outcome = await move(Compiled(old.build, {}))
+        if isinstance(outcome, Refusal) and not deployment.stuck:
+            request = await self._request(deployment, old)
+            outcome = await self._admission.first_that_fits(deployment.id, old.version, request, None, move)
         if isinstance(outcome, Refusal):
-            await self._leader.change(lambda situation: intent.note_stuck(situation, old, outcome))
+            await self._leader.change(partial(intent.note_stuck, old=old, refusal=outcome))
+
+    async def _rearrange(
+        self,
+        deployment: Deployment,
+        old: Release,
+        new: Compiled,
+        *,
+        why: str,
+        avoid: frozenset[str] | None = None,
+    ) -> State | Refusal:
+        def commit(placement: Placement, situation: Situation) -> State | Refusal:
+            return intent.rearrange(situation, old, new.build, placement, why)
+
+        async with self._leader.blobs.holding(new.blobs, self._leader.state):
+            return await self._admission.place_and_commit(deployment.id, new.build, commit, avoid=avoid)
+
+    async def _request(self, deployment: Deployment, release: Release) -> Request:
+        version = self._leader.state.versions.get(version_key(deployment.id, release.version))
+        if version is None:
+            raise ConflictError(f"{deployment.name} has changed meanwhile.")
+        body = await self._leader.blobs.get(version.document)
+        return read_request(deployment.name, body, self._leader.network.fabric)
 
     def _next_to_improve(self, situation: Situation) -> tuple[Deployment, Release] | None:
         """The one that adds most bytes, of those at rest. It takes a sixteenth of the splitters at most."""
@@ -71,7 +94,7 @@ class Upkeep:
         busy = len(self._improving) >= max(1, self._solvers.splitters // 16)
         if busy or self._solvers.waiting > len(self._improving) or state.maintenance:
             return None
-        self._improved_sources = {d: s for d, s in self._improved_sources.items() if d in state.deployments}
+        self._tried_splits = {d: s for d, s in self._tried_splits.items() if d in state.deployments}
         resting = [
             (deployment, release)
             for deployment in state.deployments.values()
@@ -81,29 +104,19 @@ class Upkeep:
             and deployment.id not in self._improving
             and time.time() > release.created_s + QUIET_S
             and len(release.chain.segments) > 1
-            and self._improved_sources.get(deployment.id) != release.build.source
+            and self._tried_splits.get(deployment.id) != release.build.split
         ]
         return max(resting, key=lambda pair: pair[1].chain.metadata_bytes, default=None)
 
     async def _improve(self, situation: Situation, deployment: Deployment, old: Release) -> None:
-        self._improved_sources[deployment.id] = old.build.source
-        version = situation.state.versions[version_key(deployment.id, old.version)]
-        request = read_request(
-            deployment.name, await self._leader.blobs.get(version.document), situation.fabric
-        )
+        self._tried_splits[deployment.id] = old.build.split
+        request = await self._request(deployment, old)
         limits = next(split_limits(situation.network, request.service, Occupancy(), frozenset()))
         job = replace(await self._admission.job(deployment.id, old.version, request, limits), improve=True)
         async with self._solvers.turn(None):
             compiled = await self._solvers.run(partial(compile_version, job, IMPROVE_SEARCH_S))
-        if isinstance(compiled, Refusal):
-            return
-        if why := _gain(old.chain, compiled.build.chain):
-            async with self._leader.blobs.holding(compiled.blobs, self._leader.state):
-                await self._admission.place_and_commit(
-                    deployment.id,
-                    compiled.build,
-                    lambda placement, s: intent.rearrange(s, old, compiled.build, placement, why),
-                )
+        if isinstance(compiled, Compiled) and (why := _gain(old.chain, compiled.build.chain)):
+            await self._rearrange(deployment, old, compiled, why=why)
 
 
 def _gain(old: Chain, new: Chain) -> str | None:

@@ -9,7 +9,8 @@ that it heeded before, which keeps a node's reports in order across takeovers.
 import asyncio
 import contextlib
 import itertools
-from collections import Counter, defaultdict
+import time
+from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Self
@@ -34,6 +35,7 @@ from tasuki.wire.watchdog import Watchdog
 _REDIAL_S = 0.2
 _START_GRACE_S = 1.0
 _ANSWER_TIMEOUT_S = 10.0
+_STORM_S = 15.0
 
 _ControllerChannel = Channel[FromController, FromLeader]
 _decode_report = msgspec.msgpack.Decoder(NodeReport).decode
@@ -102,6 +104,7 @@ class Fleet:
         self._connections: dict[str, _Connection] = {}
         self._starting = set(directory.controllers)
         self._assignment = 0
+        self._losses_s: deque[float] = deque(maxlen=4)
         self._question_numbers = itertools.count()
         self._watchdog = Watchdog()
         self._tasks: list[asyncio.Task[None]] = []
@@ -183,6 +186,7 @@ class Fleet:
                 await self._converse(controller)
             except* OSError as failures:
                 if controller in self._connections:
+                    self._losses_s.append(time.monotonic())
                     log.warning("controller lost", controller=controller, why=repr(failures.exceptions[0]))
             except* Exception:
                 # The next controller of these nodes reports them all afresh, so nothing stays lost.
@@ -190,9 +194,17 @@ class Fleet:
             self._lose(controller)
             await asyncio.sleep(_REDIAL_S)
 
+    def _patience(self) -> int:
+        """A takeover is work for another controller, which on a full machine then seems dead in its turn.
+
+        So each loss that follows close upon another doubles the silence that the next one takes.
+        """
+        recent = sum(at_s > time.monotonic() - _STORM_S for at_s in self._losses_s)
+        return 1 << max(0, recent - 1)
+
     async def _converse(self, controller: str) -> None:
         address = self._directory.controllers[controller]
-        async with self._watchdog.watching() as watch, asyncio.TaskGroup() as fetches:
+        async with self._watchdog.watching(self._patience) as watch, asyncio.TaskGroup() as fetches:
             connection = _Connection(await dial(controller, address, self._directory, FromController))
             with contextlib.closing(connection.channel) as channel:
                 channel.send(messages.Lead(self._epoch))
