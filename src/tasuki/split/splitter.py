@@ -3,6 +3,7 @@
 import zlib
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
 import msgspec
 
@@ -17,6 +18,7 @@ from tasuki.split.parsing import PREFIX
 from tasuki.split.report import carried_values, over_budget
 from tasuki.split.result import ALL_PASSES, Limits, Pass, RegisterShape, Segment, Solver, Split
 
+_SHARE_NEAR_PREVIOUS = 0.25
 _EMISSION_FACTOR = 2.0
 """Time to keep for writing the segments, as a multiple of what the analysis took."""
 
@@ -56,9 +58,13 @@ def split(
     analysis_s = clock() - started_s
     # With no search at all most large programs are over the budget, and a busy machine would refuse them.
     search_s = max(analysis_s, time_limit_s - (1 + _EMISSION_FACTOR) * analysis_s)
-    solution = search.solve(
-        abstraction.problem, limits, time_limit_s=search_s, clock=clock, seed=seed, start=start, solver=solver
-    )
+    solve = partial(search.solve, abstraction.problem, limits, clock=clock, seed=seed, solver=solver)
+    if improve and start:
+        # A search that starts from a split stays near it, and edits may have left a far better one elsewhere.
+        near = solve(time_limit_s=_SHARE_NEAR_PREVIOUS * search_s, start=start)
+        solution = min(near, solve(time_limit_s=(1 - _SHARE_NEAR_PREVIOUS) * search_s), key=_rank)
+    else:
+        solution = solve(time_limit_s=search_s, start=start)
     return (
         solution if isinstance(solution, Refusal) else _compiled(abstraction, solution, limits, fingerprints)
     )
@@ -78,6 +84,10 @@ def compile_segments(abstraction: Abstraction, parts: Sequence[Part]) -> tuple[S
             segment = replace(segment, carried=carried, carried_bytes=part.outgoing.bytes)
         segments.append(segment)
     return tuple(segments)
+
+
+def _rank(found: search.Solution | Refusal) -> tuple[int, ...]:
+    return (1,) if isinstance(found, Refusal) else (0, found.worst_bytes, len(found.segments))
 
 
 def _compiled(
