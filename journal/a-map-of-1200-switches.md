@@ -44,8 +44,11 @@ when it is pointed at.
 | the map's other three: cluster, deployments, events | 14 ms together | | 37 kB |
 | `/v1/fabric`, asked once, and again when the fabric grows | 51 ms | 71 ms | 576 kB |
 
-These are times at the client, so an open map takes at most about 27 ms of each of the leader's seconds. A hidden tab
+These are times at the client, so an open map took at most about 27 ms of each of the leader's seconds. A hidden tab
 asks nothing, and after a slow answer the page rests four times as long as it waited, up to 5 s. Pushing changes would
 cost less still, but would need its own handling of tokens and of a change of leader. I did not build it.
+
+A second run, of the finished page, was a little slower: 0.57 s to the first view (worst 0.63 s), 18 ms for the
+status against 61 ms for the switches, and 35 ms for a whole poll. No frame took more than 17 ms.
 
 **Not measured:** many open pages at once, a slow network, and any browser but Chromium.
