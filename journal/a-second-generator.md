@@ -1,7 +1,7 @@
 # A second generator, as a guard against overfitting
 
 **The problem.** The compiler and the search were tuned on the workloads that come with the outside checks, and on a
-corpus of real programs that mostly fit one or two switches. On the first, the worst program of `kestrel` adds about
+corpus of real programs. On the first, the worst program of `kestrel` adds about
 7 bytes. That could be the method's merit, or the shape of one generator. The product also needs workloads of its own.
 
 **What was built.** `tasuki workload` draws programs shaped like a data-centre switch's: IPv4 and IPv6 arms, host
@@ -45,3 +45,7 @@ The 22 programs of `wan` and `medium`, after all their edits, by processor time:
 | improved for 8 s, a quarter from the last split and the rest from scratch (kept) | 233 | 77 |
 
 Seeds still differ by several bytes on the larger programs, so the search has not converged on this shape.
+
+**It is still a miss on a live cluster.** The same command with `--settle 140`, after the change, went from 66 bytes
+to 63 and from a worst of 16 to 13. From scratch was 58, so it ended 8.6% above, where the target is 5%. That was one
+run, at a load average far above the cores, which cuts short any search that is timed by the wall clock.
