@@ -3,9 +3,8 @@ from dataclasses import replace
 import pytest
 
 from tasuki.fabric import ArrayNeed, Refusal
-from tasuki.split.result import Limits
-from tasuki.split.search import Problem, Unit, Value, over_budget
-from tests.split.search.problems import SMALL, TINY, brute_force, check, random_problem, search, ticks
+from tasuki.split.search import Problem, Unit, Value
+from tests.split.search.problems import TINY, brute_force, check, random_problem, search, ticks
 
 
 def chain(length, bits=8):
@@ -127,10 +126,3 @@ def test_a_chain_too_long_for_the_route_is_refused():
 def test_tables_that_cannot_share_switches_are_refused_without_a_claim_of_proof():
     (reason,) = search(Problem(tuple(Unit(f"t{i}", 40) for i in range(3)), ()), max_segments=2).reasons
     assert (reason.code, reason.needed, reason.available, reason.proven) == ("max_hops", 3, 2, False)
-
-
-def test_a_split_over_the_budget_names_the_fields_on_its_worst_cut():
-    problem = chain(8, bits=48)
-    reason = over_budget(problem, search(problem, budget=4), Limits(SMALL, 4), needed_bytes=6)
-    assert (reason.code, reason.needed, reason.available) == ("metadata_budget", 6, 4)
-    assert reason.subjects == ("v3 (48 bits)",)

@@ -1,7 +1,6 @@
 """Chooses the segment of each table, so that the worst cut carries the fewest bytes."""
 
-from tasuki.split.search.blockers import over_budget
 from tasuki.split.search.problem import EVERY_CLASS, Problem, Solution, Start, Unit, Value
 from tasuki.split.search.solver import solve
 
-__all__ = ["EVERY_CLASS", "Problem", "Solution", "Start", "Unit", "Value", "over_budget", "solve"]
+__all__ = ["EVERY_CLASS", "Problem", "Solution", "Start", "Unit", "Value", "solve"]

@@ -4,9 +4,7 @@ from collections.abc import Iterator, Sequence
 
 from tasuki.fabric import Needs, Reason, SwitchModel, pack
 from tasuki.fabric.packing import chain_stages, least_stages
-from tasuki.split.result import Limits
 from tasuki.split.search.graph import Graph
-from tasuki.split.search.problem import Problem, Solution
 
 _MOST_SUBJECTS = 12
 
@@ -43,23 +41,6 @@ def too_many_segments(graph: Graph, max_segments: int, found: int | None = None)
         remedy = f"Raise max_hops by {found - max_segments} or more, or shrink the largest tables."
         reasons.append(Reason("max_hops", message, found, max_segments, remedy=remedy))
     return reasons
-
-
-def over_budget(problem: Problem, solution: Solution, limits: Limits, *, needed_bytes: int) -> Reason:
-    """For a split whose worst cut, as compiled, carries `needed_bytes`. Figures leave out the tag.
-
-    It is never proven, since the bound holds only in the problem's own model of what must be carried.
-    """
-    cut = solution.cut_bits.index(solution.worst_bits)
-    values = sorted((problem.values[v] for v in solution.carried[cut]), key=lambda value: -value.bits)
-    available, bound = limits.carried_budget_bytes, -(-solution.lower_bound_bits // 8)
-    message = (
-        f"The best split found carries {needed_bytes} bytes after segment {cut}, and the budget leaves "
-        f'{available}. In the model "{solution.bound_model}" no split carries fewer than {bound}.'
-    )
-    remedy = f"Narrow these fields by {8 * (needed_bytes - available)} bits in all, or read them sooner."
-    subjects = tuple(f"{value.name} ({value.bits} bits)" for value in values)
-    return Reason("metadata_budget", message, needed_bytes, available, subjects=subjects, remedy=remedy)
 
 
 def _oversized_arrays(needs: Needs, model: SwitchModel) -> Iterator[Reason]:
