@@ -68,7 +68,8 @@ class _Builder:
         parkable = {c.term for c in codings if any(slot.suits(c) for slot in slots)}
         overhead = [restored_bits + bool(known) - free_bits(slots)]
         if slots and sum(c.bits for c in codings if c.term not in parkable) > _NEGLIGIBLE_BITS:
-            overhead.append(restored_bits)
+            # The flag crosses in every packet, so no segment is spent on emptying the byte that it is in.
+            overhead.append(restored_bits + bool(known))
         model = "the compiler's values, with " + (", ".join(sorted(self._passes)) or "no passes")
         return search.Problem(tuple(self._units()), tuple(self._values(parkable)), (), tuple(overhead), model)
 
