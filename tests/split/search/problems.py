@@ -13,7 +13,7 @@ SMALL = SwitchModel("small", 4, 4, 16, 8, 2, 0, 0)
 
 
 def random_problem(seed, size, *, passes=True):
-    """With `passes` it has repeatable units, classes of packet, parking and copies of headers."""
+    """With `passes` it has repeatable units, classes of packet and parking."""
     rng = random.Random(seed)
     reads = [set(rng.sample(range(max(0, i - 7), i), min(i, rng.randint(0, 2)))) for i in range(size)]
     array = ArrayNeed("cells", rng.randint(1, 3))
@@ -29,24 +29,19 @@ def random_problem(seed, size, *, passes=True):
         units.append(
             Unit(f"t{i}", sram, tcam, staged, (array,) * (i in array_users), tuple(after), follows, i in pure)
         )
-        values.append(
-            _random_value(rng, i, tuple(r for r in range(size) if i in reads[r]), pure, size, passes)
-        )
+        values.append(_random_value(rng, i, tuple(r for r in range(size) if i in reads[r]), pure, passes))
     values.append(Value("port", 9, (), (rng.randrange(size),)))
     overhead_bits = tuple(rng.randint(-8, 3) for _ in range(2)) if passes else (0,)
     return Problem(tuple(units), tuple(values), overhead_bits=overhead_bits)
 
 
-def _random_value(rng, writer, readers, pure, size, passes):
-    impure = [unit for unit in range(size) if unit not in pure]
-    special = passes and writer not in pure
+def _random_value(rng, writer, readers, pure, passes):
     return Value(
         f"v{writer}",
         rng.choice([1, 4, 8, 16, 32]),
         (writer,),
         readers,
         needed_at_end=writer not in pure and rng.random() < 0.15,
-        free_until=(rng.choice(impure),) if special and rng.random() < 0.2 else (),
         classes=rng.choice([EVERY_CLASS, 1, 2]) if passes else EVERY_CLASS,
     )
 
@@ -89,7 +84,6 @@ def cut_bits(problem, segments):
             value
             for value in problem.values
             if (not value.writers or done & set(value.writers))
-            and (not value.free_until or done & set(value.free_until))
             and (value.needed_at_end or any(_imports(segment, value) for segment in segments[cut:]))
         ]
         by_class = [
@@ -114,7 +108,7 @@ def keeps_order(problem, segments):
             return False
         if any(homes.setdefault(array, where[index]) != where[index] for array in unit.arrays):
             return False
-    return all(len({where[unit][0] for unit in group}) == 1 for group in problem.together)
+    return True
 
 
 def check(problem, solution, model=SMALL):

@@ -81,9 +81,13 @@ def test_values_of_exclusive_classes_overlay():
     assert search(Problem(units, values, overhead_bits=(0, 2))).cut_bits == (32,)
 
 
-def test_units_that_must_stay_together_do():
-    problem = replace(chain(8), together=((2, 4),))
-    check(problem, search(problem))
+def test_the_users_of_an_array_stay_together_with_all_between_them():
+    units = list(chain(8).units)
+    for user in (2, 4):
+        units[user] = replace(units[user], arrays=(ArrayNeed("flows", 1),))
+    assert any(
+        {2, 3, 4} <= set(segment) for segment in search(replace(chain(8), units=tuple(units))).segments
+    )
 
 
 def test_a_program_of_more_segments_than_annealing_handles_is_still_split():

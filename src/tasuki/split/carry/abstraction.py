@@ -71,7 +71,7 @@ class _Builder:
             # The flag crosses in every packet, so no segment is spent on emptying the byte that it is in.
             overhead.append(restored_bits + bool(known))
         model = "the compiler's values, with " + (", ".join(sorted(self._passes)) or "no passes")
-        return search.Problem(tuple(self._units()), tuple(self._values(parkable)), (), tuple(overhead), model)
+        return search.Problem(tuple(self._units()), tuple(self._values(parkable)), tuple(overhead), model)
 
     def _points_read(self, node: Node) -> dict[Term, int]:
         """Glue is shared, so a node also waits for the inputs of bits that only others want. One counts."""

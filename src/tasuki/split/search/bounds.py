@@ -2,7 +2,7 @@
 
 If two units cannot share a switch, because of all that lies between them, then some cut parts them.
 The cheapest cut that does so is a minimum cut in a flow network. A value that could be had by repeating
-its writer, or that is sometimes free, is left out, which can only lower the bound.
+its writer is left out, which can only lower the bound.
 """
 
 from collections.abc import Iterator
@@ -33,7 +33,10 @@ def least_segments(graph: Graph) -> int:
 
 def least_worst_bits(graph: Graph) -> int:
     by_class = [
-        (overhead_bits, [v for v in graph.problem.values if v.classes >> number & 1 and _is_sure(graph, v)])
+        (
+            overhead_bits,
+            [v for v in graph.problem.values if v.classes >> number & 1 and _must_be_carried(graph, v)],
+        )
         for number, overhead_bits in enumerate(graph.problem.overhead_bits)
     ]
     overhead_bits, values = max(by_class, key=lambda c: c[0] + sum(value.bits for value in c[1]))
@@ -41,8 +44,8 @@ def least_worst_bits(graph: Graph) -> int:
     return max([0, *(overhead_bits + bits for bits in cuts)])
 
 
-def _is_sure(graph: Graph, value: Value) -> bool:
-    return not value.free_until and not any(graph.repeatable[writer] for writer in value.writers)
+def _must_be_carried(graph: Graph, value: Value) -> bool:
+    return not any(graph.repeatable[writer] for writer in value.writers)
 
 
 def _parted_pairs(graph: Graph) -> Iterator[tuple[int, int]]:

@@ -162,10 +162,10 @@ class _Model:
         return worst_bytes
 
     def _constrain_liveness(self, value: Value, live: _Bit, cut: int) -> None:
-        written, spoiled = self._any_done(value.writers, cut), self._any_done(value.free_until, cut)
+        written = self._any_done(value.writers, cut)
         repeated = [self._repeated[writer] for writer in value.writers]
         for needed_later in self._needs_after(value, cut):
-            self.cp.add_bool_or(live, ~written, ~spoiled, *repeated).only_enforce_if(needed_later)
+            self.cp.add_bool_or(live, ~written, *repeated).only_enforce_if(needed_later)
 
     def _needs_after(self, value: Value, cut: int) -> Iterator["cp_model.LiteralT"]:
         if value.needed_at_end:

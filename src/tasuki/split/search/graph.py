@@ -32,13 +32,13 @@ class Graph:
 
     @cached_property
     def predecessors(self) -> list[set[int]]:
-        """For each unit, those that cannot be in a later segment. Groups make cycles."""
+        """For each unit, those that cannot be in a later segment. Arrays make cycles."""
         found = [{earlier for earlier, _ in unit.after} | set(unit.follows) for unit in self.units]
         users: dict[str, list[int]] = {}
         for index, unit in enumerate(self.units):
             for array in unit.arrays:
                 users.setdefault(array.name, []).append(index)
-        for group in (*self.problem.together, *users.values()):
+        for group in users.values():
             for one, other in pairwise(group):
                 found[one].add(other)
                 found[other].add(one)
@@ -82,7 +82,6 @@ class Graph:
         for index, earlier in enumerate(self.predecessors):
             barred.update(unit for unit in earlier if index not in self.consumers[unit])
         for value in self.problem.values:
-            barred.update(value.free_until)
             if value.needed_at_end or len(value.writers) > 1:
                 barred.update(value.writers)
         return [
@@ -178,9 +177,7 @@ def union_of(runs: Sequence[int], units: Iterable[int]) -> int:
 
 
 def _live_cuts(value: Value, runs: Sequence[int], last_segment: int) -> range:
-    def first(units: Sequence[int]) -> int:
-        segments = union_of(runs, units)
-        return (segments & -segments).bit_length() - 1 if units else 0
-
+    written = union_of(runs, value.writers)
+    first = (written & -written).bit_length() - 1 if value.writers else 0
     last = last_segment if value.needed_at_end else union_of(runs, value.readers).bit_length() - 1
-    return range(max(first(value.writers), first(value.free_until)), last)
+    return range(first, last)

@@ -41,9 +41,8 @@ class Value:
     """Bits that cross every cut between their first writer and their last reader, counted once.
 
     With no `writers` the value is there from the start, and with `needed_at_end` it lasts to the last
-    segment. If `free_until` names any units, it costs nothing until the first of them has run: they
-    overwrite the header that it is a copy of. It exists only in the classes of packet whose bits are
-    set in `classes`, so values of different classes overlay.
+    segment. It counts only in the classes of packet whose bits are set in `classes`, so values of
+    different classes overlay.
 
     A field whose readers want different bits is given as one value for each slice.
     """
@@ -53,7 +52,6 @@ class Value:
     writers: tuple[int, ...]
     readers: tuple[int, ...]
     needed_at_end: bool = False
-    free_until: tuple[int, ...] = ()
     classes: int = EVERY_CLASS
 
 
@@ -63,12 +61,11 @@ class Problem:
 
     A cut costs what its worst class does, and at least 0. Header bits in which values can be parked
     are a negative overhead. If the header needs those bits for part of the way, that is a `Value` too.
-    Each group of `together` shares a segment. `cost_model` names the model in which bounds hold.
+    `cost_model` names the model in which bounds hold.
     """
 
     units: tuple[Unit, ...]
     values: tuple[Value, ...]
-    together: tuple[tuple[int, ...], ...] = ()
     overhead_bits: tuple[int, ...] = (0,)
     cost_model: str = "whole fields"
 

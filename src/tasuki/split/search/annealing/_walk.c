@@ -36,7 +36,7 @@ typedef struct {
     const Unit *unit;
     const Value *value;
     const int32_t *overhead;
-    Ragged predecessors, successors, after, arrays, consumers, links, touches, writers, readers, spoilers;
+    Ragged predecessors, successors, after, arrays, consumers, links, touches, writers, readers;
     /* Prices */
     Scale cut_cost, size_cost, count_cost, worst_rank, count_rank, allowances;
     const Kept *kept;
@@ -110,8 +110,8 @@ static void add_life(Walk *w, int v, Life life, int sign) {
 
 static Life life_of(const Walk *w, int v) {
     if (row_length(w->writers, v) && w->place[w->writers[w->writers[v]]].repeated) return (Life){0, 0};
-    Slots written = runs_of(w, w->writers, v), spoiled = runs_of(w, w->spoilers, v);
-    int first = MAX(written ? __builtin_ctzll(written) : 0, spoiled ? __builtin_ctzll(spoiled) : 0);
+    Slots written = runs_of(w, w->writers, v);
+    int first = written ? __builtin_ctzll(written) : 0;
     int last = w->value[v].needed_at_end ? w->slots : 63 - __builtin_clzll(runs_of(w, w->readers, v) | 1);
     return (Life){first, last};
 }
@@ -367,10 +367,10 @@ static PyObject *run(PyObject *Py_UNUSED(module), PyObject *args) {
     long moves;
 #define ROWS(name) &w.name, &ignored
 #define SCALE(name) &w.name.at, &w.name.bytes
-    if (!PyArg_ParseTuple(args, "(y#y#y#y#" "y#y#y#y#y#" "y#y#y#y#y#)" "(y#y#y#y#y#y#y#y#y#y#)" "y#lK",
+    if (!PyArg_ParseTuple(args, "(y#y#y#y#" "y#y#y#y#y#" "y#y#y#y#)" "(y#y#y#y#y#y#y#y#y#y#)" "y#lK",
             ROWS(model), &w.unit, &unit_bytes, &w.value, &value_bytes, &w.overhead, &overhead_bytes,
             ROWS(predecessors), ROWS(successors), ROWS(after), ROWS(arrays), ROWS(consumers),
-            ROWS(links), ROWS(touches), ROWS(writers), ROWS(readers), ROWS(spoilers),
+            ROWS(links), ROWS(touches), ROWS(writers), ROWS(readers),
             SCALE(cut_cost), SCALE(size_cost), SCALE(count_cost), SCALE(worst_rank), SCALE(count_rank),
             SCALE(allowances), &w.kept, &kept_bytes, ROWS(kept_units), ROWS(kept_in), ROWS(kept_out),
             &start, &ignored, &moves, &w.random))

@@ -33,7 +33,7 @@ def _encode_terrain(terrain: Terrain) -> tuple[bytes, ...]:
     model, values, overhead_bits = graph.model, graph.problem.values, graph.problem.overhead_bits
     touches: list[list[int]] = [[] for _ in graph.units]
     for number, value in enumerate(values):
-        for unit in {*value.writers, *value.readers, *value.free_until}:
+        for unit in {*value.writers, *value.readers}:
             touches[unit].append(number)
     per_stage = (model.tables_per_stage, model.sram_blocks_per_stage, model.tcam_blocks_per_stage)
     units = (
@@ -54,7 +54,6 @@ def _encode_terrain(terrain: Terrain) -> tuple[bytes, ...]:
         _ragged(touches),
         _ragged([value.writers for value in values]),
         _ragged([value.readers for value in values]),
-        _ragged([value.free_until for value in values]),
     )
 
 
