@@ -27,7 +27,7 @@ That code also runs in placement.
 |---|---|---|
 | default | 29.0 | aborts |
 | presolve without dual reductions | 26.8 | solved |
-| no presolve | 18.6 | |
+| no presolve | 18.6 | solved |
 | **no presolve, full linear relaxation** | **16.1** | |
 
 The model of a whole split keeps its presolve, which has not been seen to crash.
