@@ -81,3 +81,18 @@ def test_nothing_outlives_the_supervisor_even_if_paused(tmp_path, number):
             os.kill(supervisor.pid, number)
     assert supervisor.returncode == (0 if number == signal.SIGINT else -number)
     wait_until(lambda: not any(map(is_alive, pids)))
+
+
+def test_where_endpoints_listen_is_kept_when_a_folder_resumes(tmp_path):
+    for options in (("--vxlan-host", "127.0.0.2"), ()):
+        with running_cluster(FABRIC, tmp_path, options=options) as cluster:
+            endpoint = cluster.directory().nodes[next(iter(FABRIC.endpoints))]
+            assert (endpoint.vxlan.host, endpoint.link.host) == ("127.0.0.2", "127.0.0.1")
+
+
+@pytest.mark.parametrize("option", [("--vxlan-host", "192.0.2.1"), ("--deliver-to", "10.0.0.1/8")])
+def test_an_address_that_cannot_work_is_refused_at_once(tmp_path, option):
+    (tmp_path / "fabric.json").write_bytes(dump_fabric(FABRIC))
+    refused = tasuki("up", tmp_path / "fabric.json", "--state", tmp_path / "run", *option)
+    assert refused.returncode == 1
+    assert option[1] in refused.stderr

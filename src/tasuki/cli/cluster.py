@@ -20,6 +20,20 @@ State = Annotated[
     Path, typer.Option("--state", envvar="TASUKI_STATE", metavar="DIR", help="The cluster's state folder.")
 ]
 ProcessName = Annotated[str, typer.Argument(help="A name from cluster.json.")]
+DeliverTo = Annotated[
+    list[str] | None,
+    typer.Option(
+        metavar="NETWORK", help="Where tenants may have packets sent. Repeat it.", show_default="loopback"
+    ),
+]
+VxlanHost = Annotated[
+    str | None,
+    typer.Option(metavar="IP", help="Where endpoints take VXLAN, from anyone.", show_default="127.0.0.1"),
+]
+ExactTiming = Annotated[
+    bool | None,
+    typer.Option(help="For measuring delay at low rates: no batching, and no bursts past a link's capacity."),
+]
 STORE_HELP = "sqlite, etcd (three members are started), or etcd:HOST:PORT,... for one that runs already."
 
 
@@ -31,6 +45,9 @@ def up(
     ] = None,
     store: Annotated[str | None, typer.Option(help=STORE_HELP, show_default="sqlite")] = None,
     orchestrators: Annotated[int | None, typer.Option(min=1, help="How many.", show_default="1")] = None,
+    vxlan_host: VxlanHost = None,
+    deliver_to: DeliverTo = None,
+    exact_timing: ExactTiming = None,
     no_restart: Annotated[bool, typer.Option("--no-restart", help="Leave dead processes dead.")] = False,
     cluster: Annotated[Path | None, typer.Option(help="A file from `tasuki cluster init`.")] = None,
     machine: Annotated[str | None, typer.Option(help="Which machine of that file this is.")] = None,
@@ -40,12 +57,13 @@ def up(
 
     Examples:
       tasuki up fabric.json --state run
+      tasuki up fabric.json --state run --vxlan-host 198.18.0.1 --deliver-to 198.18.0.0/24
       tasuki up --cluster kestrel.cluster --machine a --state /var/lib/tasuki
     """
     from tasuki.cluster import StateFolder
     from tasuki.cluster.layout.blueprint import Blueprint
     from tasuki.cluster.service import Conduct
-    from tasuki.cluster.up import up_alone, up_as
+    from tasuki.cluster.up import Choices, up_alone, up_as
     from tasuki.fabric import load_fabric
     from tasuki.logs import configure_logging
 
@@ -54,9 +72,10 @@ def up(
     conduct = Conduct(
         not no_restart, stop_with_stdin, lambda blueprint: _say_ready(blueprint, folder.info_file)
     )
+    choices = Choices(store, orchestrators, vxlan_host, tuple(deliver_to or ()) or None, exact_timing)
     if fabric and not (cluster or machine):
-        up_alone(load_fabric(fabric.read_bytes()), folder, conduct, store=store, orchestrators=orchestrators)
-    elif cluster and machine and not (fabric or store or orchestrators):
+        up_alone(load_fabric(fabric.read_bytes()), folder, conduct, choices)
+    elif cluster and machine and not fabric and choices == Choices():
         up_as(machine, Blueprint.read(cluster), folder, conduct)
     else:
         raise typer.BadParameter("give FABRIC, or else --cluster and --machine, whose file settles the rest")
@@ -131,10 +150,7 @@ def init(
     store: Annotated[str, typer.Option(help=STORE_HELP)] = "etcd",
     orchestrators: Annotated[int, typer.Option(min=1, help="How many.")] = 3,
     first_port: Annotated[int, typer.Option(min=1, help="Each machine's ports count up from here.")] = 7400,
-    deliver_to: Annotated[
-        list[str] | None,
-        typer.Option(metavar="NETWORK", help="Where tenants may have packets sent.", show_default="loopback"),
-    ] = None,
+    deliver_to: DeliverTo = None,
 ) -> None:
     """Share the roles among machines, and write the file from which each starts its share.
 

@@ -72,15 +72,16 @@ def running_cluster(
     store: str = "sqlite",
     orchestrators: int = 1,
     restart: bool = True,
+    options: Sequence[str] = (),
 ) -> Iterator[RunningCluster]:
-    """Run `tasuki up`, and enter once all is up. The cluster also stops if this process is killed."""
+    """Run `tasuki up` with any further `options`, and enter once all is up. It dies with this process."""
     if not isinstance(fabric, Path):
         from tasuki.fabric import dump_fabric
 
         state.mkdir(parents=True, exist_ok=True)
         (state / "fabric.json").write_bytes(dump_fabric(fabric))
         fabric = state / "fabric.json"
-    arguments = [str(fabric), "--store", store, "--orchestrators", str(orchestrators)]
+    arguments = [str(fabric), "--store", store, "--orchestrators", str(orchestrators), *options]
     with _running(arguments, state, restart=restart) as cluster:
         yield cluster
 

@@ -1,6 +1,9 @@
 """`tasuki up`: from a fabric or a cluster file to the blueprint that this machine runs."""
 
+import ipaddress
+import socket
 from contextlib import closing
+from dataclasses import dataclass, replace
 
 from tasuki.cluster.layout import drafting
 from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, Machine
@@ -11,10 +14,19 @@ from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, load_fabric
 
 
-def up_alone(
-    fabric: Fabric, state: StateFolder, conduct: Conduct, *, store: str | None, orchestrators: int | None
-) -> None:
-    """Run a whole cluster on loopback. What is None stays as it was in an old state folder."""
+@dataclass(frozen=True, slots=True)
+class Choices:
+    """What the operator asks of a cluster on one machine. What is None stays as it was in an old folder."""
+
+    store: str | None = None
+    orchestrators: int | None = None
+    vxlan_host: str | None = None
+    deliver_to_networks: tuple[str, ...] | None = None
+    exact_timing: bool | None = None
+
+
+def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choices) -> None:
+    """Run a whole cluster on loopback, which only the endpoints' VXLAN may leave."""
     with state.held(), closing(PortClaims()) as ports:
 
         def fit(blueprint: Blueprint, fabric: Fabric) -> Blueprint:
@@ -22,19 +34,20 @@ def up_alone(
                 raise ConflictError(
                     f"A cluster's fabric can only grow, and this one removes or changes {loss}."
                 )
-            count = orchestrators or len(blueprint.names(Role.ORCHESTRATOR)) or 1
+            count = choices.orchestrators or len(blueprint.names(Role.ORCHESTRATOR)) or 1
             blueprint = drafting.with_control(
                 blueprint, fabric, [LOCAL_MACHINE], ports.take, orchestrators=count
             )
             return drafting.with_nodes(blueprint, fabric, [LOCAL_MACHINE], ports.take)
 
         if state.blueprint_file.exists():
-            blueprint = _resume(state, store)
+            blueprint = _resume(state, choices.store)
             ports.reclaim(port for process in blueprint.processes.values() for port in process.ports.values())
             if drafting.first_loss(fabric, grown := load_fabric(blueprint.fabric)) is None:
                 fabric = grown
         else:
-            blueprint = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, store or "sqlite")
+            blueprint = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, choices.store or "sqlite")
+        blueprint = _as_chosen(blueprint, choices)
         Service(LOCAL_MACHINE, state, conduct, fit).run(fit(blueprint, fabric))
 
 
@@ -46,6 +59,29 @@ def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Condu
         if state.blueprint_file.exists() and Blueprint.read(state.blueprint_file).secret != blueprint.secret:
             raise ConflictError(f"{state.path} holds the state of another cluster.")
         Service(machine, state, conduct, fit=None).run(blueprint)
+
+
+def _as_chosen(blueprint: Blueprint, choices: Choices) -> Blueprint:
+    blueprint = replace(
+        blueprint,
+        vxlan_host=choices.vxlan_host or blueprint.vxlan_host,
+        deliver_to_networks=drafting.networks(choices.deliver_to_networks or blueprint.deliver_to_networks),
+        exact_timing=blueprint.exact_timing if choices.exact_timing is None else choices.exact_timing,
+    )
+    if blueprint.vxlan_host:
+        _check_own_address(blueprint.vxlan_host)
+    return blueprint
+
+
+def _check_own_address(host: str) -> None:
+    """Otherwise every endpoint would die at its start, again and again."""
+    try:
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+            probe.bind((str(ipaddress.IPv4Address(host)), 0))
+    except (OSError, ValueError) as error:
+        raise InputError(
+            f"Endpoints cannot listen on {host}, which is not an IPv4 address of this machine."
+        ) from error
 
 
 def _resume(state: StateFolder, store: str | None) -> Blueprint:

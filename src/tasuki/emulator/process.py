@@ -22,42 +22,59 @@ Reread = Callable[[], tuple[Fabric, Directory]]
 
 
 def run_switch(
-    name: str, fabric: Fabric, directory: Directory, *, fence_s: float = FENCE_S, reread: Reread | None = None
+    name: str,
+    fabric: Fabric,
+    directory: Directory,
+    *,
+    fence_s: float = FENCE_S,
+    exact_timing: bool = False,
+    reread: Reread | None = None,
 ) -> None:
-    """Starts empty, and runs until it is killed. A neighbour silent for `fence_s` counts as dead."""
+    """Starts empty, and runs until it is killed. A neighbour silent for `fence_s` counts as dead.
+
+    With `exact_timing` it never rests to gather a batch, and its links keep next to no unused capacity.
+    """
     if name not in fabric.switches:
         raise NotFoundError(f"The fabric has no switch named {name}.")
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, reread))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, reread))
 
 
 def run_endpoint(
-    name: str, fabric: Fabric, directory: Directory, *, fence_s: float = FENCE_S, reread: Reread | None = None
+    name: str,
+    fabric: Fabric,
+    directory: Directory,
+    *,
+    fence_s: float = FENCE_S,
+    exact_timing: bool = False,
+    reread: Reread | None = None,
 ) -> None:
     """As `run_switch`."""
     if name not in fabric.endpoints:
         raise NotFoundError(f"The fabric has no endpoint named {name}.")
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, reread))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, reread))
 
 
 @contextlib.asynccontextmanager
 async def serving(
-    name: str, fabric: Fabric, directory: Directory, *, fence_s: float = FENCE_S
+    name: str, fabric: Fabric, directory: Directory, *, fence_s: float = FENCE_S, exact_timing: bool = False
 ) -> AsyncIterator[Device]:
     """One node, in the running event loop."""
-    with contextlib.closing(Device(name, fabric, directory, fence_s=fence_s)) as device:
+    with contextlib.closing(
+        Device(name, fabric, directory, fence_s=fence_s, exact_timing=exact_timing)
+    ) as device:
         await device.node.start()
         async with P4RuntimeServer(device, directory).listening():
             yield device
 
 
 async def _serve_for_ever(
-    name: str, fabric: Fabric, directory: Directory, fence_s: float, reread: Reread | None
+    name: str, fabric: Fabric, directory: Directory, fence_s: float, exact_timing: bool, reread: Reread | None
 ) -> None:
     grown = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, grown.set)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # a parent may hold it back until now
-    async with serving(name, fabric, directory, fence_s=fence_s) as device:
+    async with serving(name, fabric, directory, fence_s=fence_s, exact_timing=exact_timing) as device:
         while await grown.wait():
             grown.clear()
             if reread:

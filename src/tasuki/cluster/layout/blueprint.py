@@ -45,7 +45,10 @@ class Process:
 
 @dataclass(frozen=True, slots=True)
 class Blueprint:
-    """`store` is `sqlite`, `etcd` for members of our own, or the URL of a store that someone else runs."""
+    """`store` is `sqlite`, `etcd` for members of our own, or the URL of a store that someone else runs.
+
+    Without `vxlan_host`, an endpoint takes VXLAN on its machine's address.
+    """
 
     machines: Mapping[str, Machine]
     store: str
@@ -55,6 +58,8 @@ class Blueprint:
     deliver_to_networks: tuple[str, ...]
     processes: Mapping[str, Process]
     fabric: Mapping[str, Any]
+    vxlan_host: str | None = None
+    exact_timing: bool = False
 
     @classmethod
     def read(cls, path: Path) -> Self:
@@ -74,7 +79,8 @@ class Blueprint:
 
     def address(self, name: str, port: str) -> Address:
         process = self.processes[name]
-        return Address(self.machines[process.machine].host, process.ports[port])
+        host = self.vxlan_host if port == "vxlan" else None
+        return Address(host or self.machines[process.machine].host, process.ports[port])
 
     def url(self, name: str, port: str) -> str:
         return f"{'https' if self.authority else 'http'}://{self.address(name, port)}"

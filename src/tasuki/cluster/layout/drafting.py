@@ -1,5 +1,6 @@
 """Makes blueprints: which processes a fabric needs, and on which machine and ports each runs."""
 
+import ipaddress
 import math
 import secrets
 from collections import Counter, defaultdict
@@ -34,7 +35,15 @@ def blank(
     if store == "sqlite" and len(machines) > 1:
         raise InputError("Several machines cannot share SQLite: use etcd.")
     token, secret = secrets.token_hex(24), secrets.token_bytes(32)
-    return Blueprint(machines, store, token, secret, authority, tuple(deliver_to_networks), {}, {})
+    return Blueprint(machines, store, token, secret, authority, networks(deliver_to_networks), {}, {})
+
+
+def networks(written: Sequence[str]) -> tuple[str, ...]:
+    """Checked now, so that the operator hears of a slip and not the first tenant."""
+    try:
+        return tuple(str(ipaddress.ip_network(network)) for network in written)
+    except ValueError as error:
+        raise InputError(f"Write a network as 198.18.0.0/24: {error}.") from error
 
 
 def with_control(

@@ -31,9 +31,12 @@ class NodeRunner:
         from tasuki.emulator import run_endpoint, run_switch
 
         fabric, directory = self._read()
+        exact_timing = Blueprint.read(self._state.blueprint_file).exact_timing
         for name in directory.nodes:
             run = run_switch if name in fabric.switches else run_endpoint
-            self._runs[name] = partial(run, name, fabric, directory, reread=self._read)
+            self._runs[name] = partial(
+                run, name, fabric, directory, exact_timing=exact_timing, reread=self._read
+            )
         self._read_at_ns = written_at_ns
 
     def run(self, name: str) -> None:

@@ -20,7 +20,7 @@ from tasuki.emulator import engine
 from tasuki.emulator.device.reporter import Reporter
 from tasuki.emulator.device.routes import check_room, check_shape, new_routes
 from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
-from tasuki.emulator.node import Node
+from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeReport, NodeRoutes
@@ -35,7 +35,9 @@ log = structlog.get_logger()
 class Device:
     """A switch or an endpoint. An endpoint has no model: no tables, and no limit on routes."""
 
-    def __init__(self, name: str, fabric: Fabric, directory: Directory, *, fence_s: float) -> None:
+    def __init__(
+        self, name: str, fabric: Fabric, directory: Directory, *, fence_s: float, exact_timing: bool
+    ) -> None:
         self.name = name
         self.reporter = Reporter()
         self.tables = Tables()
@@ -48,6 +50,8 @@ class Device:
             on_change=self.reporter.state_changed,
             on_traffic=self.reporter.counts_changed,
             fence_s=fence_s,
+            catch_up_s=EXACT_CATCH_UP_S if exact_timing else CATCH_UP_S,
+            may_rest=not exact_timing,
         )
         self._model = fabric.switches[name].model if name in fabric.switches else None
         self._neighbours = fabric.neighbours[name]

@@ -1,6 +1,7 @@
 """How much one direction of a link may carry."""
 
 CATCH_UP_S = 1.0
+EXACT_CATCH_UP_S = 0.001  # The event loop's timers are no finer.
 QUEUE_S = 0.05
 _SMALLEST_QUEUE_BYTES = 1 << 14
 # However fast the link, and however long the neighbour has been slow.

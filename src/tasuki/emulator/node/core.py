@@ -39,12 +39,13 @@ class Node:
         on_traffic: Callable[[], None] = lambda: None,
         fence_s: float = FENCE_S,
         catch_up_s: float = CATCH_UP_S,
+        may_rest: bool = True,
         new_loop: Callable[[int], Loop] = NativeLoop,
     ) -> None:
         self.name = name
         self._fabric, self._directory = fabric, directory
         self._on_change, self._on_traffic = on_change, on_traffic
-        self._fence_s, self._catch_up_s = fence_s, catch_up_s
+        self._fence_s, self._catch_up_s, self._may_rest = fence_s, catch_up_s, may_rest
         self._machine = NodeMachine(name, fabric, segments=segments, new_cells=Cells, new_loop=new_loop)
         self._hosts: Hosts | None = None
         self._next_turn: asyncio.Handle | None = None
@@ -52,7 +53,7 @@ class Node:
 
     async def start(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._poller = Poller(self._pump)
+        self._poller = Poller(self._pump, may_rest=self._may_rest)
         self._links = Links(
             self.name,
             self._fabric,

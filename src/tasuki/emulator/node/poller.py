@@ -14,8 +14,9 @@ Handler = Callable[[int, float], bool]
 class Poller:
     """One epoll set inside the event loop, so that a wake-up serves every socket in one callback."""
 
-    def __init__(self, after_events: Callable[[], None]) -> None:
+    def __init__(self, after_events: Callable[[], None], *, may_rest: bool) -> None:
         self._after_events = after_events
+        self._may_rest = may_rest
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
         self._handlers: dict[int, Handler] = {}
@@ -46,7 +47,7 @@ class Poller:
             if handler := self._handlers.get(fd):
                 unread |= handler(mask, now)
         self._after_events()
-        self._rest(self.pace.rest_s(now) if events and not unread else 0)
+        self._rest(self.pace.rest_s(now) if self._may_rest and events and not unread else 0)
 
     def _rest(self, rest_s: float) -> None:
         if self._resting:
