@@ -4,13 +4,10 @@ It changes interfaces, so give it a network namespace: unshare -rn python -m tes
 """
 
 import asyncio
-import contextlib
 import dataclasses
 import json
 import subprocess
-import sys
 import time
-from pathlib import Path
 
 from tasuki.fabric import Port
 from tasuki.forwarding import Deliver, Forward, Ingress, Phase
@@ -18,8 +15,10 @@ from tasuki.logs import configure_logging
 from tasuki.wire.directory import Address
 from tests.node.rig import Rig
 from tests.support.graphs import VNI, Graph, square
+from tests.support.hosts import FABRIC_IP, deliver_to, linux_host, prepare_machine
 
-PORTS = (Port(1, "west", VNI, "10.1.1.2:4789"), Port(2, "east", VNI + 1, "10.1.2.2:4789"))
+PORTS = (Port(1, "west", VNI, deliver_to(1)), Port(2, "east", VNI + 1, deliver_to(2)))
+FIRST_VXLAN_PORT = 7000
 FLIPS = 6
 
 SINK = """
@@ -38,24 +37,11 @@ print(sent)
 """
 
 
-def shell(script, pid=None):
-    enter = ["nsenter", "-t", str(pid), "-n"] if pid else []
-    return subprocess.run([*enter, "sh", "-ec", script], check=True, capture_output=True, text=True).stdout
-
-
-@contextlib.contextmanager
 def host(port):
-    """Gives the pid that holds the host's namespace. The veth computes checksums, as a real card would."""
-    n, pipes = port.port, {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; cat"], **pipes) as holder:
-        holder.stdout.readline()
-        shell(f"""ip link add rack{n} mtu 1600 up type veth peer name eth0 mtu 1600 netns {holder.pid}
-                  ip address add 10.1.{n}.1/24 dev rack{n}""")
-        setup = f"""ip address add 10.1.{n}.2/24 dev eth0; ip link set eth0 up; ethtool -K eth0 tx off
-                    ip link add tenant mtu 1500 up type vxlan id {port.vni} remote 10.1.{n}.1 dstport 4789
-                    ip address add 192.168.0.{n}/24 dev tenant; ethtool -K tenant tx off"""
-        shell(setup, holder.pid)
-        yield holder.pid
+    n = port.port
+    return linux_host(
+        n, vni=port.vni, vxlan=f"{FABRIC_IP}:{FIRST_VXLAN_PORT + n}", address=f"192.168.0.{n}/24"
+    )
 
 
 def both_ways(generation):
@@ -72,14 +58,8 @@ def both_ways(generation):
     }
 
 
-def tcp_counters(pid):
-    files = (Path(f"/proc/{pid}/net/{name}").read_text() for name in ("snmp", "netstat"))
-    rows = [line.split() for text in files for line in text.splitlines() if line.startswith("Tcp")]
-    return dict(zip(rows[0] + rows[2], rows[1] + rows[3], strict=True))
-
-
-async def python_on(pid, source):
-    command = ("nsenter", "-t", str(pid), "-n", sys.executable, "-c", source)
+async def python_on(host, source):
+    command = host.python("-c", source)
     return await asyncio.create_subprocess_exec(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
 
@@ -87,7 +67,7 @@ async def transfer(west, east):
     rig = Rig(square())
     for port in PORTS:
         addresses = rig.directory.nodes[port.endpoint]
-        vxlan = Address(f"10.1.{port.port}.1", 4789)
+        vxlan = Address(FABRIC_IP, FIRST_VXLAN_PORT + port.port)
         rig.directory.nodes[port.endpoint] = dataclasses.replace(addresses, vxlan=vxlan)
     await rig.start()
     await rig.flip(both_ways(1))
@@ -96,29 +76,27 @@ async def transfer(west, east):
     source = await python_on(west, SOURCE)
     while rig.counts()["delivered"] < 2000:  # noqa: ASYNC110
         await asyncio.sleep(0.05)
-    before = tcp_counters(west) | {"TCPOFOQueue": tcp_counters(east)["TCPOFOQueue"]}
+    before = west.tcp_counters() | {"TCPOFOQueue": east.tcp_counters()["TCPOFOQueue"]}
     started = time.monotonic()
     for generation in range(2, 2 + FLIPS):
         await rig.flip(both_ways(generation))
         await rig.reach(generation - 1, Phase.CLOSED)
         await asyncio.sleep(0.1)
-    after = tcp_counters(west) | {"TCPOFOQueue": tcp_counters(east)["TCPOFOQueue"]}
+    after = west.tcp_counters() | {"TCPOFOQueue": east.tcp_counters()["TCPOFOQueue"]}
     seconds = time.monotonic() - started
     sent, received = (await source.communicate(b"\n"))[0], (await sink.communicate())[0]
     return {
         "sent": int(sent),
         "received": int(received),
-        "route": shell("ip route get 192.168.0.2", west),
+        "route": west.shell("ip route get 192.168.0.2"),
         "counts": rig.counts(),
         "flipping_s": round(seconds, 2),
-        "while_flipping": {
-            name: int(after[name]) - int(before[name]) for name in ("RetransSegs", "TCPOFOQueue")
-        },
+        "while_flipping": {name: after[name] - before[name] for name in ("RetransSegs", "TCPOFOQueue")},
     }
 
 
 if __name__ == "__main__":
     configure_logging("hosts")
-    shell("ip link set lo up")
-    with host(PORTS[0]) as west_pid, host(PORTS[1]) as east_pid:
-        print(json.dumps(asyncio.run(asyncio.wait_for(transfer(west_pid, east_pid), 120))))
+    prepare_machine()
+    with host(PORTS[0]) as west, host(PORTS[1]) as east:
+        print(json.dumps(asyncio.run(asyncio.wait_for(transfer(west, east), 120))))

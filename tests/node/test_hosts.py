@@ -1,9 +1,6 @@
 """What an endpoint does with what hosts send."""
 
-import json
 import socket
-import subprocess
-import sys
 from collections import Counter
 
 import pytest
@@ -15,6 +12,7 @@ from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.forwarding import NO_DEPLOYMENT
 from tests.node.rig import Packet, until
 from tests.support.graphs import TENANT_MTU_BYTES, VNI, stateless
+from tests.support.hosts import needs_linux_hosts, run_isolated
 from tests.support.network import datagram
 
 ETHERNET = Ether(src="02:00:00:00:00:01", dst="02:00:00:00:00:02")
@@ -80,12 +78,9 @@ async def test_what_the_kernel_drops_is_counted(start_rig):
     assert rig.counts(NO_DEPLOYMENT)["endpoint_overload"]
 
 
+@needs_linux_hosts
 def test_linux_finds_the_path_mtu_and_tcp_runs_through_flips():
-    probe = "unshare -rn sh -ec 'ip link add probe type vxlan id 1 dstport 1; ethtool probe; nsenter -V'"
-    if subprocess.run(probe, shell=True, capture_output=True).returncode:
-        pytest.skip("needs network namespaces, vxlan, iproute2 and ethtool")
-    command = ["unshare", "-rn", sys.executable, "-m", "tests.node.linux_hosts"]
-    seen = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+    seen = run_isolated("tests.node.linux_hosts")
     assert seen["received"] == seen["sent"]
     assert f"mtu {TENANT_MTU_BYTES - 14}" in seen["route"]
     assert seen["counts"].keys() == {"entered", "delivered", "too_big"}
