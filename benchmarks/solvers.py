@@ -17,8 +17,8 @@ from pathlib import Path
 from statistics import mean
 
 from tasuki import p4
-from tasuki.fabric import TAG_BYTES, Refusal, array_need, needs_of
-from tasuki.fabric.cost import control_flow, deciding_nodes, members
+from tasuki.fabric import TAG_BYTES, Refusal, array_need, table_blocks
+from tasuki.fabric.cost import control_flow, deciding_nodes, members, table_dependencies
 from tasuki.offline import read_workload
 from tasuki.split import Limits, split
 from tasuki.split.search import Problem, Unit, Value, solve
@@ -48,21 +48,19 @@ class Result:
 def whole_fields(program: p4.Program) -> Problem:
     """A table also reads what the conditionals around it read. Headers travel anyway, and are free."""
     nodes, successors = control_flow(program)
-    needs, deciding = needs_of(program), deciding_nodes(successors)
-    position = {table.name: index for index, table in enumerate(needs.tables)}
+    deciding = deciding_nodes(successors)
     writers, readers = defaultdict(list), defaultdict(list)
-    units = []
-    for number, node in enumerate(nodes):
-        if node.name not in position:
-            continue
+    units, position = [], {}
+    for number, later_than, not_before in table_dependencies(program, nodes, successors):
+        table, position[number] = nodes[number], len(units)
         guards = [g for i in members(deciding[number]) if isinstance(g := nodes[i], p4.Conditional)]
-        for field in set().union(*(p4.reads(code, program) for code in (node, *guards))) & writers.keys():
+        for field in set().union(*(p4.reads(code, program) for code in (table, *guards))) & writers.keys():
             readers[field].append(len(units))
-        for field in sorted(p4.writes(node, program)):
+        for field in sorted(p4.writes(table, program)):
             writers[field].append(len(units))
-        need = needs.tables[len(units)]
-        arrays = tuple(array_need(program.arrays[name]) for name in sorted(p4.arrays(node)))
-        units.append(Unit(need.name, need.sram_blocks, need.tcam_blocks, arrays=arrays, after=need.after))
+        arrays = tuple(array_need(program.arrays[name]) for name in sorted(p4.arrays(table)))
+        after = tuple((position[i], later_than >> i & 1) for i in members(later_than | not_before))
+        units.append(Unit(table.name, *table_blocks(table, program), not p4.is_glue(table), arrays, after))
     values = (
         Value(str(field), program.bits(field), tuple(own), tuple(readers[field]), field == p4.EGRESS_SPEC)
         for field, own in writers.items()

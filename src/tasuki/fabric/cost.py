@@ -43,7 +43,7 @@ def needs_of(program: p4.Program) -> Needs:
     staged_set = sum(1 << i for i in staged)
 
     waits: dict[int, tuple[int, int]] = {}
-    for i, later_than, not_before in _dependencies(program, nodes, successors):
+    for i, later_than, not_before in table_dependencies(program, nodes, successors):
         for glue in members((later_than | not_before) & ~staged_set):
             later_than |= waits[glue][0]
             not_before |= waits[glue][1]
@@ -141,7 +141,7 @@ def deciding_nodes(successors: Sequence[Sequence[int]]) -> list[int]:
     return deciders
 
 
-def _dependencies(
+def table_dependencies(
     program: p4.Program, nodes: Sequence[p4.Node], successors: Sequence[Sequence[int]]
 ) -> Iterator[tuple[int, int, int]]:
     """(table, tables that it starts after, tables in whose last stage it may start), glue included."""
