@@ -26,7 +26,7 @@ from tasuki.place import Chain, Network, Occupancy, Placement, place
 
 LONGEST_JOB_S = 60
 MOST_MEMORY_BYTES = 8 << 30
-NICENESS = 15
+NICENESS = 5
 PLACERS = 4
 """Placements made side by side may want the same room, so more of them would mostly be thrown away."""
 

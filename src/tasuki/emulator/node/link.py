@@ -74,6 +74,7 @@ class Link:
         if not events & select.EPOLLIN:
             return False
         size = session.recv_into(_BUFFER)
+        self._poller.pace.note_read(size)
         self.heard_at, self.silent_s = now, None
         answer = now - self._spoke_at > _VOLUNTEER * self._fence_s
         asked = False

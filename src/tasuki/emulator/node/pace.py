@@ -1,7 +1,8 @@
 """How long a node rests between wake-ups: not at all on a quiet machine, and up to 25 ms on a full one.
 
 Batches form by themselves while a node rests. A wake-up costs as much as a hundred packets, and all nodes
-of a machine share its cores, so the rest follows the machine's load and not the node's own traffic.
+of a machine share its cores, so the rest follows the machine's load and, until its batches are ample, not the
+node's own traffic.
 """
 
 import os
@@ -17,6 +18,8 @@ _FULL_WAIT_S = 0.004
 _MOST_WAKES_PER_S = 4000
 # Rests begin where one would merge this many wake-ups, and end once this share of them find work.
 _WORTH_MERGING, _FEWEST_BUSY_RESTS = 2, 0.4
+# A batch of this size already pays for its wake-up, and a larger one would overrun a TCP link's buffers.
+_AMPLE_BYTES = 256 << 10
 _CORES = os.cpu_count() or 1
 
 
@@ -50,8 +53,11 @@ class Pace:
     def __init__(self, now: float) -> None:
         self._last = _sample(now)
         self._load = 0.0
-        self._wakes = 0
+        self._wakes = self._read_bytes = 0
         self._rest_s = 0.0
+
+    def note_read(self, size_bytes: int) -> None:
+        self._read_bytes += size_bytes
 
     def rest_s(self, now: float) -> float:
         """To be called at each wake-up that found work."""
@@ -72,6 +78,8 @@ class Pace:
         self._load = max(busy, wait_s / _FULL_WAIT_S)
         wakes_per_s, self._wakes = self._wakes / window_s, 0
         wanted_s = max(rest_for(self._load), 4 * _SHORTEST_REST_S * (wakes_per_s > _MOST_WAKES_PER_S))
+        wanted_s = min(wanted_s, window_s * _AMPLE_BYTES / max(self._read_bytes, 1))
+        self._read_bytes = 0
         resting = self._rest_s >= _SHORTEST_REST_S
         if (
             wakes_per_s * self._rest_s < _FEWEST_BUSY_RESTS

@@ -86,7 +86,7 @@ class Checker:
         self.right += np.bincount(flows[right], minlength=len(self.right))
         counted = right & (self._counter_at[cases] != _NO_COUNTER)
         self._follow_counters(data, starts[counted] + self._counter_at[cases[counted]], marks[counted])
-        delays_us = (now_us() - marks["sent_us"].astype(np.int64)) & _WORD
+        delays_us = (np.uint32(now_us()) - marks["sent_us"]).view(np.int32)  # below 0 if clocks differ
         buckets = (np.log2(np.maximum(delays_us, 1)) * LATENCY_BUCKETS_PER_DOUBLING).astype(np.int64)
         self.latency += np.bincount(buckets, minlength=len(self.latency))
 
