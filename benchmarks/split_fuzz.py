@@ -4,7 +4,8 @@
 
 Each run cuts a program at random, so that a small one is split too, with all passes or a random few.
 The chain must agree with the program in the interpreter (output, registers, counters, bytes on each link),
-and then on simple_switch, unless simple_switch has no single answer for the unsplit program.
+and then on simple_switch. Where a program reads a clock or the like, only those packets count for which
+the unsplit program gave the interpreter's answer, which may have been by chance.
 """
 
 import argparse
@@ -43,20 +44,23 @@ def compare(path: Path, seed: int, *, interpreter_only: bool) -> tuple[str, str]
     draws = any(isinstance(s, p4.Random) for node in program.nodes() for s in p4.statements_in(node))
     if found := differences(program, split, entries, packets):
         return "draws random numbers" if draws else "differs in the interpreter", found[0][:200]
-    if interpreter_only or not has_one_answer(program):
+    if interpreter_only:
         return "agrees in the interpreter", ""
-    ports = {0, 1, 2, 3, *(port for port, _ in interpret(program, entries, packets))}
+    interpreted = interpret(program, entries, packets)
+    ports = {0, 1, 2, 3, *(port for port, _ in interpreted)}
     try:
-        expected = run_program(program, entries, packets, ports)
+        expected = Counter(run_program(program, entries, packets, ports))
     except SwitchExitedError:
         return "agrees in the interpreter", ""
     try:
-        left = on_simple_switch(program, split, entries, packets, ports)
+        left = Counter(on_simple_switch(program, split, entries, packets, ports))
     except SwitchExitedError as error:
         return "differs: simple_switch exits", " ".join(str(error).split())[-200:]
-    if wrong := (Counter(expected) - Counter(left)).total() or len(left) - len(expected):
-        return "differs on simple_switch", f"{wrong} of {len(expected)} packets"
-    return "agrees on simple_switch", ""
+    if has_one_answer(program):
+        wrong = (expected - left).total() or (left - expected).total()
+        return ("differs on simple_switch", f"{wrong} packets") if wrong else ("agrees on simple_switch", "")
+    wrong = ((expected & Counter(interpreted)) - left).total()
+    return ("may differ on simple_switch", f"{wrong} packets") if wrong else ("agrees where it can", "")
 
 
 def main() -> None:
