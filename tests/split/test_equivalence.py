@@ -2,6 +2,7 @@
 
 import json
 import os
+from itertools import repeat
 from pathlib import Path
 from random import Random
 
@@ -70,7 +71,9 @@ def test_a_segment_needs_no_more_than_the_search_allowed_for(seed, passes):
 @needs_simple_switch
 @pytest.mark.parametrize("seed", range(6))
 def test_segments_run_on_a_stock_simple_switch(seed):
-    program = ordinary_program(Random(seed))
+    # simple_switch runs egress on other threads, so even unsplit it races on a register that egress uses.
+    drawn = map(ordinary_program, repeat(Random(seed)))
+    program = next(p for p in drawn if not any("cells" in p4.arrays(n) for n in p.egress.nodes.values()))
     entries, packets = draw(program, seed, ports=(1,))
     expected = interpret(program, entries, packets)
     split = split_at_random(program, Random(seed), ALL_PASSES)
