@@ -141,5 +141,10 @@ class Promises:
             excused = name not in state.deployments or (
                 name in state.totals and state.totals[name].register_losses
             )
+            expect(
+                nodes_failed or name not in state.deployments or not excused,
+                NO_DROPS,
+                f"{name}: a false alarm",
+            )
             exact = values == list(range(1, len(values) + 1))
             expect(exact or (nodes_failed and excused), NO_DROPS, f"{register} counted {values}")

@@ -49,6 +49,7 @@ class Leader:
         self._observer = Observer(network.fabric.neighbours)
         self._lock = asyncio.Lock()
         self._news = asyncio.Event()
+        self.informed = asyncio.Event()
 
     @property
     def has_heard_of_all(self) -> bool:
@@ -83,6 +84,7 @@ class Leader:
             if not await self._is_frozen() and self.has_heard_of_all:
                 began_s = time.monotonic()
                 await asyncio.shield(self._change(step))
+                self.informed.set()
                 await self._let_intent_gather(time.monotonic() - began_s)
 
     async def _let_intent_gather(self, step_s: float) -> None:

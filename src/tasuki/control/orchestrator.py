@@ -1,6 +1,7 @@
 """An orchestrator: it always serves HTTP, and leads whenever it wins the election."""
 
 import asyncio
+import contextlib
 import gc
 import sys
 
@@ -15,6 +16,8 @@ from tasuki.control.office import Office, OrchestratorSettings, Seat
 from tasuki.errors import DeposedError
 from tasuki.place import Network
 from tasuki.store import Term, campaign, open_store
+
+REPORTS_DUE_S = 5.0
 
 log = structlog.get_logger()
 
@@ -61,6 +64,9 @@ async def _lead(seat: Seat, term: Term, network: Network, solvers: Solvers) -> N
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())
         tasks.create_task(Upkeep(leader, admission, solvers).run())
+        # Stored counts may be old, so it answers once the nodes have reported, unless no controller is left.
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
         seat.office = Office(leader, admission, solvers)
         await term.lost()
         raise DeposedError("Another orchestrator leads.")

@@ -22,10 +22,12 @@ def step(given: Situation) -> State:
     for deployment in list(situation.state.deployments.values()):
         generations.advance(situation, deployment)
     switches.advance(situation)
-    situation = switches.claim(situation)
-    switches.advance(situation)
-    for deployment in list(situation.state.deployments.values()):
-        generations.renew(situation, deployment)
+    # Packets may be dropping until a repair is committed, so the slow work waits for a later step.
+    if not generations.repair(situation):
+        situation = switches.claim(situation)
+        switches.advance(situation)
+        for deployment in list(situation.state.deployments.values()):
+            generations.renew(situation, deployment)
     _forget(situation.state)
     return situation.state
 

@@ -20,8 +20,8 @@ from tasuki.place import Chain, Occupancy, Placement, split_limits
 from tasuki.rollout import Deployment, Release, Situation, State, intent, version_key, wanted_moves
 
 LOOK_EVERY_S = 0.1
-QUIET_S = 20.0
-IMPROVE_SEARCH_S = 15.0
+QUIET_S = 10.0
+IMPROVE_SEARCH_S = 12.0
 WORTH_BYTES = 0.04
 WORTH_SEGMENTS = 0.2
 """A better split reprograms most of its switches, so it must save this share of bytes or segments."""

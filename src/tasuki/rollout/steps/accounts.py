@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
-from tasuki.forwarding import NO_DEPLOYMENT, Export, NodeReport
+from tasuki.forwarding import NO_DEPLOYMENT, Export, NodeReport, Phase
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Cells, Generation, State, Tally, Totals
 
@@ -90,12 +90,14 @@ def book_lost_writes(situation: Situation, generation: Generation) -> None:
 
 def book_unheard_holders(situation: Situation, closed: Generation) -> None:
     """A holder out of reach cannot say what it saw. A standby can have run only if the owner was cut off."""
-    cut = {n for node in closed.routing.entries if (p := situation.progress(node, closed)) for n in p.cut}
+    progress = {node: p for node in closed.routing.entries if (p := situation.progress(node, closed))}
+    cut = {neighbour for p in progress.values() for neighbour in p.cut}
+    finished = {node for node, p in progress.items() if p.phase is Phase.CLOSED}
     doubtful = {
         register
-        for register, nodes in closed.routing.holders.items()
-        if not situation.up(nodes[0])
-        or (nodes[0] in cut and not all(situation.holds(n, closed) for n in nodes))
+        for register, (owner, *standbys) in closed.routing.holders.items()
+        if (owner in progress and owner not in finished)
+        or (owner in cut and not finished.issuperset(standbys))
     }
     _book_registers(situation, closed, doubtful)
 

@@ -15,6 +15,7 @@ from tasuki.rollout.steps.routes import install, propose, release_to_run
 
 INSTALL_TIMEOUT_S = 30.0
 SETTLE_S = 5.0
+REPAIR_S = 0.5
 
 
 def advance(situation: Situation, deployment: Deployment) -> None:
@@ -149,16 +150,26 @@ def _is_away(situation: Situation, name: str) -> bool:
 
 
 def _is_damaged(situation: Situation, current: Generation) -> bool:
+    return _has_failed(situation, current) or not all(map(situation.in_service, current.routing.lasting))
+
+
+def _has_failed(situation: Situation, current: Generation) -> bool:
     for node in current.routing.lasting:
-        progress = situation.progress(node, current)
-        if (
-            not (progress and situation.in_service(node))
-            or progress.cut
-            or progress.took_over
-            or progress.incomplete
-        ):
+        progress = situation.progress(node, current) if situation.up(node) else None
+        if progress is None or progress.cut or progress.took_over or progress.incomplete:
             return True
     return False
+
+
+def repair(situation: Situation) -> bool:
+    """Renews the deployments that a failure has hit. Says whether one has only just been given new routes."""
+    state, urgent = situation.state, False
+    for deployment in list(state.deployments.values()):
+        if (current := state.current(deployment.id)) and _has_failed(situation, current):
+            renew(situation, deployment)
+            pending = state.pending(deployment.id)
+            urgent |= pending is not None and situation.now_s < pending.created_s + REPAIR_S
+    return urgent
 
 
 def _recall_switches(
