@@ -78,6 +78,13 @@ We ask for one byte, and for nothing while a split is over the budget. The compi
 and not 29: parking in known header bits needs a flag, so the search's 0 was really 1 bit. Told so, it stopped
 buying segments to empty that byte: 359 segments and 76 bytes, against 375 and 72.
 
+## Where it is weakest
+
+The settings were chosen on `kestrel`. On the larger programs of [our own generator](a-second-generator.md) the
+search is further from converged: 11 programs, twice each, carried 166 and 169 bytes at 2 s and 147 at 8 s, and one
+program gets 4 bytes or 8 by the seed. None of sixteen other settings of heat, cost, links and run length closed
+that gap. The best, many short runs, gave 160, which is too near the noise to adopt. It probably takes a new move.
+
 ## Why the walk is in C
 
 On a program of 400 tables the Python twin makes 1,100 moves a second and the C code 715,000. The twin is written
