@@ -12,7 +12,7 @@ import structlog
 from tasuki.control.admission.builds import Compiled, compile_version
 from tasuki.control.admission.edits import Admission
 from tasuki.control.admission.request import Request, read_request
-from tasuki.control.admission.solvers import Solvers
+from tasuki.control.admission.solvers import PLACERS, Solvers
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.fabric import Refusal
@@ -35,6 +35,8 @@ class Upkeep:
         self._admission = admission
         self._solvers = solvers
         self._moving: set[str] = set()
+        # A drain moves most deployments at once, and an edit must not wait in line behind them all.
+        self._placing = asyncio.Semaphore(PLACERS - 1)
         self._improving: set[str] = set()
         self._tried_splits: dict[str, str] = {}
 
@@ -78,7 +80,7 @@ class Upkeep:
         def commit(placement: Placement, situation: Situation) -> State | Refusal:
             return intent.rearrange(situation, old, new.build, placement, why)
 
-        async with self._leader.blobs.holding(new.blobs, self._leader.state):
+        async with self._placing, self._leader.blobs.holding(new.blobs, self._leader.state):
             return await self._admission.place_and_commit(deployment.id, new.build, commit, avoid=avoid)
 
     async def _request(self, deployment: Deployment, release: Release) -> Request:
