@@ -38,7 +38,11 @@ def send(options: argparse.Namespace, exercise: Exercise) -> None:
             exercise.allow_every_edit(traffic)
         for number, pps in enumerate(options.pps):
             start = options.at + number * (options.seconds + PAUSE_S)
-            time.sleep(start - time.time())
+            if (wait_s := start - time.time()) < 0:
+                raise SystemExit(
+                    f"This machine is {-wait_s:.0f} s late, which spoils the run for all. Allow more time."
+                )
+            time.sleep(wait_s)
             meter, whole_step = (Meter(RunningCluster(options.state), traffic) for _ in range(2))
             traffic.set_scale(pps / exercise.demand_pps)
             notes = []
@@ -84,7 +88,7 @@ def main() -> None:
         command.add_argument("workload", type=Path)
         command.add_argument("--state", type=Path, required=True)
     sending.add_argument("--host", required=True, help="this machine's address in the cluster file")
-    sending.add_argument("--at", type=float, required=True, help="when all have had time to listen")
+    sending.add_argument("--at", type=float, required=True, help="when all listen; allow a minute")
     sending.add_argument("--pps", type=float, nargs="+", required=True, help="for all machines together")
     sending.add_argument("--out", type=Path, required=True)
     sending.add_argument("--seconds", type=float, default=300)

@@ -134,3 +134,12 @@ def test_a_draw_stays_in_its_range_and_covers_it():
     segment = Segment(samples.running(p4.Random(samples.OUT, p4.Const(5), p4.Const(9))))
     runner = segment.bind(segment.load_bank(p4.Entries()))
     assert {samples.out_of(runner.process(1, samples.frame())) for _ in range(999)} == {5, 6, 7, 8, 9}
+
+
+def test_a_statement_with_more_operations_than_there_are_slots_runs():
+    value = samples.A
+    for depth in range(14):
+        value = p4.op("+", p4.op("^", value, depth + 1), value)
+    assert check_agreement(
+        samples.running(p4.Assign(samples.OUT, value)), p4.Entries(), [(1, samples.frame(a=7))]
+    )

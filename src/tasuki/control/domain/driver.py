@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import structlog
 
@@ -20,6 +20,8 @@ from tasuki.wire.watchdog import Watch, Watchdog
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.4
 _BLOB_RETRY_S = 0.2
+# A hundred handshakes in one turn of the loop silence a controller for so long that it loses its nodes.
+_TLS_DIAL_GAP_S = 0.003
 
 log = structlog.get_logger()
 
@@ -32,6 +34,7 @@ class Surroundings:
     watchdog: Watchdog
     blobs: Blobs
     tell_leader: Callable[[FromController], None]
+    dial_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 class Driver:
@@ -82,6 +85,9 @@ class Driver:
             wait_s = min(2 * wait_s, _LONGEST_REDIAL_S)
 
     async def _session(self) -> None:
+        if self._around.directory.tls:
+            async with self._around.dial_turn:
+                await asyncio.sleep(_TLS_DIAL_GAP_S)
         client = NodeClient(self._node, self._around.directory, self._election_id)
         async with self._around.watchdog.watching() as watch, client.connected():
             await self._hear(client, watch)

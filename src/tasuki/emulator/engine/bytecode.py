@@ -106,8 +106,12 @@ class Assembler:
         self._next_temporary = _within(first + count, FIRST_CONSTANT, "operations in one statement")
         return first
 
-    def release_temporaries(self) -> None:
-        self._next_temporary = _FIRST_TEMPORARY
+    @property
+    def temporaries_used(self) -> int:
+        return self._next_temporary - _FIRST_TEMPORARY
+
+    def release_temporaries(self, kept: int = 0) -> None:
+        self._next_temporary = _FIRST_TEMPORARY + kept
 
     def constant(self, word: int) -> int:
         return self.table((word,) * LANES)

@@ -28,6 +28,7 @@ from tasuki.p4 import COMPARISONS, CONNECTIVES, apply_operator
 from tasuki.p4.limits import MAX_VALUE_BITS
 
 _WIDEST_UNROLLED_BITS = 1024
+_MOST_TEMPORARIES_KEPT = 4096
 _BITWISE = {"&": Opcode.AND, "|": Opcode.OR, "^": Opcode.XOR}
 _WRAPPING = {"+": Opcode.ADD, "-": Opcode.SUBTRACT, "*": Opcode.MULTIPLY}
 _UNSIGNED = {"/": Opcode.DIVIDE, "%": Opcode.MODULO, ">>": Opcode.SHIFT_RIGHT}
@@ -49,7 +50,13 @@ class Arithmetic:
         """A slot that holds `value >> low` cut to `bits`. It may be a field's own, so it is only read."""
         key = (value, low, bits)
         if (slot := self._known.get(key)) is None:
-            slot = self._known[key] = self._window(value, low, bits, None)
+            known, used = len(self._known), self._code.temporaries_used
+            slot = self._window(value, low, bits, None)
+            if self._code.temporaries_used > max(used + 1, _MOST_TEMPORARIES_KEPT):
+                # A huge statement would run out of slots, so from here on only results are kept.
+                self._rewind(known, used)
+                slot = self._code.move(self._code.temporaries(), slot)
+            self._known[key] = slot
         return slot
 
     def assign(self, target: Stored, value: Value) -> None:
@@ -87,9 +94,14 @@ class Arithmetic:
     @contextmanager
     def _skippable(self) -> Iterator[None]:
         """For code that may be jumped over, whose windows later code therefore cannot use."""
-        outer, self._known = self._known, dict(self._known)
+        known, used = len(self._known), self._code.temporaries_used
         yield
-        self._known = outer
+        self._rewind(known, used)
+
+    def _rewind(self, known: int, used: int) -> None:
+        while len(self._known) > known:
+            self._known.popitem()
+        self._code.release_temporaries(used)
 
     def _arms(self, choice: Applied) -> Iterator[Value]:
         """Has the caller emit code for each arm of a `?`. Only one runs, as segments have long chains."""
