@@ -9,6 +9,8 @@ CRASH_S = 1  # The contract's allowance after a failure. Packets sent this long 
 RETURN_S = 10  # The contract's allowance for a node to carry traffic again.
 RECALL_S = 15  # Hosts seen this long before a failure may still have been the ones in use.
 
+LOADING_EVENTS = ("reprogramming", "reprogrammed", "restarted")
+
 AT_CRASH = "within 1 s of a failure"
 NO_PATH = "with no path left"
 NO_ENTRANCE = "sent to a failed endpoint"
@@ -30,7 +32,7 @@ class Excuses:
         self.copies = defaultdict(list)
         for note in record.notes["copies"]:
             self.copies[note["name"]].append(note)
-        self._loadings = [e for e in record.notes["event"] if e["what"] in ("reprogramming", "reprogrammed")]
+        self._loadings = [e for e in record.notes["event"] if e["what"] in LOADING_EVENTS]
         self._out_of_service = cache(self._find_out_of_service)
         self._islands, self._reach = cache(self._find_islands), cache(self._find_reach)
 
@@ -38,7 +40,9 @@ class Excuses:
         return [f for f in self.failures if f["at"] - CRASH_S < end and start < f["until"] + RETURN_S]
 
     def ends(self, stream: int, flow: int) -> list[str]:
-        return next(iter(self._record.setup["streams"][stream]["versions"].values()))[flow]["ends"]
+        """Where the flow enters, and then where any version sends it."""
+        versions = self._record.setup["streams"][stream]["versions"].values()
+        return list(dict.fromkeys(end for flows in versions for end in flows[flow]["ends"] if end))
 
     def circumstance(self, at: float, stream: int, flow: int) -> str:
         if not (failures := self.failures_around(at, at)):
@@ -47,7 +51,7 @@ class Excuses:
         ends = self.ends(stream, flow)
         if any(ends[0] in failure["names"] for failure in failures):
             return NO_ENTRANCE
-        if not set.intersection(*(self._reach(stream, end, int(at * 4) / 4) for end in ends if end)):
+        if not set.intersection(*(self._reach(stream, end, int(at * 4) / 4) for end in ends)):
             return NO_PATH
         if any(f["at"] - CRASH_S < at < f["struck"] + CRASH_S for f in failures):
             return AT_CRASH
@@ -74,7 +78,7 @@ class Excuses:
         for event in self._loadings:
             if event["what"] == "reprogramming" and event["at_s"] < at + CRASH_S:
                 loading.update(event["switches"])
-            elif event["what"] == "reprogrammed" and event["at_s"] < at - CRASH_S:
+            elif event["what"] != "reprogramming" and event["at_s"] < at - CRASH_S:
                 loading.difference_update(event["switches"])
         return out | loading
 
