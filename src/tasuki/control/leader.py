@@ -23,6 +23,7 @@ from tasuki.store import Term
 from tasuki.wire.directory import Directory
 
 TICK_S = 0.25
+SLOW_STEP_S = 0.5
 LONGEST_PAUSE_S = 0.5
 SAVE_COUNTS_EVERY_S = 2.0
 SWEEP_EVERY_S = 60.0
@@ -85,7 +86,9 @@ class Leader:
                 began_s = time.monotonic()
                 await asyncio.shield(self._change(step))
                 self.informed.set()
-                await self._let_intent_gather(time.monotonic() - began_s)
+                if (took_s := time.monotonic() - began_s) > SLOW_STEP_S:
+                    log.warning("slow step", took_s=round(took_s, 2))
+                await self._let_intent_gather(took_s)
 
     async def _let_intent_gather(self, step_s: float) -> None:
         """While requests queue up they get as long as the planner took, and then share its next wave."""
