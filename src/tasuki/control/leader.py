@@ -65,7 +65,7 @@ class Leader:
             raise UnavailableError(self.frozen)
         self._waiting += 1
         try:
-            return await asyncio.shield(self._change(decide))
+            return await self._to_the_end(decide)
         finally:
             self._waiting -= 1
             self._news.set()
@@ -84,7 +84,7 @@ class Leader:
             self._news.clear()
             if not await self._is_frozen() and self.has_heard_of_all:
                 began_s = time.monotonic()
-                await asyncio.shield(self._change(step))
+                await self._to_the_end(step)
                 self.informed.set()
                 if (took_s := time.monotonic() - began_s) > SLOW_STEP_S:
                     log.warning("slow step", took_s=round(took_s, 2))
@@ -104,6 +104,12 @@ class Leader:
             f"{ahead} has seen a later state than the store holds. Nothing may change." if ahead else None
         )
         return bool(ahead)
+
+    async def _to_the_end(self, decide: Callable[[Situation], Decision]) -> Decision:
+        """A change cut short between the store and memory would leave the two apart."""
+        change = asyncio.create_task(self._change(decide))
+        change.add_done_callback(lambda done: done.cancelled() or done.exception())  # Its caller may be gone.
+        return await asyncio.shield(change)
 
     async def _change(self, decide: Callable[[Situation], Decision]) -> Decision:
         async with self._lock:

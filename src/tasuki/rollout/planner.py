@@ -10,6 +10,7 @@ from tasuki.rollout.facts.state import Duty, Stage, State, link_ends, link_name
 from tasuki.rollout.steps import accounts, generations, switches
 
 SHUN_S = 5.0
+RENEWALS_IN_A_STEP = 12
 
 
 def step(given: Situation) -> State:
@@ -22,14 +23,31 @@ def step(given: Situation) -> State:
     for deployment in list(situation.state.deployments.values()):
         generations.advance(situation, deployment)
     switches.advance(situation)
-    # Packets may be dropping until a repair is committed, so the slow work waits for a later step.
-    if not generations.repair(situation):
+    # Routing is slow, and neither a commit nor a repair should have to wait for it to be sent.
+    if not generations.repair(situation) and not _has_committed(given.state, situation.state):
         situation = switches.claim(situation)
         switches.advance(situation)
-        for deployment in list(situation.state.deployments.values()):
-            generations.renew(situation, deployment)
+        _renew_some(situation)
     _forget(situation.state)
     return situation.state
+
+
+def _has_committed(before: State, after: State) -> bool:
+    pending = (number for number, g in before.generations.items() if g.stage is Stage.PENDING)
+    return any(
+        number in after.generations and after.generations[number].stage is not Stage.PENDING
+        for number in pending
+    )
+
+
+def _renew_some(situation: Situation) -> None:
+    """Those whose routes are oldest go first. The rest wait a step, so that every step is short."""
+    state = situation.state
+    enough = len(state.generations) + RENEWALS_IN_A_STEP
+    newest = {generation.deployment: number for number, generation in state.generations.items()}
+    for deployment in sorted(state.deployments.values(), key=lambda d: newest.get(d.id, 0)):
+        if len(state.generations) < enough:
+            generations.renew(situation, deployment)
 
 
 def store_is_behind(situation: Situation) -> str | None:

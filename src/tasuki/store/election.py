@@ -25,7 +25,7 @@ class Timing:
 
     heartbeat_s: float = 0.25
     poll_s: float = 0.1
-    silence_s: float = 2.0
+    silence_s: float = 3.5
     """A leader that writes nothing for this long, while the store answers others, is replaced."""
     give_up_s: float = 10.0
     """A leader that cannot reach the store for this long ends its term."""

@@ -19,7 +19,7 @@ from tasuki.fabric import Refusal
 from tasuki.place import Chain, Occupancy, Placement, split_limits
 from tasuki.rollout import Deployment, Release, Situation, State, intent, version_key, wanted_moves
 
-LOOK_EVERY_S = 0.1
+LOOK_EVERY_S = 0.25
 QUIET_S = 10.0
 IMPROVE_SEARCH_S = 12.0
 WORTH_BYTES = 0.04

@@ -7,7 +7,7 @@ tags are freed only when it has closed on every node in reach. See docs/forwardi
 from dataclasses import replace
 
 from tasuki.fabric import Refusal
-from tasuki.forwarding import Phase
+from tasuki.forwarding import Hop, Ingress, Phase
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Stage, version_key
 from tasuki.rollout.steps import accounts
@@ -150,26 +150,42 @@ def _is_away(situation: Situation, name: str) -> bool:
 
 
 def _is_damaged(situation: Situation, current: Generation) -> bool:
-    return _has_failed(situation, current) or not all(map(situation.in_service, current.routing.lasting))
-
-
-def _has_failed(situation: Situation, current: Generation) -> bool:
     for node in current.routing.lasting:
-        progress = situation.progress(node, current) if situation.up(node) else None
+        progress = situation.progress(node, current) if situation.in_service(node) else None
         if progress is None or progress.cut or progress.took_over or progress.incomplete:
             return True
     return False
 
 
 def repair(situation: Situation) -> bool:
-    """Renews the deployments that a failure has hit. Says whether one has only just been given new routes."""
+    """Renews the deployments whose backups have failed too. Says whether one is about to be committed."""
     state, urgent = situation.state, False
     for deployment in list(state.deployments.values()):
-        if (current := state.current(deployment.id)) and _has_failed(situation, current):
+        if (current := state.current(deployment.id)) and _is_dropping(situation, current):
             renew(situation, deployment)
             pending = state.pending(deployment.id)
             urgent |= pending is not None and situation.now_s < pending.created_s + REPAIR_S
     return urgent
+
+
+def _is_dropping(situation: Situation, current: Generation) -> bool:
+    """Follows the packets from every ingress, as the nodes would, to a way whose hops are all dead."""
+    entries = current.routing.entries
+    ahead = [
+        (n, e) for n in _endpoints(situation, current) for e in entries[n] if isinstance(e.action, Ingress)
+    ]
+    seen: set[Hop] = set()
+    while ahead:
+        node, entry = ahead.pop()
+        cut = progress.cut if (progress := situation.progress(node, current)) else ()
+        for way in filter(None, entry.ways.values()):
+            hop = next((h for h in way if h.node not in cut and situation.holds(h.node, current)), None)
+            if hop is None:
+                return True
+            if hop not in seen:
+                seen.add(hop)
+                ahead.append((hop.node, entries[hop.node][hop.entry]))
+    return False
 
 
 def _recall_switches(
