@@ -9,7 +9,7 @@ from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig, NodeReport, Pipeline
 from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
 from tasuki.forwarding.packets import split_records
-from tests.simulator.promises import Promises
+from tests.simulator.promises import Promises, Sighting
 
 FENCE_S = 0.9
 
@@ -115,6 +115,9 @@ class Process:
             counts=content[3],
         )
 
+    def sighting(self) -> Sighting:
+        return Sighting(self.boot, self._sequence)
+
     def leave(self, neighbour: str) -> None:
         if session := self.sessions.pop(neighbour, None):
             session.ended_by.add(self.name)
@@ -137,6 +140,7 @@ class Wiring:
 
     def kill(self, name: str) -> None:
         process = self.processes.pop(name)
+        self.promises.killed_boots.add(process.boot)
         for neighbour in list(process.sessions):
             process.leave(neighbour)
 
@@ -166,6 +170,7 @@ class Wiring:
 
     def _receive(self, process: Process) -> None:
         while process.datagrams:
+            self.promises.entered(process.datagrams[0], process.sighting())
             process.machine.enter(process.datagrams.pop(0))
             process.stirred = True
         for neighbour, session in list(process.sessions.items()):
@@ -176,6 +181,7 @@ class Wiring:
             while queue and not unread_is_lost and self.rng.random() < 0.9:
                 item, process.stirred = queue.popleft(), True
                 if isinstance(item, Batch):
+                    self.promises.arrived(item.records, process.sighting())
                     process.machine.receive_packets(neighbour, item.records)
                 else:
                     process.machine.receive(neighbour, item)

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from tasuki.fabric import Port, Switch, overuse, stage_use
 from tasuki.forwarding import NO_DEPLOYMENT, Binding, NodeRoutes, Pipeline
-from tasuki.forwarding.packets import record
+from tasuki.forwarding.packets import Records, record, split_records
 from tasuki.rollout import NOT_DROPS, Build, State, packet_counts
 
 DURABLE, ONE_VERSION, WITHIN_LIMITS, ALL_OR_NOTHING, NO_DROPS = PROMISES = (
@@ -30,6 +30,14 @@ def expect(holds: object, promise: str, how: str) -> None:
         raise BrokenPromiseError(promise, how)
 
 
+@dataclass(frozen=True)
+class Sighting:
+    """A boot of a node took a packet in, after the report with this sequence number."""
+
+    boot: str
+    sequence: int
+
+
 @dataclass
 class Packet:
     deployment: str
@@ -37,6 +45,8 @@ class Packet:
     oldest_allowed: int
     trail: list[tuple[str, str]] = field(default_factory=list)
     delivered: bool = False
+    at_endpoint: Sighting | None = None
+    at_first_switch: Sighting | None = None
 
 
 class Promises:
@@ -46,6 +56,8 @@ class Promises:
         self.acknowledged: dict[str, int] = {}
         self.live: dict[str, int] = {}
         self.seen: dict[str, list[int]] = defaultdict(list)
+        self.killed_boots: set[str] = set()
+        self._stored_sequences: Counter[str] = Counter()
         self._segments: dict[str, tuple] = {}
 
     def propose(self, build: Build) -> None:
@@ -58,6 +70,14 @@ class Promises:
 
     def _packet(self, frame: bytes) -> Packet:
         return self.packets[int.from_bytes(frame[-4:])]
+
+    def entered(self, datagram: bytes, sighting: Sighting) -> None:
+        self._packet(datagram).at_endpoint = sighting
+
+    def arrived(self, records: Records, sighting: Sighting) -> None:
+        for _, frame in split_records(records):
+            packet = self._packet(frame)
+            packet.at_first_switch = packet.at_first_switch or sighting
 
     def run(self, binding: Binding, cells, frame: bytes) -> tuple[int, bytes, int]:
         packet = self._packet(frame)
@@ -98,6 +118,8 @@ class Promises:
 
     def check_stored(self, state: State, budget_bytes: int) -> None:
         """Called with what a new leader finds, and with each state that one saves."""
+        for tally in state.tallies.values():
+            self._stored_sequences[tally.boot] = tally.sequence
         for name, version in self.acknowledged.items():
             found = state.deployments.get(name)
             expect(found and found.target and found.version >= version, DURABLE, f"{name} {version} is gone")
@@ -115,10 +137,19 @@ class Promises:
             if deployment.live_version:
                 self.live[deployment.id] = deployment.live_version
 
+    def _is_beyond_counting(self, packet: Packet) -> bool:
+        """It was sent to a dead endpoint, died inside one, or both that and its first switch were killed."""
+        if packet.at_endpoint is None:
+            return True
+        last = packet.at_first_switch or packet.at_endpoint
+        unreported = self._stored_sequences[last.boot] <= last.sequence
+        return unreported and {packet.at_endpoint.boot, last.boot} <= self.killed_boots
+
     def check_accounts(self, state: State, *, nodes_failed: bool, endpoints_died: bool) -> None:
         """Called at the end, when nothing is in flight."""
         lost = Counter(packet.deployment for packet in self.packets if not packet.delivered)
-        all_counts, unexplained = packet_counts(state), 0
+        excused = Counter(packet.deployment for packet in self.packets if self._is_beyond_counting(packet))
+        all_counts, unexplained, uncounted = packet_counts(state), 0, Counter()
         strays = all_counts.pop(NO_DEPLOYMENT)
         expect(not strays["unknown_tag"] or nodes_failed, NO_DROPS, f"{strays}")
         for name, counts in all_counts.items():
@@ -130,12 +161,17 @@ class Promises:
             never_entered = sum(packet.deployment == name for packet in self.packets) - counts["entered"]
             expect(endpoints_died or missed <= never_entered, NO_DROPS, f"{name} lost {lost[name]}: {counts}")
             unexplained += never_entered
+            uncounted[name] = max(0, missed - excused[name])
         # An endpoint that was out of reach may come back to find its ports gone, until they are laid again.
         expect(
             endpoints_died or unexplained <= strays["unknown_vni"],
             NO_DROPS,
             f"{unexplained} vanished: {strays}",
         )
+        expect(uncounted.total() <= strays["unknown_vni"], NO_DROPS, f"{+uncounted} uncounted: {strays}")
+        self._check_registers(state, nodes_failed=nodes_failed)
+
+    def _check_registers(self, state: State, *, nodes_failed: bool) -> None:
         for register, values in self.seen.items():
             name = register.split(":")[0]
             excused = name not in state.deployments or (

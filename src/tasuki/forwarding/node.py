@@ -82,7 +82,8 @@ class Progress:
 
     `balance` is the packets that entered the fabric here, less those delivered or dropped here.
     `took_over` names registers that a standby here has used, and `incomplete` those that were used
-    here although their last writes never arrived.
+    here although their last writes never arrived. `admitted` is the packets that went from each endpoint
+    to its switches. Both ends count them, so that the number outlives either.
     """
 
     phase: Phase
@@ -90,6 +91,7 @@ class Progress:
     balance: int = 0
     took_over: frozenset[str] = frozenset()
     incomplete: frozenset[str] = frozenset()
+    admitted: Mapping[str, int] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)

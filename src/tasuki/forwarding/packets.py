@@ -40,7 +40,10 @@ class Runner(Protocol):
 
 
 class Event(enum.IntEnum):
-    """What the loop counts. All but the first two are drops, reported under their name in lower case."""
+    """What the loop counts. All but the first two and the last are drops, reported in lower case.
+
+    A packet that arrives over link n is counted as `ARRIVED + n`, if the caller asks for that.
+    """
 
     ENTERED = 0
     RAN = 1
@@ -52,6 +55,7 @@ class Event(enum.IntEnum):
     UNKNOWN_TAG = 7
     UNKNOWN_VNI = 8
     MALFORMED = 9
+    ARRIVED = 10
 
 
 class Exit(NamedTuple):
@@ -94,7 +98,7 @@ class Loop(Protocol):
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None: ...
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None: ...
-    def process(self, link: int, records: Records, /) -> None: ...
+    def process(self, link: int, records: Records, /, *, count_arrivals: bool = False) -> None: ...
     def enter(self, datagrams: Records, /) -> None: ...
     def take(self) -> list[tuple[int, bytes, bytes]]: ...
     def take_counts(self) -> list[tuple[int, int, int]]: ...
@@ -124,7 +128,7 @@ class PacketLoop:
         self._rules: dict[int, Rule | None] = {}
         self._ingress: dict[int, IngressRule | None] = {}
         self._outlets: dict[int, tuple[bytearray, array[int]]] = {}
-        self._counts: Counter[tuple[int, Event]] = Counter()
+        self._counts: Counter[tuple[int, int]] = Counter()
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None:
         self._rules[tag] = rule
@@ -132,7 +136,7 @@ class PacketLoop:
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:
         self._ingress[vni] = rule
 
-    def process(self, link: int, records: Records, /) -> None:
+    def process(self, link: int, records: Records, /, *, count_arrivals: bool = False) -> None:
         """Takes a batch that came over a link."""
         for tag, packet in split_records(records):
             rule = self._rules.get(tag)
@@ -140,19 +144,10 @@ class PacketLoop:
                 self._counts[NO_TAG, Event.MALFORMED] += 1
             elif rule is None or link not in rule.sources:
                 self._counts[NO_TAG, Event.UNKNOWN_TAG] += 1
-            elif rule.runner is None:
-                self._leave(tag, 0, rule.exits.get(0), packet)
             else:
-                self._counts[tag, Event.RAN] += 1
-                port, packet, carried_bytes = rule.runner.process(rule.in_port, packet)
-                if port is None:
-                    self._counts[tag, Event.PROGRAM] += 1
-                elif port not in rule.exits:
-                    self._counts[tag, Event.NO_SUCH_PORT] += 1
-                elif carried_bytes > self._most_carried_bytes:
-                    self._counts[tag, Event.OVER_BUDGET] += 1
-                else:
-                    self._leave(tag, port, rule.exits[port], packet)
+                if count_arrivals:
+                    self._counts[tag, Event.ARRIVED + link] += 1
+                self._pass(tag, rule, packet)
 
     def enter(self, datagrams: Records, /) -> None:
         """Takes VXLAN datagrams from hosts, one to a record. Only the VNI decides their tag."""
@@ -179,6 +174,21 @@ class PacketLoop:
         """Each tag, event and how often it happened since the last call."""
         counts, self._counts = self._counts, Counter()
         return [(tag, event, count) for (tag, event), count in counts.items()]
+
+    def _pass(self, tag: int, rule: Rule, packet: bytes) -> None:
+        if rule.runner is None:
+            self._leave(tag, 0, rule.exits.get(0), packet)
+            return
+        self._counts[tag, Event.RAN] += 1
+        port, packet, carried_bytes = rule.runner.process(rule.in_port, packet)
+        if port is None:
+            self._counts[tag, Event.PROGRAM] += 1
+        elif port not in rule.exits:
+            self._counts[tag, Event.NO_SUCH_PORT] += 1
+        elif carried_bytes > self._most_carried_bytes:
+            self._counts[tag, Event.OVER_BUDGET] += 1
+        else:
+            self._leave(tag, port, rule.exits[port], packet)
 
     def _leave(self, tag: int, way: int, way_out: Exit | None, packet: bytes) -> None:
         if way_out is None:

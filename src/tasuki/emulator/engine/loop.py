@@ -35,8 +35,8 @@ class NativeLoop:
             bounds, exits = _words(rule.bounds), _exits(rule.exits)
             self._loop.add(_VNI_KEY | vni, rule.tag, bounds, exits, None, 0, rule.too_big, rule.most_bytes)
 
-    def process(self, link: int, records: Records, /) -> None:
-        self._loop.process(link, records)
+    def process(self, link: int, records: Records, /, *, count_arrivals: bool = False) -> None:
+        self._loop.process(link, records, count_arrivals)
 
     def enter(self, datagrams: Records, /) -> None:
         self._loop.enter(datagrams)

@@ -24,7 +24,7 @@ TICK_S = 0.05
 class Node:
     """A switch's or an endpoint's data plane. Use it on its event loop only, and only after `start`.
 
-    `on_change` is called soon after any generation's progress changes in more than its balance, and
+    `on_change` is called soon after any generation's progress changes in more than its counts, and
     `on_traffic` whenever the counts may differ from those last read.
     """
 

@@ -32,7 +32,7 @@ class HangUp:
 
 @dataclass(frozen=True, slots=True)
 class Changed:
-    """Some generation's progress has changed in more than its balance."""
+    """Some generation's progress has changed in more than its counts."""
 
 
 Notice = Delivery | TooBig | HangUp | Changed
@@ -52,7 +52,7 @@ class NodeMachine:
         self._name = name
         self._segments = segments
         self._registers = Registers(new_cells)
-        self._traffic = Traffic(new_loop(fabric.metadata_budget_bytes))
+        self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes))
         self.add_links(fabric)
         self._generations: dict[int, Generation] = {}
         self._committed: dict[str, int] = {}
@@ -63,6 +63,7 @@ class NodeMachine:
 
     def add_links(self, fabric: Fabric) -> None:
         """Takes on the links that this node has gained. Those that it had are not disturbed."""
+        self._endpoints = fabric.endpoints
         for neighbour in fabric.neighbours[self._name]:
             limited = (self._name, neighbour) in fabric.capacity_mbps
             self._traffic.add_link(
@@ -133,7 +134,8 @@ class NodeMachine:
     # From neighbours and hosts
 
     def receive_packets(self, neighbour: str, records: Records) -> None:
-        self._traffic.loop.process(self._traffic.links[neighbour], records)
+        link = self._traffic.links[neighbour]
+        self._traffic.loop.process(link, records, count_arrivals=neighbour in self._endpoints)
         self._traffic.unstamped = self._traffic.uncounted = True
 
     def enter(self, datagrams: Records) -> None:

@@ -75,6 +75,7 @@ class Generation:
         self.cut: set[str] = set()
         self.awake = self.superseded = False
         self.balance = 0
+        self.admitted: Counter[str] = Counter()
         self.took_over: set[str] = set()
         self.incomplete: set[str] = set()
 
@@ -95,6 +96,7 @@ class Generation:
             self.balance,
             frozenset(self.took_over),
             frozenset(self.incomplete),
+            dict(self.admitted),
         )
 
     def live_neighbours(self) -> list[str]:

@@ -51,7 +51,8 @@ class TooBig:
 
 
 class Traffic:
-    def __init__(self, loop: Loop) -> None:
+    def __init__(self, node: str, loop: Loop) -> None:
+        self._node = node
         self.loop = loop
         self.links: dict[str, int] = {}
         self.outboxes: defaultdict[str, Outbox] = defaultdict(Outbox)
@@ -139,7 +140,10 @@ class Traffic:
             elif event == Event.ENTERED:
                 generation = self.vertices[tag].generation
                 generation.balance += count
+                generation.admitted[self._node] += count
                 self.counts[generation.routes.deployment]["entered"] += count
+            elif event >= Event.ARRIVED:
+                self.vertices[tag].generation.admitted[self._neighbours[event - Event.ARRIVED]] += count
             else:
                 self._count_out(tag, Event(event).name.lower(), count)
         return ran
@@ -183,6 +187,8 @@ class Traffic:
             self.counts[NO_DEPLOYMENT][reason] += packets
         else:
             vertex.generation.balance -= packets
+            if isinstance(vertex.entry.action, Ingress):
+                vertex.generation.admitted[self._node] -= packets
             self.counts[vertex.generation.routes.deployment][reason] += packets
 
     def _exit(self, vertex: Vertex, way: int) -> Exit | None:

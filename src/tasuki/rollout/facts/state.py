@@ -157,6 +157,7 @@ class Tally:
     counts: Mapping[str, Mapping[str, int]] = field(default_factory=dict)
     balances: Mapping[int, int] = field(default_factory=dict)
     counters: Mapping[str, Mapping[str, Cells]] = field(default_factory=dict)
+    admitted: Mapping[int, Mapping[str, int]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)

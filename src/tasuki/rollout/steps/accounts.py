@@ -32,9 +32,13 @@ def absorb(state: State, node: str, report: NodeReport) -> None:
     balances.update(
         (number, p.balance) for number, p in report.generations.items() if p.balance or number in balances
     )
+    admitted = {number: counts for number, counts in tally.admitted.items() if number in state.generations}
+    admitted.update((number, p.admitted) for number, p in report.generations.items() if p.admitted)
     counts_now = {name: counts for name, counts in report.counts.items() if _is_kept(state, name)}
     counters = {**tally.counters, **report.idle_counters}
-    state.tallies[node] = Tally(report.boot, report.sequence, report.pipeline, counts_now, balances, counters)
+    state.tallies[node] = Tally(
+        report.boot, report.sequence, report.pipeline, counts_now, balances, counters, admitted
+    )
 
 
 def _is_kept(state: State, deployment: str) -> bool:
@@ -70,8 +74,14 @@ def add_cells(arrays: Iterable[Cells]) -> Cells:
 
 def unaccounted(state: State, closed: Generation) -> int:
     """Packets that entered a generation and were neither delivered nor dropped with a reason."""
-    tallies = (state.tallies.get(node) for node in closed.routing.entries)
-    return sum(tally.balances.get(closed.number, 0) for tally in tallies if tally)
+    balance, sent, received = 0, Counter[str](), Counter[str]()
+    for node in closed.routing.entries.keys() & state.tallies.keys():
+        tally = state.tallies[node]
+        balance += tally.balances.get(closed.number, 0)
+        for endpoint, packets in tally.admitted.get(closed.number, {}).items():
+            (sent if endpoint == node else received)[endpoint] += packets
+    # What switches got from an endpoint beyond its last report is missing from that endpoint's balance.
+    return balance + (received - sent).total()
 
 
 def book_lost_packets(situation: Situation, closed: Generation) -> None:

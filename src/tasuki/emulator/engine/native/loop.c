@@ -3,7 +3,7 @@
 
 enum {
     ENTERED, RAN, PROGRAM, NO_SUCH_PORT, NO_PATH, TOO_BIG, OVER_BUDGET, UNKNOWN_TAG, UNKNOWN_VNI, MALFORMED,
-    EVENT_COUNT,
+    ARRIVED, EVENT_COUNT = ARRIVED,
 };
 enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, BUCKET_COUNT = 256 };
 enum { VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08, ETHERNET_HEADER_BYTES = 14 };
@@ -23,7 +23,7 @@ typedef struct Rule {
     Exit too_big, *exits;
     size_t number_count, exit_count;
     bool counted;
-    u64 counts[EVENT_COUNT];
+    u64 counts[EVENT_COUNT], *arrivals; /* `arrivals` has one for each link in `numbers`. */
 } Rule;
 
 typedef struct {
@@ -46,12 +46,16 @@ static inline Rule **find_rule(Loop *self, i64 key) {
     return place;
 }
 
-static inline bool count(Loop *self, Rule *rule, int event) {
+static inline void mark_counted(Loop *self, Rule *rule) {
     if (!rule->counted) {
         rule->counted = true;
         rule->next_counted = self->counted;
         self->counted = rule;
     }
+}
+
+static inline bool count(Loop *self, Rule *rule, int event) {
+    mark_counted(self, rule);
     rule->counts[event]++;
     return true;
 }
@@ -134,10 +138,15 @@ static inline bool pass(Loop *self, Rule *rule, Frame frame, Gathered *gathered)
     return true;
 }
 
-static inline bool may_send(const Rule *rule, i64 link) {
+static inline bool admit(Loop *self, Rule *rule, i64 link, bool count_arrival) {
     for (size_t i = 0; rule && i < rule->number_count; i++)
-        if (rule->numbers[i] == link)
+        if (rule->numbers[i] == link) {
+            if (count_arrival) {
+                mark_counted(self, rule);
+                rule->arrivals[i]++;
+            }
             return true;
+        }
     return false;
 }
 
@@ -169,7 +178,8 @@ static PyObject *end_batch(Loop *self, Py_buffer *records, Frame rest, bool fine
 static PyObject *loop_process(Loop *self, PyObject *arguments) {
     i64 link;
     Py_buffer records;
-    if (!PyArg_ParseTuple(arguments, "Ly*", &link, &records))
+    int count_arrivals;
+    if (!PyArg_ParseTuple(arguments, "Ly*p", &link, &records, &count_arrivals))
         return NULL;
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
@@ -178,7 +188,8 @@ static PyObject *loop_process(Loop *self, PyObject *arguments) {
     bool fine = true;
     for (u16 tag; fine && next_record(&rest, &tag, &frame);) {
         Rule *rule = *find_rule(self, tag);
-        fine = may_send(rule, link) ? pass(self, rule, frame, &gathered) : count(self, &self->untagged, UNKNOWN_TAG);
+        bool admitted = admit(self, rule, link, count_arrivals);
+        fine = admitted ? pass(self, rule, frame, &gathered) : count(self, &self->untagged, UNKNOWN_TAG);
     }
     return end_batch(self, &records, rest, fine && run(self, &gathered));
 }
@@ -217,6 +228,9 @@ static PyObject *loop_take_counts(Loop *self, PyObject *Py_UNUSED(nothing)) {
         for (int event = 0; event < EVENT_COUNT; event++)
             if (rule->counts[event])
                 add_to(&taken, Py_BuildValue("LiK", rule->tag, event, rule->counts[event]));
+        for (size_t i = 0; i < rule->number_count; rule->arrivals[i++] = 0)
+            if (rule->arrivals[i])
+                add_to(&taken, Py_BuildValue("LLK", rule->tag, ARRIVED + rule->numbers[i], rule->arrivals[i]));
         memset(rule->counts, 0, sizeof rule->counts);
         rule->counted = false;
     }
@@ -252,12 +266,13 @@ static PyObject *loop_add(Loop *self, PyObject *arguments) {
     head.number_count = numbers_bytes / sizeof(i64);
     head.exit_count = exits_bytes / sizeof(Exit);
     head.too_big.tag = head.tag;
-    Rule *rule = PyMem_Malloc(sizeof head + numbers_bytes + exits_bytes);
+    Rule *rule = PyMem_Malloc(sizeof head + exits_bytes + 2 * numbers_bytes);
     if (!rule)
         return PyErr_NoMemory();
     *rule = head;
     rule->exits = memcpy(rule + 1, exits, exits_bytes);
     rule->numbers = memcpy(rule->exits + head.exit_count, numbers, numbers_bytes);
+    rule->arrivals = memset(rule->numbers + head.number_count, 0, numbers_bytes);
     rule->machine = machine == Py_None ? NULL : (Machine *)Py_NewRef(machine);
     Rule **place = find_rule(self, rule->key);
     rule->next = *place;
