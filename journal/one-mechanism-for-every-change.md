@@ -39,6 +39,20 @@ takes 13 to 17 ms (`benchmarks/southbound.py`), against 1,000 ms to reprogram on
 The starting design had each sender count its unacknowledged batches. That misses packets which the dead
 switch had acknowledged and still held, and all those between two neighbours that die together. Instead,
 endpoints count what enters and leaves, every node counts its drops, and when a generation has closed the
-remainder is `switch_failure`. It needs no state per batch, and holds for any number of failures. Its weak
-spot is an endpoint that is killed: up to half a second of its counts dies with it, so that gap is
-reported as an event and not as a number.
+remainder is `switch_failure`. It needs no state per batch, and holds for any number of switch failures.
+
+I took a killed endpoint's lost counts for a harmless gap, and the simulator excused all accounts once one had
+died. That was wrong. The [promise check](../docs/promise-check.md) twice found one packet too few counted
+(772 of at least 773, and 376 of 377), each time after an endpoint was killed. What had entered there since
+its last report was missing from the sum, while the deliveries were in it, and so cancelled real losses. With
+the excuse narrowed to packets that no surviving node could know of, 4 of 2,000 seeds failed (31, 299, 435, 755).
+
+- **The endpoint announces its count ahead of each batch.** Not built: at light load a batch is one packet,
+  so this doubles the messages on every endpoint's link.
+- **One second total for the generation, from all the first switches.** Not built: one killed endpoint and
+  a killed switch in another rack would spoil both totals.
+- **Switches count arrivals by endpoint**, and the books take the larger account of each endpoint. Built. The
+  native loop forwards a 256-byte packet in 21.7 ns with the count and 21.4 ns without (CPU time, best of
+  15, on a shared machine), and only links from endpoints are counted.
+
+An endpoint and one of its own switches, both killed before they report, can still hide losses.

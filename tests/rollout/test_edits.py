@@ -2,6 +2,7 @@
 
 import random
 
+from tasuki.forwarding import Batch
 from tasuki.rollout import Duty, hosts_of, intent, packet_counts, store_is_behind, waiting_for
 from tests.rollout.scenario import Scenario, small_clos
 
@@ -104,6 +105,30 @@ def test_a_killed_host_is_rebuilt_and_its_losses_are_counted():
         counts["entered"] == counts["delivered"] + counts["switch_failure"] == len(cluster.promises.packets)
     )
     assert cluster.leader.state.totals["a"].register_losses
+
+
+def test_a_killed_endpoint_does_not_hide_what_a_switch_lost():
+    cluster = Scenario()
+    cluster.deploy("a", "Xy")
+    port, _ = cluster.build("a", "Xy").chain.service.ports
+    owner = cluster.leader.state.current("a").routing.holders["a:r0"][0]
+    cluster.out_of_reach.add(port.endpoint)
+
+    def send():
+        cluster.wiring.processes[port.endpoint].datagrams.append(cluster.promises.datagram("a", port, 2))
+
+    for _ in range(8):
+        cluster.tick(send)
+    unread = [session.queues[owner] for session in cluster.wiring.processes[owner].sessions.values()]
+    while not any(isinstance(item, Batch) for queue in unread for item in queue):
+        cluster.tick(send)
+    for name in (owner, port.endpoint):
+        cluster.wiring.kill(name)
+        cluster.wiring.start(name)
+    cluster.out_of_reach.clear()
+    cluster.settle()
+    lost = sum(not packet.delivered for packet in cluster.promises.packets)
+    assert packet_counts(cluster.leader.state)["a"]["switch_failure"] == lost > 0
 
 
 def test_a_store_that_has_gone_back_is_noticed():

@@ -84,6 +84,14 @@ def unaccounted(state: State, closed: Generation) -> int:
     return balance + (received - sent).total()
 
 
+def is_final(situation: Situation, endpoint: str, closed: Generation) -> bool:
+    """Whether all is known of what entered at an endpoint. If it has restarted, only its switches can say."""
+    uplinks = (s for s in situation.fabric.endpoints[endpoint].switches if s in closed.routing.entries)
+    return situation.reached(endpoint, closed, Phase.CLOSED) and (
+        situation.holds(endpoint, closed) or all(map(situation.up, uplinks))
+    )
+
+
 def book_lost_packets(situation: Situation, closed: Generation) -> None:
     if closed.lost:
         _add(situation.state, closed.deployment, counts={"switch_failure": closed.lost})

@@ -110,7 +110,7 @@ def _retire(situation: Situation, old: Generation) -> None:
         old = state.generations[old.number] = replace(state.generations[old.number], stage=Stage.CLOSED)
     if (lost := accounts.unaccounted(state, old)) > old.lost:
         old = state.generations[old.number] = replace(old, lost=lost)
-    if all(situation.reached(endpoint, old, Phase.CLOSED) for endpoint in _endpoints(situation, old)):
+    if all(accounts.is_final(situation, endpoint, old) for endpoint in _endpoints(situation, old)):
         accounts.book_lost_packets(situation, old)
         del state.generations[old.number]
 
