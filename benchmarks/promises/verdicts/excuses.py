@@ -2,11 +2,13 @@
 
 from collections import defaultdict
 from functools import cache
+from itertools import pairwise
 
 from ..record import Note, Record
 
 CRASH_S = 1  # The contract's allowance after a failure. Packets sent this long before it are in flight.
 RETURN_S = 10  # The contract's allowance for a node to carry traffic again.
+SILENCE_S = 2  # So long without an answer, and there is no leader.
 RECALL_S = 15  # Hosts seen this long before a failure may still have been the ones in use.
 
 LOADING_EVENTS = ("reprogramming", "reprogrammed", "restarted")
@@ -20,10 +22,25 @@ AFTER_ONE = "over 1 s after one failure, with a path left"
 AFTER_SEVERAL = "over 1 s after several failures, with a path left"
 
 
+def _due_back(returned: float, silences: list[tuple[float, float]]) -> float:
+    """A node that returns carries nothing until it is reconciled, so its time runs only under a leader."""
+    due = returned + RETURN_S
+    for start, end in silences:
+        if returned < end and start < due:
+            due += end - max(start, returned)
+    return due
+
+
 class Excuses:
     def __init__(self, record: Record) -> None:
         self._record, fabric = record, record.setup["fabric"]
-        self.failures = [f for f in record.notes["fault"] if f["role"] in ("switch", "endpoint", "machine")]
+        answers = sorted(reading["ended"] for reading in record.notes["statuses"])
+        silences = [(start, end) for start, end in pairwise(answers) if end - start > SILENCE_S]
+        self.failures = [
+            fault | {"back": _due_back(fault["until"], silences)}
+            for fault in record.notes["fault"]
+            if fault["role"] in ("switch", "endpoint", "machine")
+        ]
         self._uplinks = {endpoint["name"]: endpoint["switches"] for endpoint in fabric["endpoints"]}
         self._neighbours = {switch["name"]: set() for switch in fabric["switches"]}
         for link in fabric["links"]:
@@ -37,7 +54,7 @@ class Excuses:
         self._islands, self._reach = cache(self._find_islands), cache(self._find_reach)
 
     def failures_around(self, start: float, end: float) -> list[Note]:
-        return [f for f in self.failures if f["at"] - CRASH_S < end and start < f["until"] + RETURN_S]
+        return [f for f in self.failures if f["at"] - CRASH_S < end and start < f["back"]]
 
     def ends(self, stream: int, flow: int) -> list[str]:
         """Where the flow enters, and then where any version sends it."""

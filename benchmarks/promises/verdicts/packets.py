@@ -56,7 +56,7 @@ def changes_lose_nothing(seen: Evidence) -> Finding:
     at = seen.record.sent["at"]
     calm = seen.lasting.copy()
     for failure in seen.excuses.failures:
-        calm &= (at < failure["at"] - excuses.CRASH_S) | (at > failure["until"] + excuses.RETURN_S)
+        calm &= (at < failure["at"] - excuses.CRASH_S) | (at > failure["back"])
     return _none_lost(seen, excuses.CALM, int(calm.sum()))
 
 
@@ -82,9 +82,7 @@ def _must_be_counted(seen: Evidence, index: int) -> np.ndarray:
     missing = seen.record.sent[(seen.record.sent["stream"] == index) & (seen.fates.copies == 0)]
     for failure in seen.excuses.failures:
         flows = [f for f in np.unique(missing["flow"]) if seen.excuses.ends(index, f)[0] in failure["names"]]
-        during = (missing["at"] > failure["at"] - excuses.CRASH_S) & (
-            missing["at"] < failure["until"] + excuses.RETURN_S
-        )
+        during = (missing["at"] > failure["at"] - excuses.CRASH_S) & (missing["at"] < failure["back"])
         missing = missing[~(during & np.isin(missing["flow"], flows))]
     return missing["at"]
 

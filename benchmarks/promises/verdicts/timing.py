@@ -93,9 +93,7 @@ def describe_losses(seen: Evidence) -> list[str]:
         lines.append(f"{len(failure['names'])} nodes, {failure['how']} at {seen.record.when(failure['at'])}:")
         for circumstance, lost in seen.losses.items():
             after = times[lost] - failure["at"]
-            after = after[
-                (after > -excuses.CRASH_S) & (after < failure["until"] + excuses.RETURN_S - failure["at"])
-            ]
+            after = after[(after > -excuses.CRASH_S) & (after < failure["back"] - failure["at"])]
             lines += (
                 [f"  {len(after)} lost {circumstance}, the last after {after.max():.2f} s"]
                 if len(after)
