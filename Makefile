@@ -2,11 +2,23 @@ PYTHON ?= python3
 BIN := .venv/bin
 NATIVE := $(shell find src -name '*.[ch]')
 
-.PHONY: install etcd test lint sanitize demo lock
+.PHONY: install prerequisites etcd test lint sanitize demo lock
 
 install: .venv/installed .venv/etcd-sought
 
-.venv/dependencies: requirements.lock
+# Says what to install, before a minute of downloads ends in a compiler's error.
+lacks = { echo "Tasuki needs $(1). On Debian or Ubuntu: apt install $(2)" >&2; exit 1; }
+prerequisites:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' 2>/dev/null || \
+		$(call lacks,Python 3.11 or later (name one with PYTHON=...),python3)
+	@$(PYTHON) -c 'import ensurepip, venv' 2>/dev/null || $(call lacks,Python's venv module,python3-venv)
+	@test -f "$$($(PYTHON) -c 'import sysconfig; print(sysconfig.get_path("include"))')/Python.h" || \
+		$(call lacks,Python's C headers,python3-dev)
+	@echo '#include <stdlib.h>' | $(CC) -x c -fsyntax-only - 2>/dev/null || \
+		$(call lacks,a C compiler,build-essential)
+
+.venv/dependencies: requirements.lock | prerequisites
+	@echo "Installing the dependencies into .venv, which takes about a minute."
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --no-deps --requirement requirements.lock
 	touch $@
