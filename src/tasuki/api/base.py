@@ -27,7 +27,8 @@ class Document(BaseModel):
 class Input(Document):
     """A request. An unknown key or a wrong type is more likely a mistake than a wish."""
 
-    model_config = ConfigDict(extra="forbid", strict=True)
+    # Deferred, a request's schema would be built when the first one comes, with a false warning in the log.
+    model_config = ConfigDict(extra="forbid", strict=True, defer_build=False)
 
 
 class Reason(Document):
