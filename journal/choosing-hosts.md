@@ -34,6 +34,11 @@ So edits buy quiet with hops, which creep up. Nothing moves them back yet, and o
   other: a switch is out while it is loaded, and I had counted only what it holds before and after (3430983). The
   rules now hold for any order of loading, at a price. On six switches with no free block, each shared by two
   segments, 2 of 100 edits were refused. With one segment to a switch, none.
+- *Those refusals are all the price of the rules.* A brute force showed otherwise: of 12 refusals in 200 such
+  edits, 3 had a placement that keeps them. With no free block there is one just where the hosts of the changed
+  segments can be coloured early and late, and choosing a copy at a time can miss the colouring. It is now the last
+  resort (`hosts/turns.py`): 6 refusals in 600 edits, each with an odd ring of hosts. Those could be served by a
+  rollout that loads switches in one given order, which ours does not do, so they are never marked proven.
 
 Failed attempts to pack into a shared switch were the largest cost in a profile at 5,000 switches. After one miss,
 switches as full as that one now wait till last.

@@ -2,7 +2,7 @@
 
 import random
 from dataclasses import replace
-from itertools import combinations
+from itertools import combinations, product
 
 import pytest
 
@@ -39,6 +39,12 @@ def play(old, new, rng):
                 waiting.remove((name, copy))
 
 
+def can_take_any_order(placement, changed):
+    """With no free block, just one host of each changed segment must be loaded before the flip."""
+    pairs = [{copy.switch for copy in placement.copies[i]} for i in changed]
+    return any(all(len(pair & set(early)) == 1 for pair in pairs) for early in product(*pairs))
+
+
 @pytest.mark.parametrize(("switches", "per_switch"), [(4, 1), (6, 1), (4, 2), (6, 2), (4, 3)])
 def test_edits_on_a_fabric_with_no_free_block_are_placed_and_never_deadlock(switches, per_switch):
     fabric, rng = mesh(switches), random.Random(0)
@@ -54,12 +60,14 @@ def test_edits_on_a_fabric_with_no_free_block_are_placed_and_never_deadlock(swit
         chain = replace(chain, segments=tuple(edited))
         placement = place(Network(fabric), chain, Occupancy(), previous=old, serving=old)
         if isinstance(placement, Refusal):
+            assert not can_take_any_order(old[1], changed), f"edit {edit} has a placement"
+            assert not any(reason.proven for reason in placement.reasons)
             refused += 1
             continue
         assert gate(fabric, chain, placement, Occupancy(), serving=old) == ()
         play(old, (chain, placement), rng)
         old = chain, placement
-    # Where switches are shared, a few edits need one particular order of loading, and are refused.
+    # Where switches are shared, the hosts may form an odd ring, which needs one particular order of loading.
     assert refused <= (0 if per_switch == 1 else 5)
 
 

@@ -9,7 +9,16 @@ import numpy as np
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import blockers
 from tasuki.place.gate import routing_faults, transition_faults
-from tasuki.place.hosts import Chooser, Room, Shortage, Site, Tactics, fewest_hops, switch_prices
+from tasuki.place.hosts import (
+    Chooser,
+    Room,
+    Shortage,
+    Site,
+    Tactics,
+    fewest_hops,
+    succeed_in_turns,
+    switch_prices,
+)
 from tasuki.place.model import Chain, Copy, Occupancy, Outage, Placed, Placement, Routing
 from tasuki.place.network import FAR, Network, Vector, View
 from tasuki.place.routes import Traffic, lay_home
@@ -53,7 +62,7 @@ def place(
             if isinstance(found := search.run(view, keep=keep), Placement):
                 return found
             refusals.append(found)
-    return refusals[-1]
+    return search.last_resort() or refusals[-1]
 
 
 def _views(network: Network, chain: Chain, avoid: frozenset[str]) -> Iterator[View]:
@@ -106,6 +115,14 @@ class _Search:
         if placements:
             return min(placements, key=lambda placement: len(placement.warnings))
         return Refusal(blockers.merged(failures))
+
+    def last_resort(self) -> Placement | None:
+        room = Room(self._site)
+        if copies := succeed_in_turns(self._site, room, self._chain, self._kept(room, keep=True)):
+            for view in _views(self._network, self._chain, self._site.avoid):
+                if placement := self._route(view, copies)[0]:
+                    return placement
+        return None
 
     def _route(self, view: View, copies: _Copies) -> tuple[Placement | None, Sequence[Reason]]:
         """A placement and its warnings, or none and the reasons."""

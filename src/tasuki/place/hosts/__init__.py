@@ -3,5 +3,16 @@
 from tasuki.place.hosts.choice import Chooser, Shortage, Tactics, fewest_hops
 from tasuki.place.hosts.prices import switch_prices
 from tasuki.place.hosts.room import Room, Site, totals
+from tasuki.place.hosts.turns import succeed_in_turns
 
-__all__ = ["Chooser", "Room", "Shortage", "Site", "Tactics", "fewest_hops", "switch_prices", "totals"]
+__all__ = [
+    "Chooser",
+    "Room",
+    "Shortage",
+    "Site",
+    "Tactics",
+    "fewest_hops",
+    "succeed_in_turns",
+    "switch_prices",
+    "totals",
+]
