@@ -8,6 +8,7 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 import yaml
 
+from tasuki.addresses import host_and_port
 from tasuki.errors import InputError
 from tasuki.fabric.service import Demand, Port, Service
 from tasuki.fabric.topology import Endpoint, Fabric, Link, Switch, SwitchModel
@@ -153,8 +154,8 @@ def load_service(document: Mapping[str, Any], fabric: Fabric) -> Service:
     _reject_repeats((port.vni for port in read.ports), "deployment.ports: VNI")
     for index, port in enumerate(read.ports):
         _require_known(port.endpoint, fabric.endpoints, f"deployment.ports[{index}]: there is no endpoint")
-        if port.deliver_to is not None and not _is_address(port.deliver_to):
-            raise InputError(f"deployment.ports[{index}].deliver_to: {port.deliver_to!r} is not HOST:PORT.")
+        if port.deliver_to is not None:
+            host_and_port(port.deliver_to, f"deployment.ports[{index}].deliver_to:")
     numbers = {port.port for port in read.ports}
     for index, demand in enumerate(read.demand):
         for number in {demand.from_port, demand.to_port} - numbers:
@@ -209,8 +210,3 @@ def _reject_repeats(values: Iterable[Hashable], what: str) -> None:
     for value, count in Counter(values).items():
         if count > 1:
             raise InputError(f"{what} {value!r} is given {count} times.")
-
-
-def _is_address(text: str) -> bool:
-    host, _, port = text.rpartition(":")
-    return bool(host) and port.isascii() and port.isdigit() and len(port) <= 5 and 0 < int(port) < 1 << 16

@@ -10,7 +10,8 @@ from grpclib.encoding.proto import ProtoCodec
 from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
 from h2.exceptions import H2Error
 
-from tasuki.errors import InputError, UnavailableError
+from tasuki.addresses import host_and_port
+from tasuki.errors import UnavailableError
 from tasuki.store.interface import TlsFiles
 
 messages: Any = rpc_pb2
@@ -20,12 +21,10 @@ class EtcdConnection:
     """Connects when first used, and afresh after a failure, since a dead peer may never say goodbye."""
 
     def __init__(self, address: str, tls: TlsFiles | None) -> None:
-        host, _, port = address.rpartition(":")
-        if not host or not port.isdecimal():
-            raise InputError(f"The etcd member {address!r} is not HOST:PORT.")
+        host, port = host_and_port(address, "The etcd member")
         self._address = address
         # Without an explicit codec, grpclib loads a status.proto that clashes with P4Runtime's.
-        self._channel = Channel(host, int(port), ssl=_context(tls) if tls else None, codec=ProtoCodec())
+        self._channel = Channel(host, port, ssl=_context(tls) if tls else None, codec=ProtoCodec())
 
     async def call(self, method: str, request: Any, *, timeout_s: float) -> Any:
         """`method` is as in `KV/Range`."""

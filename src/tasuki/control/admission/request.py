@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from tasuki.addresses import host_and_port
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric, Service, load_service
 from tasuki.store import digest
@@ -54,7 +55,7 @@ def check_deliveries(service: Service, allowed_networks: Sequence[str]) -> None:
         if port.deliver_to is None:
             continue
         try:
-            address = ipaddress.ip_address(port.deliver_to.rpartition(":")[0].strip("[]"))
+            address = ipaddress.ip_address(host_and_port(port.deliver_to)[0])
         except ValueError:
             address = None
         if address is None or not any(address in network for network in networks):

@@ -10,6 +10,7 @@ from multiprocessing.connection import Connection
 from operator import methodcaller
 from typing import Any, Self
 
+from tasuki.addresses import host_and_port
 from tasuki.emulator.traffic.flows import make_flows
 from tasuki.emulator.traffic.tally import Report
 from tasuki.emulator.traffic.tenants import Tenant, Vectors, Version
@@ -120,17 +121,12 @@ def processes_for(pps: float) -> int:
     return max(1, min(math.ceil(pps / _PPS_PER_PROCESS), len(os.sched_getaffinity(0))))
 
 
-def host_and_port(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    return host.strip("[]"), int(port)
-
-
 def with_sinks(
     versions: Sequence[Version], vxlan: Mapping[str, str], take_port: Callable[[], int]
 ) -> list[Version]:
     """Has each port deliver to its own endpoint's machine, at a UDP port taken for its deployment."""
     sinks = {name: take_port() for name in sorted({version.name for version in versions})}
-    hosts = {endpoint: address.rpartition(":")[0] for endpoint, address in vxlan.items()}
+    hosts = {endpoint: host_and_port(address)[0] for endpoint, address in vxlan.items()}
     return [
         version.delivered_to(
             {p.port: f"{hosts[p.endpoint]}:{sinks[version.name]}" for p in version.service.ports}
