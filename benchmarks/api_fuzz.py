@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from tests.api.fuzzing import Fuzzer
-from tests.api.rig import running_rig
+from tests.support.cluster import running_rig
 
 
 def _fuzz(count: int, seed: int) -> tuple[Counter[int | str], list[str]]:

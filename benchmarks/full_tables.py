@@ -10,7 +10,7 @@ from random import Random
 
 from tasuki.emulator.engine import NativeLoop, Segment, indexes
 from tasuki.forwarding.packets import Exit, Rule, record
-from tests.support.full_tables import KINDS, full_table
+from tests.support.programs.full_tables import KINDS, full_table
 
 NEVER = 1 << 40
 FORCED = {

@@ -33,7 +33,8 @@ from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.fabric import TAG_BYTES, Endpoint, Fabric, Link, Switch
 from tasuki.workload import RMT
-from tests.support import hosts, samples
+from tests.support import hosts
+from tests.support.programs import samples
 
 ADDED_BYTES = (TAG_BYTES, 6, 48, 76 + TAG_BYTES, 130 + TAG_BYTES)
 """The tag alone, our worst on kestrel, the budget, and the median and worst of a Hermes-style split."""

@@ -17,7 +17,7 @@ from pathlib import Path
 
 from tasuki import p4
 from tasuki.errors import InputError
-from tests.support.drawing import draw
+from tests.support.programs.drawing import draw
 from tests.support.simple_switch import SwitchExitedError, interpret, run_document, with_const_entries
 
 

@@ -16,9 +16,9 @@ from pathlib import Path
 
 from tasuki import p4
 from tasuki.errors import InputError
-from tests.support.drawing import draw
-from tests.support.mutation import fuzz
-from tests.support.samples import everything
+from tests.support.programs.drawing import draw
+from tests.support.programs.mutation import fuzz
+from tests.support.programs.samples import everything
 
 _BATCH = 200
 

@@ -23,7 +23,7 @@ from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.split import ALL_PASSES
 from tests.support.chains import differences, on_simple_switch, split_at_random
-from tests.support.drawing import draw
+from tests.support.programs.drawing import draw
 from tests.support.simple_switch import SwitchExitedError, interpret, run_program
 
 

@@ -35,7 +35,7 @@ from tasuki.forwarding.packets import record
 from tasuki.logs import configure_logging
 from tasuki.split import Limits, Split, segment_entries, split
 from tasuki.workload import RMT
-from tests.node.rig import directory_of
+from tests.emulator.node.rig import directory_of
 from tests.support import simple_switch
 from tests.support.graphs import VNI, Graph, square
 

@@ -5,7 +5,7 @@ interpreter. The interpreter passed all 1,927 recorded vectors of the real progr
 run, and was still wrong. Recorded vectors are not enough.
 
 **Getting deep.** Random bytes stop at the parser's first select, and random entries never hit. So
-`tests/support/drawing.py` steers each packet through the parser, and learns entries from the keys that
+`tests/support/programs/drawing.py` steers each packet through the parser, and learns entries from the keys that
 packets present. Tables reached (and hit) by 48 packets:
 
 | program | tables | random bytes, no entries | drawn |

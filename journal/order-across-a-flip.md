@@ -17,7 +17,7 @@ Machines joined in memory, 500 random interleavings of one flip under traffic:
 | a `Run` waits for older `Run`s of its registers: runs with counts out of order | 345 | 0 |
 | a `Deliver` waits for older ones of its port: runs with a flow reordered | 294 | 0 |
 
-Random interleavings are far harsher than sockets. Between Linux hosts (`tests/node/linux_hosts.py`), TCP at
+Random interleavings are far harsher than sockets. Between Linux hosts (`tests/emulator/node/linux_hosts.py`), TCP at
 40 Mbit/s through six flips had no retransmission and nothing out of order in five runs with the hold on
 deliveries, and in three without it too. There the paths differ by two hops, in one process.
 

@@ -32,4 +32,4 @@ against their tenant, and that all the others appear in that count.
 ## What it does not cover
 
 Sockets, clocks, P4Runtime, the election and the store are stand-ins here. They are tested with real
-processes in `tests/southbound`, `tests/store` and `tests/cluster`, and from outside.
+processes in `tests/control/domain`, `tests/store` and `tests/cluster`, and from outside.

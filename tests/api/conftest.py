@@ -1,6 +1,6 @@
 import pytest
 
-from tests.api.rig import running_rig
+from tests.support.cluster import running_rig
 
 
 @pytest.fixture(scope="package")

@@ -13,9 +13,9 @@ from random import Random
 from urllib.parse import quote, urlsplit
 
 from tasuki import api
-from tests.api.rig import RACKS, Rig, body, deployment
-from tests.support import samples
-from tests.support.mutation import Mutator
+from tests.support.cluster import RACKS, Rig, body, deployment
+from tests.support.programs import samples
+from tests.support.programs.mutation import Mutator
 
 ANSWER_TIMEOUT_S = 120
 REQUESTS_BETWEEN_CHECKS = 100

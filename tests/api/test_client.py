@@ -11,7 +11,7 @@ import pytest
 
 from tasuki.client import Client
 from tasuki.errors import ForbiddenError, NotFoundError, UnavailableError
-from tests.api.rig import body, running_rig
+from tests.support.cluster import body, running_rig
 
 
 @contextmanager

@@ -16,8 +16,9 @@ from tasuki.cli import remote
 from tasuki.cli.display import plain
 from tasuki.cli.root import app
 from tasuki.errors import ConflictError
-from tests.api.rig import FABRIC, RACKS, deployment, eventually
-from tests.support import samples
+from tests.support.cluster import FABRIC, RACKS, deployment
+from tests.support.programs import samples
+from tests.support.waiting import eventually
 
 
 @pytest.fixture

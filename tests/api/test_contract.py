@@ -4,8 +4,9 @@ import httpx
 import pytest
 
 from tasuki.control.http.access import LARGEST_BODY_BYTES
-from tests.api.rig import FABRIC, RACKS, body, eventually
-from tests.support import samples
+from tests.support.cluster import FABRIC, RACKS, body
+from tests.support.programs import samples
+from tests.support.waiting import eventually
 
 
 def assert_problem(response, status):

@@ -9,8 +9,9 @@ import pytest
 
 from tasuki import api
 from tasuki.client import frames, pcap
-from tests.api.rig import DEPTH, FABRIC, RACKS, body, eventually
-from tests.support import samples
+from tests.support.cluster import DEPTH, FABRIC, RACKS, body
+from tests.support.programs import samples
+from tests.support.waiting import eventually
 
 FRAME = samples.frame(a=1, rest=bytes(45))
 

@@ -10,8 +10,9 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from tasuki import api
-from tests.api.rig import body, eventually
-from tests.support import samples
+from tests.support.cluster import body
+from tests.support.programs import samples
+from tests.support.waiting import eventually
 
 MONITORING = Path(__file__).parents[2] / "examples" / "monitoring"
 

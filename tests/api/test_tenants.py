@@ -8,8 +8,9 @@ import pytest
 
 from tasuki.control.http.desk import MOST_REQUESTS_AT_ONCE
 from tasuki.errors import ConflictError
-from tests.api.rig import RACKS, body, eventually
-from tests.support import samples
+from tests.support.cluster import RACKS, body
+from tests.support.programs import samples
+from tests.support.waiting import eventually
 
 TENANTS_MAY = re.compile(
     r"/v1/(deployments|endpoints|events|rollouts|drops|refusals|caller)|/metrics|/healthz|/readyz"

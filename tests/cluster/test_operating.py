@@ -17,7 +17,7 @@ from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
 from tasuki.errors import TasukiError, UnavailableError
 from tasuki.workload import clos
 from tests.cluster.test_up import tasuki
-from tests.southbound.rig import program
+from tests.control.domain.rig import program
 
 ONE_POD, TWO_PODS = (clos(pods=pods, racks=1, planes=1, spines=1) for pods in (1, 2))
 MARK = 0xABCDEF

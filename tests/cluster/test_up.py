@@ -4,7 +4,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
@@ -12,6 +11,7 @@ import pytest
 from tasuki.cluster import Role, RunningCluster, running_cluster
 from tasuki.fabric import dump_fabric
 from tasuki.workload import clos
+from tests.support.waiting import eventually
 
 FABRIC = clos(pods=1, racks=1, planes=1, spines=1)
 SWITCH = next(iter(FABRIC.switches))
@@ -22,11 +22,6 @@ pytestmark = pytest.mark.timeout(180)
 
 def tasuki(*arguments):
     return subprocess.run([*TASUKI, *map(str, arguments)], capture_output=True, text=True)
-
-
-def wait_until(condition):
-    while not condition():
-        time.sleep(0.02)
 
 
 def is_alive(pid):
@@ -48,7 +43,7 @@ def test_a_dead_process_is_restarted_and_a_stopped_one_is_not(tmp_path):
         assert {process.role for process in before.values()} == set(Role) - {Role.STORE}
         cluster.stop("controller-0")
         cluster.signal(signal.SIGKILL, SWITCH)
-        wait_until(lambda: cluster.processes()[SWITCH].pid != before[SWITCH].pid)
+        eventually(lambda: cluster.processes()[SWITCH].pid != before[SWITCH].pid)
         assert [name for name, process in cluster.processes().items() if not process.running] == [
             "controller-0"
         ]
@@ -74,13 +69,13 @@ def test_nothing_outlives_the_supervisor_even_if_paused(tmp_path, number):
     (tmp_path / "fabric.json").write_bytes(dump_fabric(FABRIC))
     with subprocess.Popen([*TASUKI, "up", tmp_path / "fabric.json", "--state", tmp_path]) as supervisor:
         try:
-            wait_until(lambda: (tmp_path / "cluster.json").exists() or supervisor.poll() is not None)
+            eventually(lambda: (tmp_path / "cluster.json").exists() or supervisor.poll() is not None)
             pids = descendants(supervisor.pid)
             RunningCluster(tmp_path).signal(signal.SIGSTOP, SWITCH, "orchestrator-0")
         finally:
             os.kill(supervisor.pid, number)
     assert supervisor.returncode == (0 if number == signal.SIGINT else -number)
-    wait_until(lambda: not any(map(is_alive, pids)))
+    eventually(lambda: not any(map(is_alive, pids)))
 
 
 def test_where_endpoints_listen_is_kept_when_a_folder_resumes(tmp_path):

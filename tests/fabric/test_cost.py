@@ -5,7 +5,7 @@ import pytest
 from tasuki import p4
 from tasuki.fabric import ArrayNeed, array_need, needs_of, table_blocks
 from tasuki.p4 import Assign, Const, Field
-from tests.support.samples import program, step
+from tests.support.programs.samples import program, step
 
 A, B, OUT, KIND = (Field("h", name) for name in ("a", "b", "out", "kind"))
 

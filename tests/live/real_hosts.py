@@ -16,8 +16,8 @@ from tasuki import api
 from tasuki.client import Client
 from tasuki.client.files import read_deployment
 from tasuki.cluster import running_cluster
-from tests.api.rig import eventually
 from tests.support import hosts
+from tests.support.waiting import eventually
 
 EXAMPLES = hosts.ROOT / "examples"
 # The balancer's entries expect the MAC addresses of hosts 1 to 3.

@@ -18,8 +18,9 @@ from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.fabric import Endpoint, Fabric, Link, Switch
 from tasuki.workload import RMT
-from tests.api.rig import Rig, deployment, eventually
 from tests.api.test_inspection import FRAME
+from tests.support.cluster import Rig, deployment
+from tests.support.waiting import eventually
 
 MBPS = 1.0
 PACKET_BYTES = 1000

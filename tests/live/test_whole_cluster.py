@@ -13,8 +13,9 @@ from tasuki.client import Client
 from tasuki.cluster import Role, running_cluster
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import TAG_BYTES
-from tests.api.rig import FABRIC, Rig, body, eventually
 from tests.api.test_inspection import FRAME, captured, settle, trace
+from tests.support.cluster import FABRIC, Rig, body
+from tests.support.waiting import eventually
 
 
 @pytest.fixture(scope="module")

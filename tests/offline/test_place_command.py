@@ -9,7 +9,7 @@ import pytest
 from tasuki import p4
 from tasuki.fabric import dump_fabric
 from tasuki.workload import RMT, clos
-from tests.support import samples
+from tests.support.programs import samples
 
 SHORT = replace(RMT, name="short", stages=4)
 FABRIC = clos(pods=3, model=SHORT)

@@ -1,7 +1,7 @@
 from tasuki import p4
 from tasuki.p4 import Assign, Const, Field, op, valid
-from tests.support import samples
-from tests.support.samples import SCRATCH, A, B, step
+from tests.support.programs import samples
+from tests.support.programs.samples import SCRATCH, A, B, step
 
 PROGRAM = samples.everything()
 

@@ -9,8 +9,8 @@ import pytest
 
 from tasuki import p4
 from tasuki.p4 import Const
-from tests.support import samples
-from tests.support.drawing import draw
+from tests.support.programs import samples
+from tests.support.programs.drawing import draw
 from tests.support.simple_switch import interpret, needs_simple_switch, run_program
 
 CORPUS = os.environ.get("TASUKI_CORPUS")

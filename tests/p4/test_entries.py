@@ -6,8 +6,8 @@ import pytest
 from tasuki import p4
 from tasuki.errors import InputError
 from tasuki.p4 import Masked, Range
-from tests.support import samples
-from tests.support.drawing import draw_entries, draw_packets
+from tests.support.programs import samples
+from tests.support.programs.drawing import draw_entries, draw_packets
 
 PROGRAM = samples.everything()
 

@@ -5,8 +5,21 @@ import pytest
 
 from tasuki import p4
 from tasuki.p4 import Assign, Const, Field, Masked, Param, op
-from tests.support import samples
-from tests.support.samples import H_BYTES, LABELS, OUT, SAT, SCRATCH, A, B, S, frame, out_of, running, step
+from tests.support.programs import samples
+from tests.support.programs.samples import (
+    H_BYTES,
+    LABELS,
+    OUT,
+    SAT,
+    SCRATCH,
+    A,
+    B,
+    S,
+    frame,
+    out_of,
+    running,
+    step,
+)
 
 
 def process(program, packet=None, entries=None, **options):

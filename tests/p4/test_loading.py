@@ -6,10 +6,10 @@ import pytest
 from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4 import Assign, Const, Field, op, valid
-from tests.support import samples
-from tests.support.drawing import draw
-from tests.support.mutation import fuzz
-from tests.support.samples import OUT, SCRATCH, A, B, frame, out_of, running
+from tests.support.programs import samples
+from tests.support.programs.drawing import draw
+from tests.support.programs.mutation import fuzz
+from tests.support.programs.samples import OUT, SCRATCH, A, B, frame, out_of, running
 
 
 def typed(kind, value):

@@ -21,10 +21,10 @@ from tasuki.split.emit import segment_program
 from tasuki.split.search.graph import Graph
 from tasuki.workload import RMT
 from tests.support.chains import differences, on_simple_switch, random_cuts, split_at_random
-from tests.support.drawing import draw
-from tests.support.ordinary_programs import ordinary_program
+from tests.support.programs.drawing import draw
+from tests.support.programs.ordinary import ordinary_program
+from tests.support.programs.strange import strange_tenant_program
 from tests.support.simple_switch import interpret, needs_simple_switch
-from tests.support.strange_programs import strange_tenant_program
 
 CORPUS = os.environ.get("TASUKI_CORPUS")
 

@@ -10,9 +10,9 @@ from tasuki.split import ALL_PASSES, Split
 from tasuki.split.carry import abstract, parts_of
 from tasuki.split.dataflow import lower
 from tasuki.split.splitter import compile_segments
-from tests.support import samples
 from tests.support.chains import differences
-from tests.support.drawing import draw
+from tests.support.programs import samples
+from tests.support.programs.drawing import draw
 
 X, Y, FLAG = Field("m", "x"), Field("m", "y"), Field("m", "flag")
 KIND, ADDRESS, MARK = Field("outer", "kind"), Field("outer", "address"), Field("inner", "mark")

@@ -16,10 +16,10 @@ from tasuki.fabric import Refusal, pack
 from tasuki.p4 import Assign, Const, Field, Param, op
 from tasuki.split import Limits, Split, dependency_graph, segment_entries, split
 from tasuki.workload import RMT
-from tests.support import samples
 from tests.support.chains import differences
-from tests.support.drawing import draw
-from tests.support.ordinary_programs import ordinary_program
+from tests.support.programs import samples
+from tests.support.programs.drawing import draw
+from tests.support.programs.ordinary import ordinary_program
 
 TINY = replace(RMT, stages=3, tables_per_stage=2)
 STEPS = 12
@@ -98,7 +98,7 @@ def test_segments_do_not_depend_on_the_process_that_made_them():
         "import hashlib, random\n"
         "from tasuki.split import ALL_PASSES\n"
         "from tests.support.chains import split_at_random\n"
-        "from tests.support.ordinary_programs import ordinary_program\n"
+        "from tests.support.programs.ordinary import ordinary_program\n"
         "for random in map(random.Random, range(12)):\n"
         "    split = split_at_random(ordinary_program(random), random, ALL_PASSES)\n"
         "    print(hashlib.sha256(b''.join(s.program for s in split.segments)).hexdigest())"

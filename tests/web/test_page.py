@@ -9,8 +9,9 @@ from playwright.sync_api import expect
 from tasuki import api
 from tasuki.fabric import dump_fabric
 from tasuki.workload import clos
-from tests.api.rig import DEPTH, FABRIC, RACKS, body, eventually
-from tests.support import samples
+from tests.support.cluster import DEPTH, FABRIC, RACKS, body
+from tests.support.programs import samples
+from tests.support.waiting import eventually
 
 NODES = len(FABRIC.switches) + len(FABRIC.endpoints)
 SPINE = "plane0-spine0"

@@ -4,7 +4,7 @@ import httpx
 import pytest
 
 from tasuki import api, web
-from tests.api.rig import FABRIC, body
+from tests.support.cluster import FABRIC, body
 
 
 def test_every_file_comes_with_the_policy_and_needs_no_token(rig):

@@ -14,9 +14,9 @@ from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.forwarding.packets import Exit, PacketLoop, Rule, record
 from tasuki.split import Limits, Split, segment_entries, split
 from tasuki.workload import RMT
-from tests.support import samples
-from tests.support.drawing import draw, draw_entries
-from tests.support.strange_programs import strange_program
+from tests.support.programs import samples
+from tests.support.programs.drawing import draw, draw_entries
+from tests.support.programs.strange import strange_program
 
 EFFORT = int(os.environ.get("TASUKI_FUZZ", "1"))
 CORPUS = os.environ.get("TASUKI_CORPUS")

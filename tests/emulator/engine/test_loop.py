@@ -18,7 +18,7 @@ from tasuki.emulator.engine import (
 )
 from tasuki.forwarding.packets import Exit, IngressRule, PacketLoop, Rule, record, split_records
 from tasuki.p4 import Entries
-from tests.support.strange_programs import strange_program
+from tests.support.programs.strange import strange_program
 
 TAGS = (0, 1, 2, 257, 513, 0xFFFF)
 VNIS = (1, 257, 0xFFFFFF)

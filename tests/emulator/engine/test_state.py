@@ -8,8 +8,8 @@ import pytest
 from tasuki import p4
 from tasuki.emulator.engine import Cells, Segment
 from tasuki.errors import InputError
-from tests.support import samples
-from tests.support.full_tables import KINDS, full_table
+from tests.support.programs import samples
+from tests.support.programs.full_tables import KINDS, full_table
 
 WIDE_BITS = 70
 

@@ -36,6 +36,7 @@ from tasuki.forwarding import (
 )
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.workload import RMT
+from tests.support.waiting import until
 
 MODEL = replace(RMT, route_entries=8, reprogram_ms=400)
 NODES = ("left", "s0", "s1", "right")
@@ -49,7 +50,6 @@ FABRIC = Fabric(
     {"left": Endpoint("left", ("s0",)), "right": Endpoint("right", ("s1",))},
 )
 SEEN = Register("seen-1", "seen", 128, 4)
-PATIENCE_S = 60
 
 BLOBS: dict[str, bytes] = {}
 
@@ -122,12 +122,6 @@ def line_routes(generation: int, bank_digest: str, deliver_to: str | None = None
         )
         for node, entry in entries.items()
     }
-
-
-async def until(condition):
-    async with asyncio.timeout(PATIENCE_S):
-        while not condition():  # noqa: ASYNC110
-            await asyncio.sleep(0.005)
 
 
 def directory_of(nodes, controllers, tls=None) -> Directory:

@@ -10,10 +10,11 @@ from scapy.layers.l2 import Dot1Q, Ether
 
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.forwarding import NO_DEPLOYMENT
-from tests.node.rig import Packet, until
+from tests.emulator.node.rig import Packet
 from tests.support.graphs import TENANT_MTU_BYTES, VNI, stateless
 from tests.support.hosts import needs_linux_hosts, run_isolated
 from tests.support.network import datagram
+from tests.support.waiting import until
 
 ETHERNET = Ether(src="02:00:00:00:00:01", dst="02:00:00:00:00:02")
 
@@ -80,7 +81,7 @@ async def test_what_the_kernel_drops_is_counted(start_rig):
 
 @needs_linux_hosts
 def test_linux_finds_the_path_mtu_and_tcp_runs_through_flips():
-    seen = run_isolated("tests.node.linux_hosts")
+    seen = run_isolated("tests.emulator.node.linux_hosts")
     assert seen["received"] == seen["sent"]
     assert f"mtu {TENANT_MTU_BYTES - 14}" in seen["route"]
     assert seen["counts"].keys() == {"entered", "delivered", "too_big"}

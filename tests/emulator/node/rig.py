@@ -15,17 +15,12 @@ from tasuki.forwarding import Phase
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tests.support.graphs import COUNT, VNI
 from tests.support.network import datagram
+from tests.support.waiting import until
 
 # Far longer than a busy test machine stalls. Tests of fencing choose their own.
 PATIENT_FENCE_S = 20
 
 _PACKET = struct.Struct("!IIII")
-
-
-async def until(condition):
-    async with asyncio.timeout(60):
-        while not condition():  # noqa: ASYNC110
-            await asyncio.sleep(0.005)
 
 
 def directory_of(fabric, *, one_machine):

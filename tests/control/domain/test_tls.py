@@ -8,7 +8,8 @@ from tasuki.wire.channel import dial
 from tasuki.wire.directory import Tls
 from tasuki.wire.p4runtime.client import NodeClient
 from tasuki.wire.p4runtime.service import ElectionId
-from tests.southbound.rig import Rig, bank, until
+from tests.control.domain.rig import Rig, bank
+from tests.support.waiting import until
 
 
 def certified(folder, authority):

@@ -7,7 +7,8 @@ import random
 import pytest
 
 from tasuki.forwarding import Pipeline
-from tests.southbound.rig import CONTROLLERS, NODES, Leader, bank, line_routes, segment, until
+from tests.control.domain.rig import CONTROLLERS, NODES, Leader, bank, line_routes, segment
+from tests.support.waiting import until
 
 FAULTS = pytest.mark.parametrize(("fail", "recover"), [("kill", "start"), ("pause", "resume")])
 

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.southbound.rig import Hosts, Leader, Rig
+from tests.control.domain.rig import Hosts, Leader, Rig
 
 
 @pytest.fixture

@@ -2,8 +2,7 @@
 
 import json
 import socket
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -15,7 +14,7 @@ from tasuki.client import Client
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.p4 import Assign, Const, Field, Param, op
 from tasuki.workload import RMT, clos
-from tests.support import samples
+from tests.support.programs import samples
 
 FABRIC = clos(pods=1, racks=3, planes=2, spines=2, model=replace(RMT, stages=5, reprogram_ms=20))
 RACKS = tuple(FABRIC.endpoints)
@@ -79,14 +78,6 @@ def deployment(vni: int, *, mark: int = 7, size: int = 64, deliver_to: str | Non
 
 def body(vni: int, **keys) -> bytes:
     return json.dumps(deployment(vni, **keys)).encode()
-
-
-def eventually(find: Callable[[], object]):
-    deadline_s = time.monotonic() + 60
-    while not (found := find()):
-        assert time.monotonic() < deadline_s, "it did not come about"
-        time.sleep(0.02)
-    return found
 
 
 @dataclass

@@ -1,6 +1,6 @@
 """Two Linux hosts with vxlan devices, and TCP between them while the route flips. Prints what they saw.
 
-It changes interfaces, so give it a network namespace: unshare -rn python -m tests.node.linux_hosts
+It changes interfaces, so give it a network namespace: unshare -rn python -m tests.emulator.node.linux_hosts
 """
 
 import asyncio
@@ -13,7 +13,7 @@ from tasuki.fabric import Port
 from tasuki.forwarding import Deliver, Forward, Ingress, Phase
 from tasuki.logs import configure_logging
 from tasuki.wire.directory import Address
-from tests.node.rig import Rig
+from tests.emulator.node.rig import Rig
 from tests.support.graphs import VNI, Graph, square
 from tests.support.hosts import FABRIC_IP, deliver_to, linux_host, prepare_machine
 

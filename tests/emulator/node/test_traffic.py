@@ -11,8 +11,9 @@ from collections import Counter
 import pytest
 
 from tasuki.forwarding import NO_DEPLOYMENT, Phase
-from tests.node.rig import Packet, counting_segment, serve_alone, until
+from tests.emulator.node.rig import Packet, counting_segment, serve_alone
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless
+from tests.support.waiting import until
 
 
 def counts_are_exact(packets):

@@ -19,9 +19,10 @@ from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, Batch, NodeMachine, Phase
 from tasuki.forwarding.messages import Bind, Close, Commit, Confirm, Unbind, Writes
 from tasuki.forwarding.packets import record
-from tests.node.rig import Packet, counting_segment, until
+from tests.emulator.node.rig import Packet, counting_segment
 from tests.support.graphs import COUNT, VNI, square, stateful, stateless
 from tests.support.network import datagram
+from tests.support.waiting import until
 
 INPUTS = int(os.environ.get("TASUKI_FUZZ_INPUTS", 3000))
 

@@ -4,7 +4,7 @@ from random import Random
 
 from tasuki import p4
 from tasuki.p4 import Field, Masked, Range
-from tests.support import samples
+from tests.support.programs import samples
 
 # A 5-tuple, with a field in front so that some keys straddle two words.
 WIDTHS = {"skip": 40, "source": 32, "target": 32, "protocol": 8, "ports": 32}

@@ -9,7 +9,7 @@ from random import Random
 
 from tasuki import p4
 from tasuki.p4 import Assign, Case, Const, Extract, Field, Masked, ParserState, op, valid
-from tests.support import samples
+from tests.support.programs import samples
 
 _LAYOUTS = {
     "link": {"to": 16, "kind": 8},

@@ -4,7 +4,8 @@ import finsy
 import pytest
 
 from tasuki.errors import NotFoundError, UnavailableError
-from tests.southbound.rig import SEEN, bank, until
+from tests.control.domain.rig import SEEN, bank
+from tests.support.waiting import until
 
 
 async def test_stock_finsy_reads_a_switch_and_cannot_disturb_its_controller(rig, leader, hosts):

@@ -8,7 +8,8 @@ import pytest
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Layout
 from tasuki.forwarding import Entry, Forward, Hop, Phase, Pipeline
-from tests.southbound.rig import BLOBS, MODEL, NODES, SEEN, bank, keep, line_routes, segment, until
+from tests.control.domain.rig import BLOBS, MODEL, NODES, SEEN, bank, keep, line_routes, segment
+from tests.support.waiting import until
 
 
 async def test_an_edit_of_entries_reprograms_nothing(leader, hosts):

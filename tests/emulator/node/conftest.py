@@ -1,6 +1,6 @@
 import pytest
 
-from tests.node.rig import Rig
+from tests.emulator.node.rig import Rig
 from tests.support.graphs import square
 
 

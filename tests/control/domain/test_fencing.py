@@ -11,7 +11,7 @@ from tasuki.forwarding import Pipeline
 from tasuki.wire.p4runtime.client import NodeClient
 from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, pack
 from tasuki.wire.p4runtime.service import ElectionId
-from tests.southbound.rig import BLOBS, FABRIC, NODES, bank, directory_of, line_routes, segment
+from tests.control.domain.rig import BLOBS, FABRIC, NODES, bank, directory_of, line_routes, segment
 
 
 @pytest.fixture

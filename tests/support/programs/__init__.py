@@ -1,0 +1,1 @@
+"""Programs, entries and packets for tests: built by hand, drawn at random, or damaged."""
