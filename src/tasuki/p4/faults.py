@@ -51,9 +51,8 @@ def unknown(kind: str, name: object, known: Iterable[object]) -> InputError:
     candidates = [c for c in known if isinstance(c, str) and len(c) <= _SHOWN_LENGTH][:_CANDIDATES]
     nearest = []
     if isinstance(name, str) and len(name) <= _SHOWN_LENGTH:
-        nearest = [c for c in candidates if c.endswith(f".{name}")] or difflib.get_close_matches(
-            name, candidates, 1
-        )
+        qualified = [candidate for candidate in candidates if candidate.endswith(f".{name}")]
+        nearest = qualified or difflib.get_close_matches(name, candidates, n=1)
     return InputError(
         f"there is no {kind} {shown(name)}" + (f"; did you mean {nearest[0]!r}?" if nearest else "")
     )

@@ -35,9 +35,8 @@ class Network:
         self.throughput_mbps = np.bincount(self.link_starts, table[:, 2], len(self.switches))
         self.degree = np.bincount(self.link_starts, minlength=len(self.switches))
         self.typical_mbps = median([link.mbps for link in fabric.links] or [np.inf])
-        self.domain = np.unique([switch.domain for switch in fabric.switches.values()], return_inverse=True)[
-            1
-        ]
+        domains = [switch.domain for switch in fabric.switches.values()]
+        _, self.domain = np.unique(domains, return_inverse=True)
         self.models = tuple(dict.fromkeys(switch.model for switch in fabric.switches.values()))
         numbers = {model: number for number, model in enumerate(self.models)}
         self.model_of = np.array([numbers[switch.model] for switch in fabric.switches.values()])

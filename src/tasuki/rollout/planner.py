@@ -87,9 +87,8 @@ def _shun_broken_links(situation: Situation) -> None:
             for node in generation.routing.entries:
                 progress = situation.progress(node, generation)
                 for neighbour in sorted(progress.cut) if progress and progress.cut else ():
-                    restarted = generation.stage is Stage.COMMITTED and not situation.holds(
-                        neighbour, generation
-                    )
+                    committed = generation.stage is Stage.COMMITTED
+                    restarted = committed and not situation.holds(neighbour, generation)
                     if situation.up(neighbour) and not restarted:
                         state.shunned.setdefault(link_name(node, neighbour), situation.now_s + SHUN_S)
 

@@ -174,9 +174,8 @@ class Admission:
         state = self._leader.state
         known = state.deployments.get(deployment)
         earlier = tuple(release.build for release in releases_of(state, known)) if known else ()
-        digests = {bank for build in earlier for bank in build.banks} | {
-            build.split for build in earlier[-1:]
-        }
+        digests = {bank for build in earlier for bank in build.banks}
+        digests.update(build.split for build in earlier[-1:])
         blobs = {digest: await self._leader.blobs.get(digest) for digest in digests}
         return Job(deployment, version, replace(request, body=b""), limits, earlier, blobs)
 

@@ -124,9 +124,8 @@ class Upkeep:
 def _gain(old: Chain, new: Chain) -> str | None:
     if new.metadata_bytes <= old.metadata_bytes * (1 - WORTH_BYTES):
         return f"A better split adds {new.metadata_bytes} bytes instead of {old.metadata_bytes}."
-    if new.metadata_bytes <= old.metadata_bytes and len(new.segments) < len(old.segments) * (
-        1 - WORTH_SEGMENTS
-    ):
+    is_shorter = len(new.segments) < len(old.segments) * (1 - WORTH_SEGMENTS)
+    if is_shorter and new.metadata_bytes <= old.metadata_bytes:
         return f"A better split has {len(new.segments)} segments instead of {len(old.segments)}."
     return None
 

@@ -22,9 +22,8 @@ class Polling:
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         folder, _, name = scope["path"].rpartition("/")
         answer = self.app
-        if (scope["method"], folder) == ("GET", router.prefix) and access.is_operator(
-            request := Request(scope)
-        ):
+        is_poll = (scope["method"], folder) == ("GET", router.prefix)
+        if is_poll and access.is_operator(request := Request(scope)):
             with contextlib.suppress(HTTPException, TasukiError):
                 deployment = await get_deployment(name, await access.admit(request))
                 answer = Response(deployment.model_dump_json(), media_type="application/json")

@@ -83,10 +83,9 @@ class _Unroller:
             if (visit := pending.pop()) != end and visit not in copies:
                 copies[visit] = self._copy(*visit)
                 pending += copies[visit][1:]
+        successors = {visit: copy[1:] for visit, copy in copies.items()}
         try:
-            order = [*TopologicalSorter({visit: copy[1:] for visit, copy in copies.items()}).static_order()][
-                ::-1
-            ]
+            order = list(TopologicalSorter(successors).static_order())[::-1]
         except CycleError:
             order = []
         if pending or not order:

@@ -196,9 +196,8 @@ class Packet:
     def _edit_headers(self, statement: SetValid | SetInvalid | CopyHeader | CopyStack | ShiftStack) -> None:
         match statement:
             case SetValid(header) if not self.is_valid(header):
-                self.values |= dict.fromkeys(self.program.headers[header].all_fields(), 0) | {
-                    valid(header): 1
-                }
+                self.values |= dict.fromkeys(self.program.headers[header].all_fields(), 0)
+                self.values[valid(header)] = 1
                 self.length_bytes += len(self.header_bytes(header))
             case SetInvalid(header) if self.is_valid(header):
                 self.values[valid(header)] = 0

@@ -110,9 +110,8 @@ class Chooser:
 
     def _is_too_far(self, port: int) -> bool:
         hosts = [[copy.switch for copy in copies] for copies in self._copies]
-        return fewest_hops(self._view, self._chain, hosts).get(port, 0) > (
-            self._chain.service.max_hops or FAR
-        )
+        hops = fewest_hops(self._view, self._chain, hosts).get(port, 0)
+        return hops > (self._chain.service.max_hops or FAR)
 
     def _lay_chain(self, mbps: Mbps, price: Callable[[int], Vector]) -> Shortage | None:
         prices = [price(segment) for segment in range(len(self._copies))]

@@ -78,14 +78,12 @@ class Site:
 
         self.programmable = np.array([model.stages > 0 for model in network.models])[network.model_of]
         self.open = self.programmable & ~network.mask(avoid | occupancy.pinned)
-        self.capacity = np.array([_sum(free_room(model)) for model in network.models], float)[
-            network.model_of
-        ]
+        by_model = np.array([_sum(free_room(model)) for model in network.models], float)
+        self.capacity = by_model[network.model_of]
         self.free = self.capacity.copy()
         if occupancy.stages:
-            self.free[[network.index[name] for name in occupancy.stages]] -= list(
-                map(_sum, occupancy.stages.values())
-            )
+            in_use = [network.index[name] for name in occupancy.stages]
+            self.free[in_use] -= [_sum(use) for use in occupancy.stages.values()]
 
     def model(self, switch: str) -> SwitchModel:
         return self.network.fabric.switches[switch].model
@@ -139,9 +137,8 @@ class Room:
     def offer(self, segment: ChainSegment, switch: str, *, may_be_late: bool, may_evict: bool) -> Copy | None:
         """A new copy that evicts as little as it can. It is late if it may be and evicts anything."""
         for evicts, late in self._evictions(switch, may_be_late=may_be_late, may_evict=may_evict):
-            if (
-                layout := _pack(segment.needs, self._site.model(switch), self._use(switch, evicts))
-            ) is not None:
+            layout = _pack(segment.needs, self._site.model(switch), self._use(switch, evicts))
+            if layout is not None:
                 return Copy(switch, layout, evicts, late)
         return None
 

@@ -144,9 +144,8 @@ class Pathfinder:
 
     def _search(self, query: "_Query", within: set[str] | None, patience: int) -> Path | None:
         view, goal, banned = self.view, query.goal, query.obstacles.nodes
-        last_steps = {node for node in view.beside(goal) if query.allows((node, goal))} - (
-            banned - {query.start}
-        )
+        last_steps = {node for node in view.beside(goal) if query.allows((node, goal))}
+        last_steps -= banned - {query.start}
         if query.start in view.network.fabric.endpoints and goal in view.beside(query.start):
             last_steps.add(query.start)
         index, distances = view.network.index, view.distances(goal)
