@@ -11,7 +11,8 @@ import random
 import sys
 import time
 
-from tasuki.store import DeposedError, campaign, open_store
+from tasuki.errors import DeposedError
+from tasuki.store import campaign, open_store
 
 TERM_S = 3.0
 STALL_S = 0.5

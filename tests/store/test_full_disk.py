@@ -7,7 +7,8 @@ import resource
 from concurrent.futures import ProcessPoolExecutor
 
 from tasuki.cluster import Role
-from tasuki.store import DeposedError, Timing, campaign, open_store
+from tasuki.errors import DeposedError
+from tasuki.store import Timing, campaign, open_store
 from tests.cluster.store_members import members_file, read_from, running_members
 
 ROOM_BYTES = 2 << 20

@@ -6,8 +6,9 @@ from contextlib import asynccontextmanager
 
 import pytest
 
-from tasuki.errors import InputError, NotFoundError, UnavailableError
-from tasuki.store import DeposedError, Timing, back_up, campaign, current_leader, digest, open_store, restore
+from tasuki.digests import digest
+from tasuki.errors import DeposedError, InputError, NotFoundError, UnavailableError
+from tasuki.store import Timing, back_up, campaign, current_leader, open_store, restore
 from tasuki.store.interface import KeyRange
 
 QUICK = Timing(heartbeat_s=0.02, poll_s=0.02, silence_s=0.2)

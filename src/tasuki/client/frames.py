@@ -3,6 +3,7 @@
 import ipaddress
 import struct
 
+from tasuki.checksums import with_checksum
 from tasuki.errors import InputError
 
 _MACS = bytes.fromhex("020000000002020000000001")
@@ -34,7 +35,12 @@ def build(source: str, destination: str, *, tcp: bool) -> bytes:
         segment = struct.pack("!HHHH", from_port, to_port, 8 + len(_PAYLOAD), 0) + _PAYLOAD
     pseudo_header = from_ip + to_ip + struct.pack("!HH", protocol, len(segment))
     header = struct.pack("!BBHIBBH", 0x45, 0, 20 + len(segment), 0, _HOP_LIMIT, protocol, 0) + from_ip + to_ip
-    return _MACS + b"\x08\x00" + _summed(header, 10) + _summed(segment, sum_at, pseudo_header)
+    return (
+        _MACS
+        + b"\x08\x00"
+        + with_checksum(header, at=10)
+        + with_checksum(segment, at=sum_at, also=pseudo_header)
+    )
 
 
 def _address(text: str) -> tuple[bytes, int]:
@@ -43,9 +49,3 @@ def _address(text: str) -> tuple[bytes, int]:
         return ipaddress.IPv4Address(host).packed, int.from_bytes(int(port).to_bytes(2))
     except (ValueError, OverflowError):
         raise InputError(f"{text} is not an IPv4 address and a port, such as 10.0.0.2:80.") from None
-
-
-def _summed(data: bytes, at: int, also_covered: bytes = b"") -> bytes:
-    """With RFC 1071's checksum. Adding 16-bit words in ones' complement is adding modulo 65,535."""
-    checksum = -int.from_bytes(also_covered + data) % 0xFFFF
-    return data[:at] + checksum.to_bytes(2) + data[at + 2 :]

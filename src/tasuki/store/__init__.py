@@ -9,8 +9,6 @@ interface                  get, scan and compare-and-swap: all that `sqlite` and
 ```
 """
 
-from tasuki.digests import digest
-from tasuki.errors import DeposedError
 from tasuki.store.backup import back_up, restore
 from tasuki.store.election import Timing, campaign, current_leader
 from tasuki.store.interface import Store, TlsFiles
@@ -18,7 +16,6 @@ from tasuki.store.term import Term
 from tasuki.store.urls import open_store
 
 __all__ = [
-    "DeposedError",
     "Store",
     "Term",
     "Timing",
@@ -26,7 +23,6 @@ __all__ = [
     "back_up",
     "campaign",
     "current_leader",
-    "digest",
     "open_store",
     "restore",
 ]

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import msgspec
 
 from tasuki.control.admission.request import Request
+from tasuki.digests import digest
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import TAG_BYTES, Reason, Refusal
 from tasuki.forwarding import Register
@@ -14,7 +15,6 @@ from tasuki.p4 import fit_together, load_entries, load_program
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build
 from tasuki.split import Limits, RegisterShape, Segment, Split, segment_entries, split
-from tasuki.store import digest
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,9 +8,9 @@ from dataclasses import dataclass
 import msgspec
 
 from tasuki.addresses import host_and_port
+from tasuki.digests import digest
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric, Service, load_service
-from tasuki.store import digest
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 

@@ -2,6 +2,7 @@
 
 import struct
 
+from tasuki.checksums import with_checksum
 from tasuki.forwarding.flows import IPV4, IPV6, network_layer
 
 _ICMP, _ICMP6 = 1, 58
@@ -27,7 +28,7 @@ def answer_too_big(frame: bytes, most_frame_bytes: int) -> bytes | None:
 def _fragmentation_needed(packet: bytes, mtu_bytes: int) -> bytes:
     message = struct.pack("!BBHHH", 3, 4, 0, 0, mtu_bytes) + packet[:_IPV4_QUOTE_BYTES]
     header = struct.pack("!BBHIBBH", 0x45, 0, 20 + len(message), 0, _HOP_LIMIT, _ICMP, 0)
-    return _summed(header + packet[16:20] + packet[12:16], at=10) + _summed(message, at=2)
+    return with_checksum(header + packet[16:20] + packet[12:16], at=10) + with_checksum(message, at=2)
 
 
 def _packet_too_big(packet: bytes, mtu_bytes: int) -> bytes:
@@ -35,10 +36,4 @@ def _packet_too_big(packet: bytes, mtu_bytes: int) -> bytes:
     addresses = packet[24:40] + packet[8:24]
     pseudo_header = addresses + struct.pack("!II", len(message), _ICMP6)
     header = struct.pack("!IHBB", 6 << 28, len(message), _ICMP6, _HOP_LIMIT)
-    return header + addresses + _summed(message, at=2, also=pseudo_header)
-
-
-def _summed(data: bytes, *, at: int, also: bytes = b"") -> bytes:
-    """Fills in the Internet checksum. A ones' complement sum of words is the whole number modulo 0xFFFF."""
-    total = int.from_bytes(also + data + bytes(len(data) % 2), "big")
-    return data[:at] + (-total % 0xFFFF).to_bytes(2, "big") + data[at + 2 :]
+    return header + addresses + with_checksum(message, at=2, also=pseudo_header)
