@@ -33,9 +33,9 @@ class Step(msgspec.Struct):
 
 def send(options: argparse.Namespace, exercise: Exercise) -> None:
     steps = []
-    with exercise.traffic(0, hosts=[options.host], processes=options.processes) as traffic:
-        if not options.edits:
-            exercise.allow_every_edit(traffic)
+    with exercise.traffic(
+        0, hosts=[options.host], processes=options.processes, follow=not options.edits
+    ) as traffic:
         for number, pps in enumerate(options.pps):
             start = options.at + number * (options.seconds + PAUSE_S)
             if (wait_s := start - time.time()) < 0:

@@ -41,6 +41,7 @@ from tests.support.graphs import VNI, Graph, square
 
 ROUNDS = 3
 OUR_PACKETS, THEIR_PACKETS, BURST_PACKETS = 1_000_000, 50_000, 500
+PATIENCE_S = 120
 CORE = max(os.sched_getaffinity(0))
 
 
@@ -153,7 +154,10 @@ class Line:
         burst = b"".join(record(0, frames[number % len(frames)]) for number in range(BURST_PACKETS))
         with connected_socket(str(self._directory.nodes["west"].vxlan)) as host:
             started_ns, sent, received = processor_ns(statistics_file), 0, 0
+            deadline = time.monotonic() + PATIENCE_S
             while received < OUR_PACKETS:
+                if time.monotonic() > deadline:
+                    raise SystemExit(f"{sent - received} packets did not come back.")
                 if sent < min(OUR_PACKETS, received + 4 * BURST_PACKETS):
                     sent += BURST_PACKETS - send_datagrams(host, vxlan_header(VNI), burst)
                 await asyncio.sleep(0)

@@ -34,6 +34,8 @@ At first any node with 20 wake-ups a second rested. On quiet links that saved no
 3.82) and made a hop 11 ms instead of 0.36, since each rest ends in one more wake-up that finds nothing.
 Now a node begins to rest only where a rest would merge two wake-ups.
 
+A rest also shrinks once a node's batches pass 256 KB: see [line-rate.md](line-rate.md).
+
 At full size, 1,254 nodes and 3,090 busy links:
 
 | policy | offered | lost | cores | hop, median and p99 |

@@ -42,6 +42,12 @@ def traffic(
     first_port: Annotated[
         int | None, typer.Option(help="Where deliveries go; the same on all.", rich_help_panel=_SEVERAL)
     ] = None,
+    at: Annotated[
+        float,
+        typer.Option(
+            help="The Unix time at which to start sending.", show_default=False, rich_help_panel=_SEVERAL
+        ),
+    ] = 0,
     follow: Annotated[
         bool, typer.Option("--follow", help="Submit nothing: another machine does.", rich_help_panel=_SEVERAL)
     ] = False,
@@ -68,9 +74,9 @@ def traffic(
             typer.echo(f"Refused, and left out: {', '.join(refused)}", err=True)
     if not exercise.demand_pps:
         raise typer.BadParameter("no deployment of this workload has any demand")
-    with exercise.traffic(pps or exercise.demand_pps, hosts=host, processes=processes) as generator:
-        if follow:
-            exercise.allow_every_edit(generator)
+    with exercise.traffic(
+        pps or exercise.demand_pps, hosts=host, processes=processes, at=at, follow=follow
+    ) as generator:
         with suppress(KeyboardInterrupt):
             _run(exercise, generator, seconds, exercise.edits[:edits], follow=follow)
         account = exercise.finish(generator)

@@ -101,13 +101,25 @@ class Exercise:
 
     @contextmanager
     def traffic(
-        self, pps: float, *, hosts: Collection[str] | None = None, processes: int | None = None
+        self,
+        pps: float,
+        *,
+        hosts: Collection[str] | None = None,
+        processes: int | None = None,
+        at: float = 0,
+        follow: bool = False,
     ) -> Iterator[Traffic]:
-        """`pps` is for all machines together."""
+        """`pps` is for all machines together. Sending starts no sooner than the Unix time `at`.
+
+        With `follow`, someone else submits the edits, in order, on a cluster that began empty.
+        """
         tenants = [version.tenant() for version in self.firsts]
         with Traffic(tenants, self.vxlan, hosts=hosts, processes=processes or processes_for(pps)) as traffic:
+            if follow:
+                self._allow_every_edit(traffic)
             self._drops_before = {}
             self._drops_before = self.drops()
+            time.sleep(max(0, at - time.time()))
             traffic.set_scale(pps / self.demand_pps)
             yield traffic
 
@@ -129,8 +141,7 @@ class Exercise:
         traffic.require(name, number - before)
         return EditOutcome(version.path.stem, acknowledged_s, live_s)
 
-    def allow_every_edit(self, traffic: Traffic) -> None:
-        """For when someone else submits the edits, in order, on a cluster that began empty."""
+    def _allow_every_edit(self, traffic: Traffic) -> None:
         positions = Counter(version.name for version in self.firsts)
         for version in self.edits:
             if version.path.stem not in self.refused_edits:

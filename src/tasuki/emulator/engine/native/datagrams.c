@@ -44,7 +44,8 @@ PyObject *receive_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
         for (int i = 0; i < MESSAGES_AT_ONCE; i++) {
             parts[i] = (struct iovec){buffers[i], sizeof buffers[i]};
             messages[i].msg_hdr = (struct msghdr){
-                .msg_iov = &parts[i], .msg_iovlen = 1, .msg_control = &controls[i], .msg_controllen = sizeof(Control)};
+                .msg_iov = &parts[i], .msg_iovlen = 1,
+                .msg_control = &controls[i], .msg_controllen = sizeof(Control)};
         }
         received = recvmmsg(socket, messages, MESSAGES_AT_ONCE, MSG_DONTWAIT, NULL);
         for (int i = 0; i < received; i++) {
@@ -61,7 +62,8 @@ PyObject *receive_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
 static size_t send_train(int socket, struct iovec *parts, size_t count) {
     struct msghdr message = {.msg_iov = parts, .msg_iovlen = 2 * count};
     u16 size = parts[0].iov_len + parts[1].iov_len;
-    Control control = {.header = {.cmsg_len = CMSG_LEN(sizeof size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT}};
+    Control control = {
+        .header = {.cmsg_len = CMSG_LEN(sizeof size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT}};
     if (count > 1) {
         memcpy(control.bytes + CMSG_LEN(0), &size, sizeof size);
         message.msg_control = &control;

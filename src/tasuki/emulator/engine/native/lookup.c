@@ -37,7 +37,8 @@ static inline void scan(const Table *table, Slot rows) {
     for (u64 row = table->rows; row--;) {
         Slot found;
         EVERY_LANE found[lane] = row;
-        for (u64 column = 0, at = table->rows_at + row * table->stride; column < table->columns; column++, at += 3) {
+        u64 at = table->rows_at + row * table->stride;
+        for (u64 column = 0; column < table->columns; column++, at += 3) {
             const u64 *key = table->slots[(u16)WORD(table->key_at + column)];
             u64 mask = WORD(at), low = WORD(at + 1), span = WORD(at + 2);
             EVERY_LANE found[lane] = (key[lane] & mask) - low > span ? rows[lane] : found[lane];

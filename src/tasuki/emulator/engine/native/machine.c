@@ -287,7 +287,8 @@ bool machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
     for (size_t lane = 0; lane < count; lane++) {
         const Output *output = &workspace->outputs[lane];
         Frame frame = {output->bytes, Py_MIN(output->bits / 8, slots[SLOT_LIMIT][lane])};
-        packets[lane] = (Packet){faults >> lane & 1 ? NO_PORT : slots[SLOT_PORT][lane], slots[SLOT_CARRIED][lane], frame};
+        u64 port = faults >> lane & 1 ? NO_PORT : slots[SLOT_PORT][lane];
+        packets[lane] = (Packet){port, slots[SLOT_CARRIED][lane], frame};
     }
     return !PyErr_Occurred();
 }
