@@ -22,12 +22,17 @@ None of the failures mixed a packet or lost a deployment. All broke the fifth pr
 
 The last three rows were 4 seeds in 1,500. That is why the long run has 20,000.
 
-## One check was wrong
+## One check was relaxed
 
 It demanded that every lost packet be counted against its tenant. An endpoint that has been out of reach can
 come back to find its ports withdrawn until they are laid again, and then it cannot know whose VNI it sees.
 It counts those packets as `unknown_vni`. The check now demands that packets which entered are counted
 against their tenant, and that all the others appear in that count.
+
+A second reading found that this was a concession, and that the check had been right. The endpoint's links may
+be sound all along, so a path was left, and the drops begin while it is still out of reach. It happened in 3 of
+120 seeds with node faults, to 2 to 14 packets. [promises.md](../docs/promises.md) lists it as a shortfall. The
+excuse now covers only a tenant's own packets, refused by an endpoint that had gone unheard.
 
 ## What it does not cover
 

@@ -41,6 +41,7 @@ class Sighting:
 @dataclass
 class Packet:
     deployment: str
+    endpoint: str
     to_port: int
     oldest_allowed: int
     trail: list[tuple[str, str]] = field(default_factory=list)
@@ -57,6 +58,7 @@ class Promises:
         self.live: dict[str, int] = {}
         self.seen: dict[str, list[int]] = defaultdict(list)
         self.killed_boots: set[str] = set()
+        self.once_unheard: set[str] = set()
         self._stored_sequences: Counter[str] = Counter()
         self._segments: dict[str, tuple] = {}
 
@@ -65,7 +67,7 @@ class Promises:
             self._segments[segment.id] = segment.needs, segment is build.chain.segments[-1]
 
     def datagram(self, deployment: str, port: Port, to_port: int) -> bytes:
-        self.packets.append(Packet(deployment, to_port, self.live[deployment]))
+        self.packets.append(Packet(deployment, port.endpoint, to_port, self.live[deployment]))
         return record(0, struct.pack("!II12xI", 1 << 27, port.vni << 8, len(self.packets) - 1))
 
     def _packet(self, frame: bytes) -> Packet:
@@ -169,7 +171,17 @@ class Promises:
             f"{unexplained} vanished: {strays}",
         )
         expect(uncounted.total() <= strays["unknown_vni"], NO_DROPS, f"{+uncounted} uncounted: {strays}")
+        self._check_strays(uncounted)
         self._check_registers(state, nodes_failed=nodes_failed)
+
+    def _check_strays(self, uncounted: Counter[str]) -> None:
+        """`unknown_vni` excuses only a tenant's own packets, refused by an endpoint that had gone unheard."""
+        refused = Counter(
+            packet.deployment
+            for packet in self.packets
+            if packet.endpoint in self.once_unheard and not (packet.delivered or packet.at_first_switch)
+        )
+        expect(uncounted <= refused, NO_DROPS, f"{uncounted - refused} are not counted against their tenant")
 
     def _check_registers(self, state: State, *, nodes_failed: bool) -> None:
         for register, values in self.seen.items():

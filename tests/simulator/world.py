@@ -287,6 +287,7 @@ class World:
                 self.note(f"! {name} is out of reach")
                 self.nodes_failed |= most_s > 1
                 self.out_of_reach.add(name)
+                self.promises.once_unheard.add(name)
                 self.after(self.rng.uniform(0, most_s), partial(self.out_of_reach.discard, name))
 
     def _fail_node(self) -> None:
@@ -297,6 +298,8 @@ class World:
         )
         self.note(f"! {kind} {name} for {seconds} s")
         self.nodes_failed = True
+        if kind in ("kill", "pause"):
+            self.promises.once_unheard.add(name)
         if kind == "kill":
             self.endpoints_died |= name in self.fabric.endpoints
             self.wiring.kill(name)
