@@ -17,7 +17,8 @@ prerequisites:
 	@echo '#include <stdlib.h>' | $(CC) -x c -fsyntax-only - 2>/dev/null || \
 		$(call lacks,a C compiler,build-essential)
 
-.venv/dependencies: requirements.lock | prerequisites
+.venv/dependencies: requirements.lock
+	@test -x $(BIN)/pip || $(MAKE) --no-print-directory prerequisites
 	@echo "Installing the dependencies into .venv, which takes about a minute."
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --no-deps --requirement requirements.lock
