@@ -1,4 +1,4 @@
-"""Offers each deployment its demand, and accounts for every packet. `tasuki traffic` is its command."""
+"""Offers each deployment its demand, and accounts for every packet. docs/traffic.md shows how to use it."""
 
 from tasuki.emulator.traffic.generator import Traffic, processes_for, with_sinks
 from tasuki.emulator.traffic.tally import Report, Tally
