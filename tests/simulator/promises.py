@@ -53,6 +53,7 @@ class Packet:
 class Promises:
     def __init__(self) -> None:
         self.packets: list[Packet] = []
+        self.nodes_seemed_dead = False
         self.stored: dict[str, dict[int, Build]] = defaultdict(dict)
         self.acknowledged: dict[str, int] = {}
         self.live: dict[str, int] = {}
@@ -190,7 +191,7 @@ class Promises:
                 name in state.totals and state.totals[name].register_losses
             )
             expect(
-                nodes_failed or name not in state.deployments or not excused,
+                nodes_failed or self.nodes_seemed_dead or name not in state.deployments or not excused,
                 NO_DROPS,
                 f"{name}: a false alarm",
             )

@@ -278,17 +278,14 @@ class World:
             with contextlib.suppress(LeaderGoneError):
                 self.deposed.plan(self.now_s)
         else:
-            # Out of reach for long, a node looks dead, which is a failure as far as routes go.
-            name, most_s = (
-                self.rng.choice(sorted(self.fabric.neighbours)),
-                4 if self.weather.node_faults else 1,
-            )
+            # It looks dead after a while, though it forwards as before. That must cost no packet.
+            name = self.rng.choice(sorted(self.fabric.neighbours))
             if name not in self.out_of_reach:
                 self.note(f"! {name} is out of reach")
-                self.nodes_failed |= most_s > 1
+                self.promises.nodes_seemed_dead = True
                 self.out_of_reach.add(name)
                 self.promises.once_unheard.add(name)
-                self.after(self.rng.uniform(0, most_s), partial(self.out_of_reach.discard, name))
+                self.after(self.rng.uniform(0, 4), partial(self.out_of_reach.discard, name))
 
     def _fail_node(self) -> None:
         name = self.rng.choice(sorted(self.wiring.processes))

@@ -94,7 +94,7 @@ class Generation:
     """One release on one set of routes. With no release it has no routes, and ends a deployment.
 
     `hosts` are the copies that it could choose from. It is worth replacing once one of the nodes or
-    links in `missing` is back. `lost` is the packets that it is known to have lost to failures, and
+    links in `missing` is back. `lost` is the packets that it seems so far to have lost to failures, and
     `doubtful` the registers that may have lost writes.
     """
 

@@ -108,7 +108,7 @@ def _retire(situation: Situation, old: Generation) -> None:
             return
         accounts.book_unheard_holders(situation, old)
         old = state.generations[old.number] = replace(state.generations[old.number], stage=Stage.CLOSED)
-    if (lost := accounts.unaccounted(state, old)) > old.lost:
+    if (lost := max(0, accounts.unaccounted(state, old))) != old.lost:
         old = state.generations[old.number] = replace(old, lost=lost)
     if all(accounts.is_final(situation, endpoint, old) for endpoint in _endpoints(situation, old)):
         accounts.book_lost_packets(situation, old)
@@ -127,7 +127,9 @@ def renew(situation: Situation, deployment: Deployment) -> None:
     proposal = propose(situation, deployment)
     if outworn and not isinstance(proposal, Refusal) and proposal.routing.stranded:
         proposal = _recall_switches(situation, deployment, proposal)
-    if not isinstance(proposal, Refusal) and (outworn or proposal.release != deployment.serving):
+    if isinstance(proposal, Refusal) or (current and is_worse(situation, current, proposal)):
+        return
+    if outworn or proposal.release != deployment.serving:
         install(state, proposal)
 
 
@@ -177,15 +179,30 @@ def _is_dropping(situation: Situation, current: Generation) -> bool:
     seen: set[Hop] = set()
     while ahead:
         node, entry = ahead.pop()
-        cut = progress.cut if (progress := situation.progress(node, current)) else ()
         for way in filter(None, entry.ways.values()):
-            hop = next((h for h in way if h.node not in cut and situation.holds(h.node, current)), None)
+            hop = next((hop for hop in way if not _is_dead(situation, current, node, hop.node)), None)
             if hop is None:
                 return True
             if hop not in seen:
                 seen.add(hop)
                 ahead.append((hop.node, entries[hop.node][hop.entry]))
     return False
+
+
+def _is_dead(situation: Situation, current: Generation, *ends: str) -> bool:
+    """Only the nodes' own word counts. That the control plane cannot reach one says nothing of its links."""
+    for node, other in (ends, ends[::-1]):
+        progress = situation.progress(node, current)
+        if situation.up(node) and (progress is None or other in progress.cut):
+            return True
+    return False
+
+
+def is_worse(situation: Situation, current: Generation, proposal: Generation) -> bool:
+    """New routes cannot include a node that is out of reach, but the present ones may be working well."""
+    strands = len(proposal.routing.stranded) > len(current.routing.stranded)
+    forgets = any(not any(map(situation.up, holders)) for holders in current.routing.holders.values())
+    return proposal.release is not None and (strands or forgets) and not _is_dropping(situation, current)
 
 
 def _recall_switches(

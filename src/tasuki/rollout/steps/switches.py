@@ -11,6 +11,7 @@ from tasuki.forwarding import LoadedSegment, Phase, Pipeline
 from tasuki.rollout.facts.room import wanted_segments
 from tasuki.rollout.facts.situation import Situation, in_words
 from tasuki.rollout.facts.state import Deployment, Duty, Stage
+from tasuki.rollout.steps.generations import is_worse
 from tasuki.rollout.steps.moves import awaited_by_maintenance
 from tasuki.rollout.steps.routes import harm, install, propose
 
@@ -207,6 +208,9 @@ def _route_around(trial: Situation, switches: frozenset[str], *, allow_drops: bo
             return after.reasons
         if reasons := harm(deployment, before.routing, after.routing, allow_drops=allow_drops):
             return reasons
+        if not allow_drops and is_worse(trial, current, after):
+            message = f"{deployment.name} cannot move until a node that is out of reach answers again."
+            return (Reason("no_path", message, subjects=(deployment.name,)),)
         install(state, after)
         if (release := state.release(after.release)) and (crossed := before.routing.carrying & switches):
             details = {
