@@ -9,6 +9,7 @@ import pytest
 from scapy.layers.inet import ICMP, IP, UDP
 from scapy.layers.l2 import Ether
 
+from tasuki.api import RefusedError
 from tasuki.client import Client
 from tasuki.cluster import Role, running_cluster
 from tasuki.errors import InputError, NotFoundError
@@ -82,3 +83,15 @@ def test_an_acknowledged_edit_survives_kill_9_and_goes_live(rig, host):
     assert rig.client.wait_until_live("durable", version).version == version == 2
     rig.send(vni, FRAME)
     assert host.recv(2048) != before
+
+
+def test_a_program_that_no_switch_could_run_is_refused_and_not_acknowledged(rig):
+    request = json.loads(body(rig.vni()))
+    wide = [{"name": f"wide{i}", "bitwidth": 16_000} for i in range(64)]
+    request["program"]["actions"].append({"name": "huge", "id": 999, "runtime_data": wide, "primitives": []})
+    table = request["program"]["pipelines"][0]["tables"][-1]
+    table["actions"].append("huge")
+    table["action_ids"].append(999)
+    table["next_tables"]["huge"] = None
+    with pytest.raises(RefusedError, match="than a switch can run"):
+        rig.client.apply("huge", json.dumps(request).encode())

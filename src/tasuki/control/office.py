@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from tasuki.control.admission import Admission, Solvers
+from tasuki.control.admission.builds import TargetCompiler
 from tasuki.control.leader import Leader
 from tasuki.fabric import Fabric
 from tasuki.store import Store
@@ -16,6 +17,7 @@ class OrchestratorSettings:
     directory: Directory
     store_url: str
     operator_token: str
+    target_compiler: TargetCompiler
     deliver_to_networks: tuple[str, ...] = ("127.0.0.0/8",)
     solver_processes: int | None = None
 

@@ -30,7 +30,7 @@ def run_orchestrator(settings: OrchestratorSettings) -> None:
 
 async def _run(settings: OrchestratorSettings) -> None:
     network = Network(settings.fabric)
-    solvers = Solvers(settings.fabric, settings.solver_processes)
+    solvers = Solvers(settings.fabric, settings.target_compiler, settings.solver_processes)
     address = str(settings.directory.orchestrators[settings.name])
     try:
         async with (

@@ -65,6 +65,7 @@ def _run_control(state: StateFolder, name: str) -> None:
     else:
         from tasuki.control.office import OrchestratorSettings
         from tasuki.control.orchestrator import run_orchestrator
+        from tasuki.emulator.engine import Segment
 
         settings = OrchestratorSettings(
             name=name,
@@ -72,6 +73,7 @@ def _run_control(state: StateFolder, name: str) -> None:
             directory=directory,
             store_url=blueprint.store_url(state),
             operator_token=blueprint.operator_token,
+            target_compiler=Segment,
             deliver_to_networks=blueprint.deliver_to_networks,
         )
         run_orchestrator(settings)

@@ -1,7 +1,7 @@
 """Compiles a version into named segments and their banks. It runs in a solver process."""
 
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import msgspec
@@ -11,10 +11,13 @@ from tasuki.digests import digest
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import TAG_BYTES, Reason, Refusal
 from tasuki.forwarding import Register
-from tasuki.p4 import fit_together, load_entries, load_program
+from tasuki.p4 import Program, fit_together, load_entries, load_program
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build
 from tasuki.split import Limits, RegisterShape, Segment, Split, segment_entries, split
+
+TargetCompiler = Callable[[Program], object]
+"""What a switch does with a segment. It raises UnsupportedError for one that the switch could not run."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,6 +34,7 @@ class Job:
     limits: Limits
     earlier: tuple[Build, ...]
     blobs: Mapping[str, bytes]
+    target_compiler: TargetCompiler
     may_keep_split: bool = True
     improve: bool = False
 
@@ -47,26 +51,15 @@ def decode_split(blob: bytes) -> Split:
 
 def compile_version(job: Job, time_limit_s: float) -> Compiled | Refusal:
     """The limit is in processor time, so a busy machine delays an edit and does not refuse it."""
-    source = digest(job.request.program)
-    previous = decode_split(job.blobs[job.earlier[-1].split]) if job.earlier else None
     try:
         program = load_program(job.request.program)
         entries = load_entries(job.request.entries, program)
-        if previous and job.may_keep_split and job.earlier[-1].source == source and not job.improve:
-            result: Split | Refusal = previous
-        else:
-            result = split(
-                program,
-                job.limits,
-                time_limit_s=time_limit_s,
-                clock=time.process_time,
-                previous=previous,
-                improve=job.improve,
-            )
+        result = _split(job, program, time_limit_s)
     except UnsupportedError as error:
         return Refusal((Reason("unsupported", str(error), proven=True),))
     if isinstance(result, Refusal):
         return result
+    source = digest(job.request.program)
     banks = segment_entries(program, result, entries)
     segments = tuple(
         ChainSegment(
@@ -81,6 +74,31 @@ def compile_version(job: Job, time_limit_s: float) -> Compiled | Refusal:
     build = Build(chain, source, digest(stored), tuple(map(digest, programs)), tuple(map(digest, banks)))
     names = (build.split, *build.programs, *build.banks)
     return Compiled(build, dict(zip(names, (stored, *programs, *banks), strict=True)))
+
+
+def _split(job: Job, program: Program, time_limit_s: float) -> Split | Refusal:
+    previous = decode_split(job.blobs[job.earlier[-1].split]) if job.earlier else None
+    if (
+        previous
+        and job.may_keep_split
+        and not job.improve
+        and job.earlier[-1].source == digest(job.request.program)
+    ):
+        return previous
+    result = split(
+        program,
+        job.limits,
+        time_limit_s=time_limit_s,
+        clock=time.process_time,
+        previous=previous,
+        improve=job.improve,
+    )
+    if isinstance(result, Split):
+        # A switch would find out only once it has been emptied, and the version acknowledged.
+        for segment in result.segments:
+            if previous is None or all(segment.program != old.program for old in previous.segments):
+                job.target_compiler(load_program(segment.program))
+    return result
 
 
 def _segment_id(job: Job, segment: Segment, bank: bytes) -> str:

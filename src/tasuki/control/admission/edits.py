@@ -177,7 +177,15 @@ class Admission:
         digests = {bank for build in earlier for bank in build.banks}
         digests.update(build.split for build in earlier[-1:])
         blobs = {digest: await self._leader.blobs.get(digest) for digest in digests}
-        return Job(deployment, version, replace(request, body=b""), limits, earlier, blobs)
+        return Job(
+            deployment,
+            version,
+            replace(request, body=b""),
+            limits,
+            earlier,
+            blobs,
+            self._solvers.target_compiler,
+        )
 
     def _search_s(self, job: Job) -> float:
         if job.earlier:

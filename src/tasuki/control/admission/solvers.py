@@ -20,6 +20,7 @@ from typing import Any, TypeVar
 import msgspec
 import structlog
 
+from tasuki.control.admission.builds import TargetCompiler
 from tasuki.errors import InputError, UnavailableError
 from tasuki.fabric import Fabric, Refusal, dump_fabric, load_fabric
 from tasuki.place import Chain, Network, Occupancy, Placement, place
@@ -48,12 +49,13 @@ class PlaceJob:
 class Solvers:
     """Splits and placements have separate processes, so that an edit never waits behind a long search."""
 
-    def __init__(self, fabric: Fabric, processes: int | None = None) -> None:
+    def __init__(self, fabric: Fabric, target_compiler: TargetCompiler, processes: int | None = None) -> None:
+        self.target_compiler = target_compiler
         self.splitters = max(2, processes or len(os.sched_getaffinity(0)))
         self.waiting = 0
         self._fabric = dump_fabric(fabric)
         self._context = multiprocessing.get_context("forkserver")
-        self._context.set_forkserver_preload(["tasuki.control.admission"])
+        self._context.set_forkserver_preload(["tasuki.control.admission", target_compiler.__module__])
         self._sizes = {"split": self.splitters, "place": min(PLACERS, self.splitters)}
         self._pools = {kind: self._start(kind) for kind in self._sizes}
         self._turns = asyncio.Semaphore(self.splitters)
