@@ -47,3 +47,15 @@ refuse it.
 Four placements run at once, and the gate turns back those that lost a race for the same room. Among 60
 first deployments about 50 proposals are thrown away, at 0.1 s each. It is rare for edits, which take few
 new switches. One placer would waste nothing, but one slow placement would then hold up every tenant.
+
+## Short steps
+
+At first one step did everything that was due. When 80 switches were killed at once, that was new routes for
+nearly every tenant, 1.7 s on a shared machine, and only then did anything reach a switch. A commit waited in
+the same way behind routing that had nothing to do with it. Now a step first repairs the deployments whose
+backups have failed too, found by walking their entries. It stops early if it has repaired or committed
+anything, and otherwise renews at most twelve.
+
+I had also let a drain give up when a segment fitted on no other switch. On a fabric of mixed models
+`drain:busiest` then stayed blocked, because the large switches were the ones leaving. It now splits again for
+the models that remain, and the same drain took 6.7 s.

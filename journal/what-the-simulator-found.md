@@ -10,6 +10,8 @@ None of the failures mixed a packet or lost a deployment. All broke the fifth pr
 
 ## The faults, in the order found
 
+The seeds are those of the time. A seed replays exactly on one commit, and not across commits.
+
 | seeds | what happened | the fix |
 |---|---|---|
 | 4, 14 | A first version went live while both switches of its rack were being reprogrammed for someone else. Claims protected only versions that already served. | A release takes over only if it strands nothing that the serving one does not. The same `harm` function now judges claims and flips. |
@@ -31,8 +33,10 @@ against their tenant, and that all the others appear in that count.
 
 A second reading found that this was a concession, and that the check had been right. The endpoint's links may
 be sound all along, so a path was left, and the drops begin while it is still out of reach. It happened in 3 of
-120 seeds with node faults, to 2 to 14 packets. [promises.md](../docs/promises.md) lists it as a shortfall. The
-excuse now covers only a tenant's own packets, refused by an endpoint that had gone unheard.
+120 seeds with node faults, to 2 to 14 packets. So the planner was fixed: it no longer replaces routes
+with worse ones unless the nodes themselves report that packets have nowhere to go. In every seed, nodes now go
+unheard for up to 4 s, and that alone must lose nothing. The excuse remains for a real failure on top of it, which
+[promises.md](../docs/promises.md) lists as a shortfall.
 
 ## What it does not cover
 

@@ -1,0 +1,59 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, the wrong guesses, and the choice.
+Each names the commits that hold the designs which lost, where they were built. Most figures here were taken
+while the machine was shared, and rank options rather than measure the system. For that, see
+[docs/results.md](../docs/results.md).
+
+**The first version** that did the main job is commit `b85342e`. Later ones are measured against it in
+[where-an-edits-time-goes.md](where-an-edits-time-goes.md).
+
+## Programs and splits
+
+- [A model that is smaller than BMv2's JSON](program-model.md)
+- [Holding the interpreter against simple_switch](agreeing-with-simple-switch.md)
+- [A frame that stays as it arrived](a-frame-that-stays-as-it-arrived.md)
+- [Searching for splits](searching-for-splits.md)
+- [Carrying less than whole fields](carrying-less.md)
+- [Packing stages, and proving optima](packing-stages.md)
+- [Starting an edit from the last split](edits-from-the-last-split.md)
+- [A second generator, as a guard against overfitting](a-second-generator.md)
+
+## Placement
+
+- [Choosing hosts](choosing-hosts.md)
+- [Backups that survive any one failure, on few switches](backup-routes.md)
+- [A whole workload by the deadline](a-plan-by-the-deadline.md)
+
+## Rollout
+
+- [One mechanism for every change: generations that close in-band](one-mechanism-for-every-change.md)
+- [How the planner orders a rollout](planning-rollouts.md)
+- [One round trip for each step of a rollout](one-write-for-each-step.md)
+- [Keeping a flow in order across a flip](order-across-a-flip.md)
+- [Where an edit's time goes](where-an-edits-time-goes.md)
+
+## Failures
+
+- [What the simulator found](what-the-simulator-found.md)
+- [Telling a slow neighbour from a dead one](slow-or-dead.md)
+- [Noticing a silent node without spending the machine on it](probing-idle-nodes.md)
+- [Election, fencing and timeouts from one key](one-chain-of-writes.md)
+- [A store member that returns with an old or an empty disk](a-store-member-with-an-old-disk.md)
+
+## The emulator
+
+- [Running segments fast](packet-engine.md)
+- [When a node wakes up](batching.md)
+- [Kestrel under its real load](line-rate.md)
+- [Loading a large bank while the switch forwards](loading-a-bank.md)
+- [What a switch process weighs](memory-of-a-switch.md)
+- [Starting 1,600 processes](starting-1600-processes.md)
+- [Measuring with real TCP](measuring-with-real-tcp.md)
+
+## What people touch
+
+- [Tenants, and what fuzzing the API found](api-security.md)
+- [What a poll costs the leader](api-polling.md)
+- [How far `plan`, `drain --dry-run` and `trace` can be believed](dry-runs.md)
+- [A live map of 1,200 switches](a-map-of-1200-switches.md)
