@@ -10,8 +10,9 @@ CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 PATIENCE_MS = 60_000
 
 
-@pytest.fixture(scope="package")
+@pytest.fixture(scope="module")
 def shared_rig(tmp_path_factory):
+    """A switch whose drain a test had blocked is left alone for a second, which changes the next rollout."""
     with running_rig(tmp_path_factory.mktemp("cluster")) as rig:
         yield rig
 
