@@ -282,10 +282,11 @@ class World:
             name = self.rng.choice(sorted(self.fabric.neighbours))
             if name not in self.out_of_reach:
                 self.note(f"! {name} is out of reach")
-                self.promises.nodes_seemed_dead = True
+                seconds = self.rng.uniform(0, 4)
+                self.promises.nodes_seemed_dead |= seconds > 1
                 self.out_of_reach.add(name)
                 self.promises.once_unheard.add(name)
-                self.after(self.rng.uniform(0, 4), partial(self.out_of_reach.discard, name))
+                self.after(seconds, partial(self.out_of_reach.discard, name))
 
     def _fail_node(self) -> None:
         name = self.rng.choice(sorted(self.wiring.processes))
