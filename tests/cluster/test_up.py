@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -76,6 +77,29 @@ def test_nothing_outlives_the_supervisor_even_if_paused(tmp_path, number):
             os.kill(supervisor.pid, number)
     assert supervisor.returncode == (0 if number == signal.SIGINT else -number)
     eventually(lambda: not any(map(is_alive, pids)))
+
+
+def semaphores_of(pid):
+    """A process maps each under the name that it had while it was being made, so only the inode tells."""
+    mapped = {
+        line.split()[4] for line in Path(f"/proc/{pid}/maps").read_text().splitlines() if "/sem." in line
+    }
+    return [Path(file.path) for file in os.scandir("/dev/shm") if str(file.inode()) in mapped]
+
+
+def test_orchestrators_leave_no_files_whether_killed_or_stopped(tmp_path, monkeypatch):
+    with tempfile.TemporaryDirectory() as temporary:  # tmp_path is too long for a socket
+        monkeypatch.setenv("TMPDIR", temporary)
+        with running_cluster(FABRIC, tmp_path, orchestrators=2) as cluster:
+            pids = [cluster.processes()[f"orchestrator-{number}"].pid for number in (0, 1)]
+            eventually(lambda: len(list(Path(temporary).glob("*/pymp-*"))) == 2)
+            killed, stopped = map(semaphores_of, pids)
+            assert killed
+            assert stopped
+            cluster.stop("orchestrator-0")
+            eventually(lambda: not any(map(Path.exists, killed)))
+        assert not any(map(Path.exists, stopped))
+        assert not any(map(Path.is_dir, Path(temporary).iterdir()))
 
 
 def test_where_endpoints_listen_is_kept_when_a_folder_resumes(tmp_path):

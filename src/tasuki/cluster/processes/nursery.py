@@ -3,16 +3,19 @@
 It imports the emulator and reads the fabric once, so a node starts in milliseconds and shares those
 pages with all the others. It has one thread and no event loop, which makes it safe to fork.
 
-Each child leads a process group, which is killed when the child ends: no solver outlives its
-orchestrator. When standard input closes, because the supervisor stopped or was killed, all are ended.
+Each child leads a process group, which is ended when the child ends: no solver outlives its
+orchestrator, and no temporary file either. When standard input closes, because the supervisor stopped
+or was killed, all are ended.
 """
 
 import ctypes
 import gc
 import os
 import select
+import shutil
 import signal
 import sys
+import tempfile
 import time
 import traceback
 from contextlib import suppress
@@ -43,6 +46,7 @@ class Nursery:
         self._state = state
         self._nodes = NodeRunner(state)
         self._names: dict[int, str] = {}
+        self._temporary_folders: dict[str, str] = {}
         self._pid = os.getpid()
         self._signalled, self._wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
@@ -69,12 +73,16 @@ class Nursery:
             self._reap()
 
     def _spawn(self, request: Spawn) -> None:
-        if not request.command:
+        if request.command:
+            with suppress(OSError):  # a full disk must not keep a process down
+                self._temporary_folders[request.name] = tempfile.mkdtemp(prefix="tasuki-")
+        else:
             self._nodes.prepare()
         gc.freeze()  # or a child's first collection would copy every page that it shares
         try:
             pid = os.fork()
         except OSError as error:
+            self._clear_up_after(request.name)
             _tell(NotStarted(request.name, str(error)))
             return
         if pid == 0:
@@ -92,6 +100,8 @@ class Nursery:
                 signal.sigwait([RELEASE_SIGNAL])
             if request.command:
                 signal.pthread_sigmask(signal.SIG_SETMASK, [])
+                if folder := self._temporary_folders.get(request.name):
+                    os.environ["TMPDIR"] = folder
                 os.execv(request.command[0], request.command)
             gc.enable()
             self._nodes.run(request.name)
@@ -115,27 +125,39 @@ class Nursery:
         for descriptor in (nothing, log, self._signalled, self._wake):
             os.close(descriptor)
 
-    def _reap(self) -> None:
+    def _reap(self) -> bool:
+        """Says whether any process is left, be it an orphan of a child."""
         with suppress(BlockingIOError):
             os.read(self._signalled, 1 << 16)
-        with suppress(ChildProcessError):
-            # The group is killed before its leader is reaped, while its number cannot be anyone else's.
+        try:
+            # The group is ended before its leader is reaped, while its number cannot be anyone else's.
             while ended := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
                 if name := self._names.pop(ended.si_pid, None):
-                    _signal_group(ended.si_pid, signal.SIGKILL)
+                    _end_group(ended.si_pid)
                 _, status = os.waitpid(ended.si_pid, 0)
                 if name:
+                    self._clear_up_after(name)
                     _tell(Exited(name, os.waitstatus_to_exitcode(status)))
+        except ChildProcessError:
+            return False
+        return True
+
+    def _clear_up_after(self, name: str) -> None:
+        if folder := self._temporary_folders.pop(name, None):
+            shutil.rmtree(folder, ignore_errors=True)
 
     def _end_all(self) -> None:
-        for numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
-            for pid in self._names:
-                for number in numbers:
-                    _signal_group(pid, number)
-            deadline = time.monotonic() + _GRACE_S
-            while self._names and time.monotonic() < deadline:
-                select.select([self._signalled], [], [], 0.1)
-                self._reap()
+        for pid in self._names:
+            _end_group(pid)
+        self._wait_for_all()
+        for pid in self._names:
+            os.kill(pid, signal.SIGKILL)
+        self._wait_for_all()
+
+    def _wait_for_all(self) -> None:
+        deadline = time.monotonic() + _GRACE_S
+        while self._reap() and time.monotonic() < deadline:
+            select.select([self._signalled], [], [], 0.1)
 
 
 def _tell(event: Event) -> None:
@@ -143,9 +165,11 @@ def _tell(event: Event) -> None:
         os.write(1, msgspec.json.encode(event) + b"\n")
 
 
-def _signal_group(pid: int, number: int) -> None:
+def _end_group(pid: int) -> None:
+    """SIGKILL would also hit multiprocessing's tracker, which removes the others' semaphores and exits."""
     with suppress(ProcessLookupError):
-        os.killpg(pid, number)
+        os.killpg(pid, signal.SIGTERM)
+        os.killpg(pid, signal.SIGCONT)
 
 
 def _open_log(path: Path) -> int:
