@@ -38,6 +38,12 @@ with worse ones unless the nodes themselves report that packets have nowhere to 
 unheard for up to 4 s, and that alone must lose nothing. The excuse remains for a real failure on top of it, which
 [promises.md](../docs/promises.md) lists as a shortfall.
 
+A third reading narrowed two excuses, and 1,000 seeds passed as before. `unknown_vni` had covered packets sent
+at any time to an endpoint that was ever silent, even those already excused for dying with it. It now covers only
+what an endpoint took in after it had been killed or taken for dead. And a false report of lost register writes
+had been let pass for every tenant once any node was silent for a second. Now a leader must have taken one of
+that tenant's own holders for dead. That gives such a report in 8 of the 250 seeds without node faults.
+
 ## What it does not cover
 
 Sockets, clocks, P4Runtime, the election and the store are stand-ins here. They are tested with real

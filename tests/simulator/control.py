@@ -108,6 +108,7 @@ class Leader:
                     self._boots[name] = ""
                     queue.clear()
                     queue.append(None)
+                    self.promises.taken_for_dead.add(name)
             else:
                 self._silent_since_s.pop(name, None)
                 if report := process.report(even_if_unchanged=self._boots.get(name) != process.boot):

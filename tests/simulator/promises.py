@@ -46,6 +46,7 @@ class Packet:
     oldest_allowed: int
     trail: list[tuple[str, str]] = field(default_factory=list)
     delivered: bool = False
+    met_an_outage: bool = False  # Its endpoint had been killed, or taken for dead, before taking it in.
     at_endpoint: Sighting | None = None
     at_first_switch: Sighting | None = None
 
@@ -53,13 +54,13 @@ class Packet:
 class Promises:
     def __init__(self) -> None:
         self.packets: list[Packet] = []
-        self.nodes_seemed_dead = False
         self.stored: dict[str, dict[int, Build]] = defaultdict(dict)
         self.acknowledged: dict[str, int] = {}
         self.live: dict[str, int] = {}
         self.seen: dict[str, list[int]] = defaultdict(list)
         self.killed_boots: set[str] = set()
-        self.once_unheard: set[str] = set()
+        self.taken_for_dead: set[str] = set()
+        self._holders: dict[str, set[str]] = defaultdict(set)
         self._stored_sequences: Counter[str] = Counter()
         self._segments: dict[str, tuple] = {}
 
@@ -75,7 +76,8 @@ class Promises:
         return self.packets[int.from_bytes(frame[-4:])]
 
     def entered(self, datagram: bytes, sighting: Sighting) -> None:
-        self._packet(datagram).at_endpoint = sighting
+        packet = self._packet(datagram)
+        packet.at_endpoint, packet.met_an_outage = sighting, packet.endpoint in self.taken_for_dead
 
     def arrived(self, records: Records, sighting: Sighting) -> None:
         for _, frame in split_records(records):
@@ -123,6 +125,8 @@ class Promises:
         """Called with what a new leader finds, and with each state that one saves."""
         for tally in state.tallies.values():
             self._stored_sequences[tally.boot] = tally.sequence
+        for generation in state.generations.values():
+            self._holders[generation.deployment].update(*generation.routing.holders.values())
         for name, version in self.acknowledged.items():
             found = state.deployments.get(name)
             expect(found and found.target and found.version >= version, DURABLE, f"{name} {version} is gone")
@@ -176,11 +180,12 @@ class Promises:
         self._check_registers(state, nodes_failed=nodes_failed)
 
     def _check_strays(self, uncounted: Counter[str]) -> None:
-        """`unknown_vni` excuses only a tenant's own packets, refused by an endpoint that had gone unheard."""
+        """`unknown_vni` excuses only a tenant's own packets, refused by an endpoint after its outage."""
         refused = Counter(
             packet.deployment
             for packet in self.packets
-            if packet.endpoint in self.once_unheard and not (packet.delivered or packet.at_first_switch)
+            if packet.met_an_outage
+            and not (packet.delivered or packet.at_first_switch or self._is_beyond_counting(packet))
         )
         expect(uncounted <= refused, NO_DROPS, f"{uncounted - refused} are not counted against their tenant")
 
@@ -190,8 +195,9 @@ class Promises:
             excused = name not in state.deployments or (
                 name in state.totals and state.totals[name].register_losses
             )
+            holder_seemed_dead = self._holders[name] & self.taken_for_dead
             expect(
-                nodes_failed or self.nodes_seemed_dead or name not in state.deployments or not excused,
+                nodes_failed or holder_seemed_dead or name not in state.deployments or not excused,
                 NO_DROPS,
                 f"{name}: a false alarm",
             )

@@ -282,11 +282,8 @@ class World:
             name = self.rng.choice(sorted(self.fabric.neighbours))
             if name not in self.out_of_reach:
                 self.note(f"! {name} is out of reach")
-                seconds = self.rng.uniform(0, 4)
-                self.promises.nodes_seemed_dead |= seconds > 1
                 self.out_of_reach.add(name)
-                self.promises.once_unheard.add(name)
-                self.after(seconds, partial(self.out_of_reach.discard, name))
+                self.after(self.rng.uniform(0, 4), partial(self.out_of_reach.discard, name))
 
     def _fail_node(self) -> None:
         name = self.rng.choice(sorted(self.wiring.processes))
@@ -296,9 +293,8 @@ class World:
         )
         self.note(f"! {kind} {name} for {seconds} s")
         self.nodes_failed = True
-        if kind in ("kill", "pause"):
-            self.promises.once_unheard.add(name)
         if kind == "kill":
+            self.promises.taken_for_dead.add(name)
             self.endpoints_died |= name in self.fabric.endpoints
             self.wiring.kill(name)
             self.after(seconds, lambda: name in self.wiring.processes or self.wiring.start(name))
