@@ -9,8 +9,10 @@ from ..record import Note, Record
 CRASH_S = 1  # The contract's allowance after a failure. Packets sent this long before it are in flight.
 RETURN_S = 10  # The contract's allowance for a node to carry traffic again.
 SILENCE_S = 2  # So long without an answer, and there is no leader.
+FAIL_OVER_S = 10  # The target for a leader to be back.
 RECALL_S = 15  # Hosts seen this long before a failure may still have been the ones in use.
 
+LEADERLESS_ROLES = ("leader", "store", "control")
 LOADING_EVENTS = ("reprogramming", "reprogrammed", "restarted")
 
 AT_CRASH = "within 1 s of a failure"
@@ -20,6 +22,18 @@ CALM = "with no node failed"
 POWERED_OFF = "while drained switches were off"
 AFTER_ONE = "over 1 s after one failure, with a path left"
 AFTER_SEVERAL = "over 1 s after several failures, with a path left"
+
+
+def _forced_silences(record: Record) -> list[tuple[float, float]]:
+    """When an injected fault left no leader. A cluster that loses its leader unprovoked has no excuse."""
+    answers = sorted(reading["ended"] for reading in record.notes["statuses"])
+    faults = [fault for fault in record.notes["fault"] if fault["role"] in LEADERLESS_ROLES]
+    silences = []
+    for start, end in pairwise(answers):
+        causes = [fault["until"] for fault in faults if fault["at"] < end and start < fault["until"]]
+        if causes and end - start > SILENCE_S:
+            silences.append((start, min(end, max(causes) + FAIL_OVER_S)))
+    return silences
 
 
 def _due_back(returned: float, silences: list[tuple[float, float]]) -> float:
@@ -34,8 +48,7 @@ def _due_back(returned: float, silences: list[tuple[float, float]]) -> float:
 class Excuses:
     def __init__(self, record: Record) -> None:
         self._record, fabric = record, record.setup["fabric"]
-        answers = sorted(reading["ended"] for reading in record.notes["statuses"])
-        silences = [(start, end) for start, end in pairwise(answers) if end - start > SILENCE_S]
+        silences = _forced_silences(record)
         self.failures = [
             fault | {"back": _due_back(fault["until"], silences)}
             for fault in record.notes["fault"]
@@ -56,20 +69,20 @@ class Excuses:
     def failures_around(self, start: float, end: float) -> list[Note]:
         return [f for f in self.failures if f["at"] - CRASH_S < end and start < f["back"]]
 
-    def ends(self, stream: int, flow: int) -> list[str]:
-        """Where the flow enters, and then where any version sends it."""
-        versions = self._record.setup["streams"][stream]["versions"].values()
-        return list(dict.fromkeys(end for flows in versions for end in flows[flow]["ends"] if end))
+    def entrance(self, stream: int, flow: int) -> str:
+        return next(iter(self._record.setup["streams"][stream]["versions"].values()))[flow]["ends"][0]
 
-    def circumstance(self, at: float, stream: int, flow: int) -> str:
+    def circumstance(self, at: float, stream: int, flow: int, files: list[str]) -> str:
+        """`files` are the versions that the packet may have met. It had no path if one of them had none."""
         if not (failures := self.failures_around(at, at)):
             off = [f for f in self._record.notes["fault"] if f["role"] == "drained"]
             return POWERED_OFF if any(f["at"] - CRASH_S < at < f["until"] for f in off) else CALM
-        ends = self.ends(stream, flow)
-        if any(ends[0] in failure["names"] for failure in failures):
+        if any(self.entrance(stream, flow) in failure["names"] for failure in failures):
             return NO_ENTRANCE
-        if not set.intersection(*(self._reach(stream, end, int(at * 4) / 4) for end in ends)):
-            return NO_PATH
+        for file in files:
+            ends = self._record.setup["streams"][stream]["versions"][file][flow]["ends"]
+            if not set.intersection(*(self._reach(stream, end, int(at * 4) / 4) for end in ends if end)):
+                return NO_PATH
         if any(f["at"] - CRASH_S < at < f["struck"] + CRASH_S for f in failures):
             return AT_CRASH
         return AFTER_ONE if len({name for f in failures for name in f["names"]}) == 1 else AFTER_SEVERAL

@@ -81,7 +81,7 @@ def _must_be_counted(seen: Evidence, index: int) -> np.ndarray:
     """When the missing packets were sent, less those that a failed endpoint may never have seen."""
     missing = seen.record.sent[(seen.record.sent["stream"] == index) & (seen.fates.copies == 0)]
     for failure in seen.excuses.failures:
-        flows = [f for f in np.unique(missing["flow"]) if seen.excuses.ends(index, f)[0] in failure["names"]]
+        flows = [f for f in np.unique(missing["flow"]) if seen.excuses.entrance(index, f) in failure["names"]]
         during = (missing["at"] > failure["at"] - excuses.CRASH_S) & (missing["at"] < failure["back"])
         missing = missing[~(during & np.isin(missing["flow"], flows))]
     return missing["at"]

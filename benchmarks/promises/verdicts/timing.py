@@ -8,7 +8,6 @@ from ..record import Note
 from . import excuses
 from .evidence import Evidence, Finding, spread
 
-FAIL_OVER_S = 10
 TRAFFIC_BACK_S = 0.2
 COPIES_BACK_S = 30
 
@@ -34,7 +33,7 @@ def edits_resume(seen: Evidence) -> Finding:
         later = [write["ended"] for write in writes if write["asked"] > fault["struck"]]
         if (fault["role"], fault["how"]) == ("leader", "kill") and later:
             waits.append((fault, min(later) - fault["at"]))
-    return _within(seen, waits, FAIL_OVER_S)
+    return _within(seen, waits, excuses.FAIL_OVER_S)
 
 
 def traffic_returns(seen: Evidence) -> Finding:
