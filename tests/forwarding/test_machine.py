@@ -7,10 +7,11 @@ from collections import defaultdict
 import pytest
 
 from tasuki.errors import InputError
-from tasuki.forwarding import NO_DEPLOYMENT, Phase
+from tasuki.forwarding import NO_DEPLOYMENT, Deliver, Forward, Ingress, Phase, Resume, Run
+from tasuki.forwarding.machine.parking import PARKING_TICKS
 from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.packets import record
-from tests.support.graphs import COUNT, VNI, square, stateful, stateless
+from tests.support.graphs import COUNT, VNI, Graph, square, stateful, stateless
 from tests.support.network import Network, Step, frame
 
 SEEDS = range(40)
@@ -187,13 +188,39 @@ def test_a_new_generation_delivers_without_waiting_long_for_a_stuck_one():
     assert len(scene.delivered) == 3
 
 
-def test_a_way_with_no_live_hop_drops_as_no_path():
+def at_a_dead_end(packets):
+    """They have run on a, which has lost both its ways on. Only c can still reach b, and the port."""
     scene = Scene(stateless(1))
-    scene.kill("b")
     scene.kill("d")
-    scene.traffic(4)
+    scene.cut("a", "b")
+    scene.traffic(packets)
     scene.run()
+    return scene
+
+
+def test_packets_at_a_dead_end_are_parked_and_in_the_end_dropped_as_no_path():
+    scene = at_a_dead_end(4)
+    assert scene.progress(1)["a"].parked == {(0, 2)}
+    assert scene.counts("tenant") == {"entered": 4}
+    for _ in range(PARKING_TICKS):
+        scene.tick("a")
     assert scene.counts("tenant") == {"entered": 4, "no_path": 4}
+    assert not scene.progress(1)["a"].parked
+    assert not scene.nodes["a"].needs_tick
+
+
+def test_the_next_generation_resumes_parked_packets_and_takes_them_into_its_books():
+    scene, graph = at_a_dead_end(4), Graph(2)
+    out = graph.add("b", Forward(), {0: (graph.add("east", Deliver(2)),)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("c", Run(0, 1), {2: (out,)}),)})
+    graph.add("a", Resume(1, 0, 2), {0: (graph.add("c", Forward(), {0: (out,)}),)})
+    scene.prepare(graph.routes())
+    scene.flip(graph.routes())
+    scene.run()
+    assert [(p.number, p.steps[0].bank) for _, p in scene.delivered] == [(n, "bank1") for n in range(4)]
+    assert scene.phases(1) == {Phase.CLOSED}
+    assert scene.progress(2)["a"].phase == Phase.CLOSED
+    assert [sum(p.balance for p in scene.progress(number).values()) for number in (1, 2)] == [0, 0]
 
 
 def test_a_restarted_switch_cannot_revive_the_edges_of_its_last_life():
@@ -227,8 +254,11 @@ def test_a_deletion_closes_everything_and_frees_the_cells():
     scene.run()
     scene.traffic(1)
     assert scene.phases(1) == {Phase.CLOSED}
-    assert scene.counts(NO_DEPLOYMENT) == {"unknown_vni": 1}
+    assert scene.counts("tenant") == {"entered": 1, "no_path": 1}
     assert not any(node.awaited for node in scene.nodes.values())
+    scene.remove("west", 1)
+    scene.traffic(1)
+    assert scene.counts(NO_DEPLOYMENT) == {"unknown_vni": 1}
     scene.remove("b", 1)
     assert scene.nodes["b"].cells(COUNT.id) is None
 

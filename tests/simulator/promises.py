@@ -3,6 +3,7 @@
 import struct
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 from tasuki.fabric import Port, Switch, overuse, stage_use
 from tasuki.forwarding import NO_DEPLOYMENT, Binding, NodeRoutes, Pipeline
@@ -169,7 +170,7 @@ class Promises:
             expect(endpoints_died or missed <= never_entered, NO_DROPS, f"{name} lost {lost[name]}: {counts}")
             unexplained += never_entered
             uncounted[name] = max(0, missed - excused[name])
-        # An endpoint that was out of reach may come back to find its ports gone, until they are laid again.
+        # An endpoint that has restarted, or was out of reach when a port was first laid, does not know it.
         expect(
             endpoints_died or unexplained <= strays["unknown_vni"],
             NO_DROPS,
@@ -180,13 +181,18 @@ class Promises:
         self._check_registers(state, nodes_failed=nodes_failed)
 
     def _check_strays(self, uncounted: Counter[str]) -> None:
-        """`unknown_vni` excuses only a tenant's own packets, refused by an endpoint after its outage."""
-        refused = Counter(
-            packet.deployment
-            for packet in self.packets
-            if packet.met_an_outage
-            and not (packet.delivered or packet.at_first_switch or self._is_beyond_counting(packet))
-        )
+        """`unknown_vni` excuses only packets that met an endpoint's outage before it ever had the port."""
+        refused, served = Counter(), set()
+        for packet in self.packets:
+            so_far = [
+                b for version, b in self.stored[packet.deployment].items() if version <= packet.oldest_allowed
+            ]
+            moves = sum(a.chain.service.ports != b.chain.service.ports for a, b in pairwise(so_far))
+            port = packet.at_endpoint and packet.at_endpoint.boot, packet.deployment, moves
+            if packet.delivered or packet.at_first_switch:
+                served.add(port)
+            elif packet.met_an_outage and port not in served and not self._is_beyond_counting(packet):
+                refused[packet.deployment] += 1
         expect(uncounted <= refused, NO_DROPS, f"{uncounted - refused} are not counted against their tenant")
 
     def _check_registers(self, state: State, *, nodes_failed: bool) -> None:

@@ -10,6 +10,7 @@ from tasuki.forwarding.entries import (
     Import,
     Ingress,
     Register,
+    Resume,
     Run,
 )
 from tasuki.forwarding.machine import (
@@ -62,6 +63,7 @@ __all__ = [
     "Pipeline",
     "Progress",
     "Register",
+    "Resume",
     "Run",
     "TooBig",
 ]

@@ -53,6 +53,14 @@ class Deliver(_Action, frozen=True):
     port: int
 
 
+class Resume(_Action, frozen=True):
+    """Passes along way 0 the packets that are parked here, at a way of an older generation's entry."""
+
+    generation: int
+    entry: int
+    way: int
+
+
 class Export(_Action, frozen=True):
     """Streams this node's cells of some registers along way 0, until nothing here can change them.
 
@@ -71,15 +79,15 @@ class Import(_Action, frozen=True):
     registers: tuple[Register, ...]
 
 
-Action = Ingress | Forward | Run | Deliver | Export | Import
+Action = Ingress | Forward | Run | Deliver | Resume | Export | Import
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     """A way lists its next hop and then its backups: the first whose link is not dead is taken.
 
-    A way with no live hop drops as `no_path`, and a port with no way as `no_such_port`. `sources`
-    names each neighbour once for each of its entries that can send here. `watched` marks the routes
-    of register writes, whose links are probed even when idle.
+    A way whose hops are all dead parks its packets. One with no hops drops them as `no_path`, and a
+    port with no way as `no_such_port`. `sources` names each neighbour once for each of its entries that
+    can send here. `watched` marks the routes of register writes, whose links are probed even when idle.
     """
 
     action: Action

@@ -83,7 +83,8 @@ class Progress:
     `balance` is the packets that entered the fabric here, less those delivered or dropped here.
     `took_over` names registers that a standby here has used, and `incomplete` those that were used
     here although their last writes never arrived. `admitted` is the packets that went from each endpoint
-    to its switches. Both ends count them, so that the number outlives either.
+    to its switches. Both ends count them, so that the number outlives either. `parked` has the entry and
+    the way of each dead end at which packets wait.
     """
 
     phase: Phase
@@ -92,6 +93,7 @@ class Progress:
     took_over: frozenset[str] = frozenset()
     incomplete: frozenset[str] = frozenset()
     admitted: Mapping[str, int] = field(default_factory=dict)
+    parked: frozenset[tuple[int, int]] = frozenset()
 
 
 @dataclass(frozen=True, slots=True)

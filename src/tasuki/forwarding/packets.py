@@ -70,7 +70,7 @@ class Exit(NamedTuple):
 class Rule:
     """For packets from the links in `sources`: run, and take the output port's way, or else take way 0.
 
-    A way whose exit is None has no live hop.
+    A way whose exit is None has no path.
     """
 
     sources: frozenset[int]

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from tasuki.fabric import Layout, Needs, Reason, Service, StageUse
-from tasuki.forwarding import Entry, Register
+from tasuki.forwarding import Deliver, Entry, Register, Resume, Run
 
 Load = Mapping[tuple[str, str], float]
 """Mbit/s on each direction of a link between switches."""
@@ -107,12 +107,22 @@ class Outage:
 
 
 @dataclass(frozen=True, slots=True)
+class PickUp:
+    """Packets that are parked on a node, and their next step. With no goal they are dropped."""
+
+    node: str
+    resume: Resume
+    goal: Run | Deliver | None
+
+
+@dataclass(frozen=True, slots=True)
 class Routing:
     """The forwarding graph of one generation.
 
     `lasting` are the nodes that it needs for as long as it serves, and `carrying` those of them that
-    carry packets while nothing fails; other nodes only take part in a hand-over. `holders` gives each
-    register's owner and then its standby. `stranded` has a reason for each pair of ports with no way.
+    carry packets while nothing fails; other nodes only take part in a hand-over or a pick-up. `holders`
+    gives each register's owner and then its standby. `stranded` has a reason for each pair of ports with
+    no way.
     """
 
     entries: Mapping[str, tuple[Entry, ...]]

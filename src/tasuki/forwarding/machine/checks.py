@@ -3,7 +3,7 @@
 from collections.abc import Container, Iterator
 
 from tasuki.errors import InputError
-from tasuki.forwarding.entries import Deliver, Ingress, Run
+from tasuki.forwarding.entries import Deliver, Ingress, Resume, Run
 from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import ORIGIN_SHIFT, TAGS
 
@@ -24,6 +24,10 @@ def _faults(routes: NodeRoutes, node: str, neighbours: Container[str], used: Con
             yield f"has no binding for segment {entry.action.segment}"
         if isinstance(entry.action, Ingress | Deliver) and entry.action.port not in ports:
             yield f"does not have port {entry.action.port}"
+        if isinstance(resume := entry.action, Resume) and (
+            resume.generation >= routes.generation or resume.entry < 0
+        ):
+            yield f"cannot resume entry {resume.entry} of generation {resume.generation}"
         yield from (f"hears from {s}, which is no neighbour" for s in entry.sources if s not in neighbours)
         yield from (f"cannot have way {way}" for way in entry.ways if not 0 <= way < 1 << ORIGIN_SHIFT)
         for hop in (hop for way in entry.ways.values() for hop in way):

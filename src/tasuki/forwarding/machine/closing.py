@@ -1,9 +1,10 @@
 """The life of an awake entry: holding its packets, passing register writes on, and closing."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
-from tasuki.forwarding.entries import Deliver, Export, Forward, Import, Run
+from tasuki.forwarding.entries import Deliver, Export, Forward, Import, Resume, Run
 from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.parking import DeadEnd
 from tasuki.forwarding.machine.registers import Registers, Update
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import Close, Confirm, Writes
@@ -28,8 +29,10 @@ class Closing:
         self._traffic = traffic
         self._registers = registers
         self._deliveries: dict[Vertex, None] = {}
+        self._resuming: dict[Vertex, DeadEnd] = {}
 
-    def wake(self, generation: Generation) -> None:
+    def wake(self, generation: Generation, held: Mapping[int, Generation]) -> None:
+        """`held` are all the node's generations."""
         generation.awake = True
         for vertex in generation.vertices:
             action = vertex.entry.action
@@ -38,6 +41,8 @@ class Closing:
             elif isinstance(action, Deliver):
                 self._deliveries[vertex] = None
                 self.patience_ticks[vertex] = ORDER_PATIENCE_TICKS
+            elif isinstance(action, Resume) and (end := _dead_end(generation, action, held)):
+                self._resuming[vertex] = end
             vertex.holding = isinstance(action, Run | Deliver) and self._must_wait(vertex)
             self._traffic.open(vertex)
         self.examine(generation.vertices)
@@ -46,7 +51,11 @@ class Closing:
         self.to_examine.update(dict.fromkeys(vertices))
 
     def settle(self) -> None:
-        while self.to_examine:
+        parking = self._traffic.parking
+        while self.to_examine or parking.news:
+            if parking.news:
+                parking.news, self.changed = False, True
+                self.examine(self._resuming)
             vertices, self.to_examine = self.to_examine, {}
             for vertex in vertices:
                 if vertex.is_open:
@@ -55,6 +64,7 @@ class Closing:
     def tick(self) -> None:
         self.patience_ticks = {vertex: left - 1 for vertex, left in self.patience_ticks.items() if left}
         self.examine(self.patience_ticks)
+        self._traffic.expire_parked()
 
     def next_turn(self) -> None:
         self.examine(self.releasing)
@@ -92,6 +102,8 @@ class Closing:
         self.behind_packets.pop(vertex, None)
         self.patience_ticks.pop(vertex, None)
         self._deliveries.pop(vertex, None)
+        self._resuming.pop(vertex, None)
+        self.examine(self._resuming)
         is_delivery = isinstance(vertex.entry.action, Deliver)
         self.examine(self.patience_ticks if is_delivery else self._registers.sharing(vertex))
 
@@ -113,7 +125,7 @@ class Closing:
                 self.releasing[vertex] = None
         if not vertex.holding:
             self.patience_ticks.pop(vertex, None)
-        if vertex.has_input or vertex.held:
+        if vertex.has_input or vertex.held or self._is_still_resuming(vertex):
             return
         if isinstance(vertex.entry.action, Export) and self._must_wait(vertex):
             return
@@ -122,6 +134,16 @@ class Closing:
             self.behind_packets[vertex] = None
         else:
             self._close(vertex)
+
+    def _is_still_resuming(self, vertex: Vertex) -> bool:
+        """Takes what is parked. More can come until the entry at the dead end has closed."""
+        if (end := self._resuming.get(vertex)) is None:
+            return False
+        if vertex not in self.releasing:
+            self._traffic.resume(vertex, end)
+        if end in self._traffic.parking:
+            self.releasing[vertex] = None
+        return end in self._traffic.parking or not end.vertex.closed
 
     def _close(self, vertex: Vertex) -> None:
         generation, action = vertex.generation, vertex.entry.action
@@ -144,3 +166,11 @@ class Closing:
             if hop := vertex.next_hop(0):
                 writes = Writes(vertex.generation.number, hop.entry, register, stamp, cells, replace)
                 self._traffic.send(hop.node, writes)
+
+
+def _dead_end(generation: Generation, resume: Resume, held: Mapping[int, Generation]) -> DeadEnd | None:
+    """None if the older generation has gone. Another tenant's packets can never be resumed."""
+    older = held.get(resume.generation)
+    if older is None or older.routes.deployment != generation.routes.deployment:
+        return None
+    return DeadEnd(older.vertices[resume.entry], resume.way) if resume.entry < len(older.vertices) else None

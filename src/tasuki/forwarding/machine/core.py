@@ -91,8 +91,6 @@ class NodeMachine:
         self._closing.account()
         if (generation := self._generations.pop(number, None)) is None:
             return
-        if generation.awake and not generation.superseded:
-            self._traffic.stop_entering(generation)
         for vertex in generation.vertices:
             self._closing.retire(vertex)
             self._registers.detach(vertex)
@@ -115,8 +113,8 @@ class NodeMachine:
             self._traffic.send(neighbour, Commit(deployment, generations))
         for generation in held:
             if generation.awake and not generation.superseded:
-                self._traffic.stop_entering(generation)
                 generation.superseded = True
+                self._traffic.stop_entering(generation)
                 self._closing.examine(generation.vertices)
             elif not generation.awake and generation.number in generations:
                 generation.superseded = generation.number < newest
@@ -188,7 +186,7 @@ class NodeMachine:
         traffic.sort_output()
         if self.settled:
             return []
-        if closing.to_examine:
+        if closing.to_examine or traffic.parking.news:
             closing.settle()
             self._awaited = None
         notices: list[Notice] = [*self._hang_ups, *traffic.for_hosts, *[Changed()] * closing.changed]
@@ -217,8 +215,13 @@ class NodeMachine:
 
     @property
     def settled(self) -> bool:
+        closing, traffic = self._closing, self._traffic
         return not (
-            self._closing.to_examine or self._closing.changed or self._traffic.for_hosts or self._hang_ups
+            closing.to_examine
+            or closing.changed
+            or traffic.parking.news
+            or traffic.for_hosts
+            or self._hang_ups
         )
 
     @property
@@ -227,7 +230,10 @@ class NodeMachine:
 
     @property
     def needs_tick(self) -> bool:
-        return bool(self._closing.patience_ticks or (self._traffic.unstamped and self._registers))
+        traffic = self._traffic
+        return bool(
+            self._closing.patience_ticks or traffic.parking or (traffic.unstamped and self._registers)
+        )
 
     @property
     def counts_moved(self) -> bool:
@@ -287,7 +293,7 @@ class NodeMachine:
         for neighbour in sorted(generation.unbound - generation.dead):
             self._traffic.send(neighbour, Unbind(generation.number))
             generation.lose(neighbour)
-        self._closing.wake(generation)
+        self._closing.wake(generation, self._generations)
 
     def _lose(self, generation: Generation, neighbour: str) -> None:
         generation.lose(neighbour)

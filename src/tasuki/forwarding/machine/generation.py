@@ -3,7 +3,7 @@
 from collections import Counter, deque
 from collections.abc import Iterator
 
-from tasuki.forwarding.entries import Entry, Export, Hop, Import, Ingress, Register, Run
+from tasuki.forwarding.entries import Entry, Export, Hop, Import, Ingress, Register, Resume, Run
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
 from tasuki.forwarding.packets import Runner
@@ -12,11 +12,23 @@ from tasuki.forwarding.packets import Runner
 class Vertex:
     """An entry and its state. While `holding`, its packets wait in `held`."""
 
-    __slots__ = ("closed", "entry", "generation", "held", "holding", "runner", "sources", "tag", "whole")
+    __slots__ = (
+        "closed",
+        "entry",
+        "generation",
+        "held",
+        "holding",
+        "index",
+        "runner",
+        "sources",
+        "tag",
+        "whole",
+    )
 
-    def __init__(self, generation: "Generation", entry: Entry, tag: int) -> None:
+    def __init__(self, generation: "Generation", entry: Entry, index: int, tag: int) -> None:
         self.generation = generation
         self.entry = entry
+        self.index = index
         self.tag = tag
         self.sources = list(entry.sources)
         self.runner: Runner | None = None
@@ -35,6 +47,11 @@ class Vertex:
         if isinstance(self.entry.action, Ingress):
             return not self.generation.superseded
         return bool(self.sources)
+
+    @property
+    def admits(self) -> bool:
+        """Whether its packets start from an endpoint."""
+        return isinstance(self.entry.action, Ingress | Resume) and bool(self.generation.routes.ports)
 
     @property
     def registers(self) -> tuple[Register, ...]:
@@ -64,7 +81,7 @@ class Generation:
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
         self.routes = routes
         self.number = routes.generation
-        self.vertices = [Vertex(self, entry, first_tag + i) for i, entry in enumerate(routes.entries)]
+        self.vertices = [Vertex(self, entry, i, first_tag + i) for i, entry in enumerate(routes.entries)]
         self.open_vertices = len(self.vertices)
         self.dead: set[str] = set()
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
@@ -78,12 +95,13 @@ class Generation:
         self.admitted: Counter[str] = Counter()
         self.took_over: set[str] = set()
         self.incomplete: set[str] = set()
+        self.parked: set[tuple[int, int]] = set()
 
     @property
     def phase(self) -> Phase:
         if not self.awake:
             return Phase.INSTALLED if self.unbound else Phase.READY
-        if self.vertices and not self.open_vertices and not self.unconfirmed:
+        if self.vertices and not (self.open_vertices or self.unconfirmed or self.parked):
             return Phase.CLOSED
         if self.superseded:
             return Phase.SUPERSEDED if self.vertices else Phase.CLOSED
@@ -97,6 +115,7 @@ class Generation:
             frozenset(self.took_over),
             frozenset(self.incomplete),
             dict(self.admitted),
+            frozenset(self.parked),
         )
 
     def live_neighbours(self) -> list[str]:

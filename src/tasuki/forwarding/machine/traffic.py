@@ -2,6 +2,7 @@
 
 from array import array
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from tasuki.fabric import Port
@@ -9,6 +10,7 @@ from tasuki.forwarding.entries import Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.machine.parking import DeadEnd, Parking
 from tasuki.forwarding.messages import Message
 from tasuki.forwarding.packets import (
     ORIGIN_BYTES,
@@ -29,6 +31,7 @@ TURN_BYTES = 2 << 20
 
 # Outlets below this are links. The one at `_OWN + tag` keeps an entry's packets on this node.
 _OWN = TAGS
+_DEAD_END = _OWN + TAGS
 # The link by which held packets come back into the loop.
 _RELEASED = 0
 
@@ -60,10 +63,12 @@ class Traffic:
         self.vertices: dict[int, Vertex] = {}
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self.for_hosts: list[Delivery | TooBig] = []
+        self.parking = Parking()
         # Set whenever packets move. One is cleared when counts are read, and the other at each tick.
         self.uncounted = self.unstamped = False
         self._most_bytes: dict[str, int] = {}
         self._neighbours: dict[int, str] = {}
+        self._entrances: dict[int, Vertex] = {}
         self._held_bytes = 0
 
     def add_link(self, neighbour: str, most_bytes: int) -> None:
@@ -80,8 +85,7 @@ class Traffic:
         action = vertex.entry.action
         sources = frozenset([_RELEASED, *(self.links[source] for source in vertex.sources)])
         if isinstance(action, Ingress):
-            if vertex.has_input:
-                self.loop.set_ingress(_port(vertex, action.port).vni, self._ingress_rule(vertex, action))
+            self._set_entrance(vertex, action)
         elif vertex.holding or isinstance(action, Deliver):
             self.loop.set_rule(vertex.tag, Rule(sources, {0: Exit(_OWN + vertex.tag, vertex.tag)}))
         elif not isinstance(action, Export | Import):
@@ -89,8 +93,10 @@ class Traffic:
             self.loop.set_rule(vertex.tag, Rule(sources, self._exits(vertex), vertex.runner, in_port))
 
     def stop_entering(self, generation: Generation) -> None:
-        for port in generation.routes.ports:
-            self.loop.set_ingress(port.vni, None)
+        """To be called once the generation is superseded."""
+        for vertex in generation.vertices:
+            if isinstance(vertex.entry.action, Ingress):
+                self._set_entrance(vertex, vertex.entry.action)
 
     def release(self, vertex: Vertex) -> None:
         """Lets one turn's worth of held packets go. The hold ends with the last, so none is overtaken."""
@@ -108,16 +114,38 @@ class Traffic:
             vertex.holding = True
             self.open(vertex)
 
+    def resume(self, vertex: Vertex, end: DeadEnd) -> None:
+        """Moves one turn's worth of parked packets out of their generation's books, and into this entry."""
+        turn_bytes = 0
+        while end in self.parking and turn_bytes < TURN_BYTES:
+            packets = self.parking.take(end)
+            self._book(end.vertex, -len(packets))
+            self._book(vertex, len(packets))
+            self.loop.process(_RELEASED, records := b"".join(record(vertex.tag, p) for p in packets))
+            turn_bytes += len(records)
+        self.sort_output()
+
+    def expire_parked(self) -> None:
+        for end, packets in self.parking.tick():
+            self._count_out(end.vertex.tag, "no_path", len(packets))
+
     def forget(self, vertex: Vertex) -> None:
         self.loop.set_rule(vertex.tag, None)
+        for vni in [vni for vni, entrance in self._entrances.items() if entrance is vertex]:
+            self.loop.set_ingress(vni, None)
+            del self._entrances[vni]
+        self.parking.forget(vertex)
         self._held_bytes -= sum(len(batch.records) for batch in vertex.held)
         del self.vertices[vertex.tag]
 
     def sort_output(self) -> None:
-        """Moves what the loop has put out to outboxes, holds and `for_hosts`."""
+        """Moves what the loop has put out to outboxes, holds, parking and `for_hosts`."""
         for outlet, records, origins in self.loop.take():
             if outlet < _OWN:
                 self.send(self._neighbours[outlet], Batch(records, origins))
+                continue
+            if outlet == _DEAD_END:
+                self._reroute([Batch(records, origins)])
                 continue
             vertex, packets = self.vertices[outlet - _OWN], len(origins) // ORIGIN_BYTES
             action = vertex.entry.action
@@ -138,10 +166,8 @@ class Traffic:
             if event == Event.RAN:
                 ran.append(self.vertices[tag])
             elif event == Event.ENTERED:
-                generation = self.vertices[tag].generation
-                generation.balance += count
-                generation.admitted[self._node] += count
-                self.counts[generation.routes.deployment]["entered"] += count
+                self._book(self.vertices[tag], count)
+                self.counts[self.vertices[tag].generation.routes.deployment]["entered"] += count
             elif event >= Event.ARRIVED:
                 self.vertices[tag].generation.admitted[self._neighbours[event - Event.ARRIVED]] += count
             else:
@@ -156,21 +182,28 @@ class Traffic:
     def take_backups(self, neighbour: str) -> None:
         """Sends the packets that a dead link never took along the next hop of their ways."""
         self.waiting.pop(neighbour, None)
+        items = self.outboxes.pop(neighbour, Outbox()).items
+        self._reroute(item for item in items if isinstance(item, Batch))
+
+    def _reroute(self, batches: Iterable[Batch]) -> None:
         by_way: defaultdict[tuple[int, int], list[bytes]] = defaultdict(list)
-        for item in self.outboxes.pop(neighbour, Outbox()).items:
-            if isinstance(item, Batch):
-                for tag, way, packet in item.packets():
-                    by_way[tag, way].append(packet)
+        for batch in batches:
+            for tag, way, packet in batch.packets():
+                by_way[tag, way].append(packet)
         for (tag, way), packets in by_way.items():
             if tag in self.vertices:
                 self._resend(self.vertices[tag], way, packets)
 
     def _resend(self, vertex: Vertex, way: int, packets: list[bytes]) -> None:
         way_out = self._exit(vertex, way)
-        fitting = [record(way_out.tag, p) for p in packets if len(p) <= way_out.most_bytes] if way_out else []
+        if way_out is None or way_out.outlet == _DEAD_END:
+            if not self.parking.park(DeadEnd(vertex, way), packets):
+                self._count_out(vertex.tag, "no_path", len(packets))
+            return
+        fitting = [record(way_out.tag, p) for p in packets if len(p) <= way_out.most_bytes]
         if len(fitting) < len(packets):
-            self._count_out(vertex.tag, "too_big" if way_out else "no_path", len(packets) - len(fitting))
-        if way_out and fitting:
+            self._count_out(vertex.tag, "too_big", len(packets) - len(fitting))
+        if fitting:
             origins = array("I", [vertex.tag << ORIGIN_SHIFT | way]) * len(fitting)
             self.send(self._neighbours[way_out.outlet], Batch(b"".join(fitting), origins.tobytes()))
 
@@ -186,28 +219,38 @@ class Traffic:
         if (vertex := self.vertices.get(tag)) is None:
             self.counts[NO_DEPLOYMENT][reason] += packets
         else:
-            vertex.generation.balance -= packets
-            if isinstance(vertex.entry.action, Ingress):
-                vertex.generation.admitted[self._node] -= packets
+            self._book(vertex, -packets)
             self.counts[vertex.generation.routes.deployment][reason] += packets
+
+    def _book(self, vertex: Vertex, packets: int) -> None:
+        """Packets have come into the entry's generation here, or if negative, have left it."""
+        vertex.generation.balance += packets
+        if vertex.admits:
+            vertex.generation.admitted[self._node] += packets
 
     def _exit(self, vertex: Vertex, way: int) -> Exit | None:
         if (hop := vertex.next_hop(way)) is None:
-            return None
+            return Exit(_DEAD_END, vertex.tag) if vertex.entry.ways.get(way) else None
         tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
         return Exit(self.links[hop.node], tag, self._most_bytes[hop.node])
 
     def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
         return {way: self._exit(vertex, way) for way in vertex.entry.ways}
 
-    def _ingress_rule(self, vertex: Vertex, ingress: Ingress) -> IngressRule:
-        return IngressRule(
+    def _set_entrance(self, vertex: Vertex, ingress: Ingress) -> None:
+        """A superseded entry keeps its port until another takes it, so as to count its tenant's drops."""
+        vni = _port(vertex, ingress.port).vni
+        if not vertex.has_input and self._entrances.get(vni, vertex).has_input:
+            return
+        self._entrances[vni] = vertex
+        rule = IngressRule(
             vertex.tag,
             share_bounds(ingress.shares),
-            self._exits(vertex),
+            self._exits(vertex) if vertex.has_input else {},
             vertex.generation.routes.tenant_mtu_bytes,
             too_big=_OWN + vertex.tag,
         )
+        self.loop.set_ingress(vni, rule)
 
 
 def _port(vertex: Vertex, number: int) -> Port:

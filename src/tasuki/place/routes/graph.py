@@ -56,15 +56,18 @@ class Graph:
     def nodes(self) -> set[str]:
         return {vertex.node for vertex in self.vertices}
 
-    def carrying(self) -> set[str]:
-        """The nodes that packets reach while nothing fails."""
+    def carrying_vertices(self) -> list[int]:
+        """Those that packets reach while nothing fails."""
         reached = {
             number for number, vertex in enumerate(self.vertices) if isinstance(vertex.action, Ingress)
         }
         for number in reversed(range(len(self.vertices))):
             if number in reached:
                 reached.update(way[0] for _, way in self.vertices[number].ways if way)
-        return {self.vertices[number].node for number in reached}
+        return sorted(reached)
+
+    def carrying(self) -> set[str]:
+        return {self.vertices[number].node for number in self.carrying_vertices()}
 
     def runs(self, node: str, segment: int) -> bool:
         return any(

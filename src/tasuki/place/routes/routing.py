@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain as concatenate
 
 from tasuki.fabric import Reason
-from tasuki.place.model import Chain, Load, Occupancy, Outage, Placed, Route, Routing
+from tasuki.place.model import Chain, Load, Occupancy, Outage, PickUp, Placed, Route, Routing
 from tasuki.place.network import Network, View
 from tasuki.place.routes import reasons, registers
 from tasuki.place.routes.backups import Protector
@@ -12,6 +12,7 @@ from tasuki.place.routes.failures import Failures, try_failures
 from tasuki.place.routes.graph import Graph
 from tasuki.place.routes.lanes import LaneLayer
 from tasuki.place.routes.paths import Ledger, Loads, Pathfinder
+from tasuki.place.routes.pickups import pick_up
 from tasuki.place.routes.registers import Holders, Stream
 from tasuki.place.routes.traffic import Lane, Traffic, lanes_of, loads_by_port
 
@@ -25,6 +26,7 @@ def route(
     *,
     outage: Outage,
     holders: Holders,
+    pickups: Sequence[PickUp] = (),
 ) -> Routing:
     """Keeps each home route that is usable, and detours the rest. Its flaws are listed, never raised.
 
@@ -40,7 +42,7 @@ def route(
     if draft.is_overloaded and draft.lanes != home_lanes:
         draft = _Draft(view, chain, hosts, occupancy, holders)
         draft.lay(home_lanes, known=home_lanes, before={})
-    return draft.finish(outage)
+    return draft.finish(outage, pickups)
 
 
 def lay_home(
@@ -68,7 +70,7 @@ def lay_home(
             if link in before[_WRITES]:
                 before[_WRITES][link] -= mbps
     draft.lay((), known=known, before=before, max_hops=chain.service.max_hops)
-    return draft.finish(Outage())
+    return draft.finish(Outage(), ())
 
 
 _WRITES = -1
@@ -140,7 +142,7 @@ class _Draft:
             if link in self._capacity_mbps:
                 self._load[link] = self._load.get(link, 0.0) + mbps
 
-    def finish(self, outage: Outage) -> Routing:
+    def finish(self, outage: Outage, pickups: Sequence[PickUp]) -> Routing:
         graph = Graph()
         lanes = {port: [lane for lane in self.lanes if lane.port == port] for port in self._traffic.endpoints}
         failures = self._protect(graph, lanes)
@@ -152,7 +154,7 @@ class _Draft:
             *reasons.overloads(self._capacity_mbps, self._occupancy, self._load),
             *reasons.weak_backups(self._capacity_mbps, self._occupancy, self._load, failures),
             *reasons.single_points(self._view, self._chain, failures),
-            *self._hand_over(graph, outage),
+            *self._take_over(graph, outage, pickups),
         ]
         return Routing(
             entries=graph.entries(),
@@ -178,13 +180,15 @@ class _Draft:
         ways = [zip(own, protector.add_port(port, own), strict=True) for port, own in lanes.items()]
         return try_failures(graph, self._traffic, concatenate.from_iterable(ways))
 
-    def _hand_over(self, graph: Graph, outage: Outage) -> list[Reason]:
+    def _take_over(self, graph: Graph, outage: Outage, pickups: Sequence[PickUp]) -> list[Reason]:
+        """Adds the routes that close by themselves, once older cells and packets have crossed."""
         moves = registers.hand_overs(self._chain, self._hosts, self._holders)
-        if not moves:
+        if not moves and not pickups:
             return []
         alive = self._view.network.without(Outage(outage.nodes, outage.links))
         finder = Pathfinder(alive, self._chain, self._occupancy)
         finder.footprint.update(graph.nodes())
+        pick_up(graph, finder, outage.draining, self._traffic.endpoints, pickups)
         unrouted = []
         for found in registers.route_hand_overs(finder, outage.draining, moves):
             if isinstance(found, Stream):

@@ -49,5 +49,5 @@ class Observer:
 
 def _standing(report: NodeReport) -> object:
     """All of a report but its counts."""
-    progress = {number: (p.phase, p.cut, p.took_over) for number, p in report.generations.items()}
+    progress = {number: (p.phase, p.cut, p.took_over, p.parked) for number, p in report.generations.items()}
     return report.boot, report.pipeline, report.reprogramming, report.rejected, progress

@@ -7,10 +7,11 @@ tags are freed only when it has closed on every node in reach. See docs/forwardi
 from dataclasses import replace
 
 from tasuki.fabric import Refusal
-from tasuki.forwarding import Hop, Ingress, Phase
+from tasuki.forwarding import Phase, Progress
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Stage, version_key
 from tasuki.rollout.steps import accounts
+from tasuki.rollout.steps.dead_ends import are_parked, is_dropping
 from tasuki.rollout.steps.routes import install, propose, release_to_run
 
 INSTALL_TIMEOUT_S = 30.0
@@ -108,11 +109,29 @@ def _retire(situation: Situation, old: Generation) -> None:
             return
         accounts.book_unheard_holders(situation, old)
         old = state.generations[old.number] = replace(state.generations[old.number], stage=Stage.CLOSED)
+    if any(p.parked for node in _endpoints(situation, old) if (p := _heard(situation, node, old))):
+        return
     if (lost := max(0, accounts.unaccounted(state, old))) != old.lost:
         old = state.generations[old.number] = replace(old, lost=lost)
-    if all(accounts.is_final(situation, endpoint, old) for endpoint in _endpoints(situation, old)):
+    if all(_can_let_go(situation, endpoint, old) for endpoint in _endpoints(situation, old)):
         accounts.book_lost_packets(situation, old)
         del state.generations[old.number]
+
+
+def _heard(situation: Situation, node: str, generation: Generation) -> Progress | None:
+    return situation.progress(node, generation) if situation.up(node) else None
+
+
+def _can_let_go(situation: Situation, endpoint: str, closed: Generation) -> bool:
+    """An endpoint that was left out of later routes needs this generation to know whose packets it drops."""
+    state = situation.state
+    current = state.current(closed.deployment)
+    release = state.release(current.release) if current else None
+    has_a_port = release is not None and any(p.endpoint == endpoint for p in release.chain.service.ports)
+    left_out = current is not None and has_a_port and endpoint not in current.routing.entries
+    return accounts.is_final(situation, endpoint, closed) and not (
+        left_out and situation.holds(endpoint, closed)
+    )
 
 
 def renew(situation: Situation, deployment: Deployment) -> None:
@@ -137,7 +156,7 @@ def _is_outworn(situation: Situation, current: Generation) -> bool:
     release = situation.state.release(current.release)
     if release is None:
         return False
-    if _is_damaged(situation, current):
+    if _is_damaged(situation, current) or are_parked(situation, current.deployment):
         return True
     away = {m for m in current.missing if m in situation.state.shunned or _is_away(situation, m)}
     if situation.hosts(release) != current.hosts:
@@ -163,46 +182,19 @@ def repair(situation: Situation) -> bool:
     """Renews the deployments whose backups have failed too. Says whether one is about to be committed."""
     state, urgent = situation.state, False
     for deployment in list(state.deployments.values()):
-        if (current := state.current(deployment.id)) and _is_dropping(situation, current):
+        current = state.current(deployment.id)
+        if current and (is_dropping(situation, current) or are_parked(situation, deployment.id)):
             renew(situation, deployment)
             pending = state.pending(deployment.id)
             urgent |= pending is not None and situation.now_s < pending.created_s + REPAIR_S
     return urgent
 
 
-def _is_dropping(situation: Situation, current: Generation) -> bool:
-    """Follows the packets from every ingress, as the nodes would, to a way whose hops are all dead."""
-    entries = current.routing.entries
-    ahead = [
-        (n, e) for n in _endpoints(situation, current) for e in entries[n] if isinstance(e.action, Ingress)
-    ]
-    seen: set[Hop] = set()
-    while ahead:
-        node, entry = ahead.pop()
-        for way in filter(None, entry.ways.values()):
-            hop = next((hop for hop in way if not _is_dead(situation, current, node, hop.node)), None)
-            if hop is None:
-                return True
-            if hop not in seen:
-                seen.add(hop)
-                ahead.append((hop.node, entries[hop.node][hop.entry]))
-    return False
-
-
-def _is_dead(situation: Situation, current: Generation, *ends: str) -> bool:
-    """Only the nodes' own word counts. That the control plane cannot reach one says nothing of its links."""
-    for node, other in (ends, ends[::-1]):
-        progress = situation.progress(node, current)
-        if situation.up(node) and (progress is None or other in progress.cut):
-            return True
-    return False
-
-
 def is_worse(situation: Situation, current: Generation, proposal: Generation) -> bool:
     """New routes cannot include a node that is out of reach, but the present ones may be working well."""
     strands = len(proposal.routing.stranded) > len(current.routing.stranded)
     forgets = any(not any(map(situation.up, holders)) for holders in current.routing.holders.values())
-    return proposal.release is not None and (strands or forgets) and not _is_dropping(situation, current)
+    return proposal.release is not None and (strands or forgets) and not is_dropping(situation, current)
 
 
 def _recall_switches(

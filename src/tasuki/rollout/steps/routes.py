@@ -7,6 +7,7 @@ from tasuki.place import Outage, Routing, route
 from tasuki.rollout.facts.room import copies_of, link_occupancy
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Release, Stage, State, link_ends
+from tasuki.rollout.steps.dead_ends import pickups
 
 TAGS = 1 << 8 * TAG_BYTES
 BANKS = 2
@@ -28,7 +29,15 @@ def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
     ready = all(situation.hosts(target)) and _has_a_bank(situation.state, deployment, target)
     if deployment.paused or not ready or _awaits_a_copy(situation, target):
         return deployment.serving
-    return target.serial
+    return deployment.serving if _would_abandon_packets(situation, deployment, target) else target.serial
+
+
+def _would_abandon_packets(situation: Situation, deployment: Deployment, target: Release) -> bool:
+    """Parked packets can be resumed only by the release that began on them, so that gets one more turn."""
+    serving = situation.state.release(deployment.serving)
+    if serving is None or serving.build == target.build:
+        return False
+    return any(pickup.goal for pickup in pickups(situation, deployment.id, serving))
 
 
 def _awaits_a_copy(situation: Situation, target: Release) -> bool:
@@ -116,6 +125,7 @@ def _generation(situation: Situation, deployment: Deployment, serial: int | None
         link_occupancy(state, besides=deployment.id),
         outage=outage,
         holders=_holders(situation, deployment),
+        pickups=pickups(situation, deployment.id, release),
     )
     first_tags = _allocate_tags(situation, deployment, routing)
     if isinstance(first_tags, Refusal):

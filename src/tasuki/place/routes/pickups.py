@@ -1,0 +1,34 @@
+"""Routes for the packets that are parked at an earlier generation's dead ends."""
+
+from collections.abc import Iterable, Mapping
+
+from tasuki.forwarding import Deliver
+from tasuki.place.model import PickUp
+from tasuki.place.routes.graph import Graph, Way
+from tasuki.place.routes.paths import Obstacles, Pathfinder
+
+
+def pick_up(
+    graph: Graph,
+    finder: Pathfinder,
+    draining: frozenset[str],
+    endpoints: Mapping[int, str],
+    pickups: Iterable[PickUp],
+) -> None:
+    """Each route joins a lane or ends at a port. It has no backups: if it breaks, packets park again."""
+    carrying = graph.carrying_vertices()
+    for pickup in pickups:
+        if isinstance(pickup.goal, Deliver):
+            endpoint = endpoints[pickup.goal.port]
+            goals = [] if endpoint in finder.view.absent else [graph.add(endpoint, pickup.goal)]
+        else:
+            goals = [number for number in carrying if graph.vertices[number].action == pickup.goal]
+        graph.add(pickup.node, pickup.resume, ((0, _way(graph, finder, draining, pickup.node, goals)),))
+
+
+def _way(graph: Graph, finder: Pathfinder, draining: frozenset[str], start: str, goals: list[int]) -> Way:
+    for goal in sorted(goals, key=lambda goal: finder.view.hops(start, graph.vertices[goal].node)):
+        node = graph.vertices[goal].node
+        if path := finder.find(start, node, Obstacles(draining)) or finder.find(start, node):
+            return (graph.follow(path, goal),)
+    return ()
