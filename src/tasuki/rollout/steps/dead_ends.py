@@ -1,6 +1,6 @@
 """Where failures have left a way with no live hop, and what is to become of the packets parked there."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from tasuki.forwarding import Deliver, Hop, Ingress, Resume, Run
 from tasuki.place import PickUp
@@ -22,6 +22,16 @@ def are_parked(situation: Situation, deployment: str) -> bool:
     return any(any(_unattended(situation, g, _parked(situation, g))) for g in generations)
 
 
+def may_park(situation: Situation, deployment: str) -> bool:
+    """Whether packets are parked, or are on backups, where a second failure may not have come to light."""
+    return are_parked(situation, deployment) or any(
+        situation.up(node) and (progress := situation.progress(node, generation)) and progress.cut
+        for generation in situation.state.generations_of(deployment)
+        if generation.stage is Stage.COMMITTED
+        for node in generation.routing.lasting
+    )
+
+
 def pickups(situation: Situation, deployment: str, release: Release) -> tuple[PickUp, ...]:
     """What a new generation should resume. Dead ends that are still empty count, since they soon won't be."""
     state, found = situation.state, []
@@ -29,12 +39,20 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
         ways = list(_parked(situation, generation))
         if generation is state.current(deployment):
             ways += _dead_ends(situation, generation)
-        # Packets that one version has begun on are never finished by another.
-        fits = (begun := state.release(generation.release)) is not None and begun.build == release.build
-        for at, way in _unattended(situation, generation, iter(dict.fromkeys(ways))):
-            goal = _goal(generation, at, way) if fits else None
-            found.append(PickUp(at.node, Resume(generation.number, at.entry, way), goal))
+        begun = state.release(generation.release)
+        for at, way in _unattended(situation, generation, dict.fromkeys(ways)):
+            goal = _goal(generation, at, way)
+            fits = begun is not None and _can_finish(release, begun, goal)
+            found.append(PickUp(at.node, Resume(generation.number, at.entry, way), goal if fits else None))
     return tuple(found)
+
+
+def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
+    """Another build may take packets that no segment has run on yet, or that all have, at the same ports."""
+    if begun.build == release.build:
+        return True
+    is_whole = isinstance(goal, Deliver) or goal.segment == 0
+    return is_whole and begun.chain.service.ports == release.chain.service.ports
 
 
 def _parked(situation: Situation, generation: Generation) -> Iterator[_Way]:
@@ -74,7 +92,7 @@ def _is_dead(situation: Situation, current: Generation, *ends: str) -> bool:
     return False
 
 
-def _unattended(situation: Situation, generation: Generation, ways: Iterator[_Way]) -> Iterator[_Way]:
+def _unattended(situation: Situation, generation: Generation, ways: Iterable[_Way]) -> Iterator[_Way]:
     """Those on nodes in reach that no committed generation resumes already."""
     for at, way in ways:
         resume = Resume(generation.number, at.entry, way)

@@ -7,7 +7,7 @@ from tasuki.place import Outage, Routing, route
 from tasuki.rollout.facts.room import copies_of, link_occupancy
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Release, Stage, State, link_ends
-from tasuki.rollout.steps.dead_ends import pickups
+from tasuki.rollout.steps.dead_ends import may_park, pickups
 
 TAGS = 1 << 8 * TAG_BYTES
 BANKS = 2
@@ -33,11 +33,9 @@ def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
 
 
 def _would_abandon_packets(situation: Situation, deployment: Deployment, target: Release) -> bool:
-    """Parked packets can be resumed only by the release that began on them, so that gets one more turn."""
+    """Only the build that began on a packet can resume it, so that repairs its own routes first."""
     serving = situation.state.release(deployment.serving)
-    if serving is None or serving.build == target.build:
-        return False
-    return any(pickup.goal for pickup in pickups(situation, deployment.id, serving))
+    return serving is not None and serving.build != target.build and may_park(situation, deployment.id)
 
 
 def _awaits_a_copy(situation: Situation, target: Release) -> bool:
