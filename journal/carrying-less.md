@@ -59,3 +59,23 @@ Over `kestrel`'s 300 edits, with 1 CPU second each, the number of segments that 
 
 An edit of entries alone changes none. A new table that writes a header field used to move that field within every cut behind it. Of the 176
 edits that change any segment, 44 change one with registers. None raised the worst cut, and the median took 0.19 CPU seconds.
+
+## What the fuzzer could not see
+
+A reader who had not written the compiler doubted the fuzzer more than the code. Each of its programs ends by
+copying all metadata into a header, so that no wrong value goes unseen. But then every program reads everything, and
+code that runs only when something is *not* read was never tried. A second generator shows little, and does more in
+its parser and its checksums. It got a wrong packet from 5 of its first 1,600 programs. Damaging programs at random
+and splitting those that still load found two more causes, and reading found one.
+
+| the program | what the split did | now |
+|---|---|---|
+| updates a checksum over `packet_length` after adding a header, and egress itself does not read the length | summed the length on arrival | checksums count as readers |
+| overwrites `packet_length` in its parser | gave egress that value | the length is noted first |
+| hashes the payload in its parser | parked values in the headers still to come | those count as looked at |
+| reads the validity bit of metadata as a field | took it for 1, where simple_switch has 0 | 0 |
+| aliases two of the switch's fields to one | dropped packets between segments | refused when it is loaded |
+| skips over 2 KB of a jumbo frame | went on with a parser error that the source does not have | dropped, as a loop's overrun is |
+
+Only the first is likely in a real program. A seventh made a segment that could not be loaded, by folding constants
+into one wider than any field. `tests/split/test_corners.py` keeps them, and the second generator is in the suite.

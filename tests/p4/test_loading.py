@@ -195,3 +195,10 @@ def test_damaged_input_loads_or_is_an_input_error():
     program = samples.everything()
     entries, packets = draw(program, 1, count=8)
     assert fuzz(p4.dump_program(program), p4.dump_entries(entries, program), packets, seed=1, count=500) > 100
+
+
+@pytest.mark.parametrize("target", [p4.EGRESS_SPEC, Field(p4.STANDARD_METADATA, "priority"), A])
+def test_what_the_switch_reads_or_sets_must_be_metadata_of_its_own(target):
+    aliased = replace(running(), aliases={**running().aliases, p4.MCAST_GRP: target})
+    with pytest.raises(UnsupportedError, match="of its own"):
+        p4.load_program(p4.dump_program(aliased))

@@ -56,6 +56,15 @@ def test_programs_that_use_every_construct_survive_any_cuts(seed, passes):
 
 @thorough
 @given(seeds, some_passes)
+def test_programs_that_show_little_of_their_work_survive_any_cuts(seed, passes):
+    try:
+        assert_equivalent(strange_tenant_program(seed, sparse=True), seed, passes)
+    except UnsupportedError:
+        reject()
+
+
+@thorough
+@given(seeds, some_passes)
 def test_a_segment_needs_no_more_than_the_search_allowed_for(seed, passes):
     abstraction = abstract(lower(ordinary_program(Random(seed))), passes)
     segments, graph = random_cuts(abstraction.problem, Random(seed)), Graph(abstraction.problem, RMT)

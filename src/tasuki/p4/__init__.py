@@ -2,7 +2,6 @@
 
 from tasuki.p4.access import (
     GLUE_OPERATORS,
-    MCAST_GRP,
     Code,
     arrays,
     calculation_reads,
@@ -34,7 +33,6 @@ from tasuki.p4.expressions import (
     is_boolean,
     op,
     rewrite,
-    substitute,
     valid,
     walk,
 )
@@ -43,13 +41,19 @@ from tasuki.p4.interpreter.state import State
 from tasuki.p4.interpreter.switch import Interpreter, Outcome, Step
 from tasuki.p4.interpreter.values import apply_operator, stored
 from tasuki.p4.program import (
+    ARRIVAL_TIME,
+    CHECKSUM_ERROR,
     CORE_ERRORS,
     DROP_PORT,
     EGRESS_PORT,
     EGRESS_SPEC,
+    EGRESS_TIME,
     INGRESS_PORT,
     INSTANCE_TYPE,
+    MCAST_GRP,
     PACKET_LENGTH,
+    PARSER_ERROR,
+    PRIORITY,
     STANDARD_METADATA,
     Action,
     Advance,
@@ -105,18 +109,23 @@ from tasuki.p4.statements import (
 )
 
 __all__ = [
+    "ARRIVAL_TIME",
+    "CHECKSUM_ERROR",
     "COMPARISONS",
     "CONNECTIVES",
     "CORE_ERRORS",
     "DROP_PORT",
     "EGRESS_PORT",
     "EGRESS_SPEC",
+    "EGRESS_TIME",
     "GLUE_OPERATORS",
     "HASHES",
     "INGRESS_PORT",
     "INSTANCE_TYPE",
     "MCAST_GRP",
     "PACKET_LENGTH",
+    "PARSER_ERROR",
+    "PRIORITY",
     "STANDARD_METADATA",
     "VALID",
     "Action",
@@ -208,7 +217,6 @@ __all__ = [
     "rewrite_statement",
     "statements_in",
     "stored",
-    "substitute",
     "valid",
     "walk",
     "writes",

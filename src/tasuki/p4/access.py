@@ -8,7 +8,7 @@ only count stages, adds `implicit_reads` and `implicit_writes`. A write is what 
 from collections.abc import Iterable
 
 from tasuki.p4.expressions import Field, Op, fields_in, valid, walk
-from tasuki.p4.program import EGRESS_SPEC, Action, Conditional, Node, Program, Table
+from tasuki.p4.program import EGRESS_SPEC, MCAST_GRP, Action, Conditional, Node, Program, Table
 from tasuki.p4.statements import (
     Assign,
     Calculation,
@@ -30,7 +30,6 @@ from tasuki.p4.statements import (
     operands,
 )
 
-MCAST_GRP = "intrinsic_metadata.mcast_grp"
 GLUE_OPERATORS = frozenset({"&", "|", "<<", ">>", "?", "==", "!=", "and", "or", "not"})
 _GLUE_STATEMENTS = (Assign, SetValid, SetInvalid, CopyHeader, Drop, Exit)
 

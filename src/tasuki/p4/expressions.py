@@ -4,7 +4,7 @@ There is no boolean type. Comparisons, `and`, `or` and `not` yield 0 or 1, and a
 it is not 0. The writer puts back the conversions that BMv2 wants, all of which are glue.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -114,7 +114,3 @@ def rewrite(expression: Expression, rule: Callable[[Expression], Expression]) ->
     if isinstance(expression, Op):
         expression = Op(expression.operator, tuple(rewrite(o, rule) for o in expression.operands))
     return rule(expression)
-
-
-def substitute(expression: Expression, values: Mapping[Field, Expression]) -> Expression:
-    return rewrite(expression, lambda part: values.get(part, part) if isinstance(part, Field) else part)

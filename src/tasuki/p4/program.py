@@ -28,6 +28,19 @@ EGRESS_PORT = Field(STANDARD_METADATA, "egress_port")
 PACKET_LENGTH = Field(STANDARD_METADATA, "packet_length")
 INSTANCE_TYPE = Field(STANDARD_METADATA, "instance_type")
 
+# What else the switch reads or sets, if the program has it: see `Program.intrinsic`.
+MCAST_GRP = "intrinsic_metadata.mcast_grp"
+PRIORITY = "intrinsic_metadata.priority"
+ARRIVAL_TIME = "intrinsic_metadata.ingress_global_timestamp"
+EGRESS_TIME = "intrinsic_metadata.egress_global_timestamp"
+PARSER_ERROR = "standard_metadata.parser_error"
+CHECKSUM_ERROR = "standard_metadata.checksum_error"
+_QUEUE = tuple(
+    f"queueing_metadata.{name}"
+    for name in ("enq_timestamp", "enq_qdepth", "deq_timedelta", "deq_qdepth", "qid")
+)
+INTRINSICS = (MCAST_GRP, PRIORITY, ARRIVAL_TIME, EGRESS_TIME, PARSER_ERROR, CHECKSUM_ERROR, *_QUEUE)
+
 # simple_switch numbers those that a program leaves out in this order, after the program's own.
 CORE_ERRORS = (
     "NoError", "PacketTooShort", "NoMatch", "StackOutOfBounds", "HeaderTooShort", "ParserTimeout",
@@ -305,8 +318,13 @@ class Program:
         missing = [core for core in CORE_ERRORS if core not in self.errors]
         return max(self.errors.values(), default=-1) + 1 + missing.index(name)
 
+    def queue_fields(self) -> list[Field]:
+        """Those that the switch sets, the time of enqueuing first. It sets none if any but qid is missing."""
+        fields = [self.intrinsic(name) for name in _QUEUE]
+        return [field for field in fields if field] if all(fields[:-1]) else []
+
     def intrinsic(self, name: str) -> Field | None:
-        """The field that the switch calls, say, "intrinsic_metadata.mcast_grp", if the program has it."""
+        """The field that the switch calls by this name, one of `INTRINSICS`, if the program has it."""
         if name in self.aliases:
             return self.aliases[name]
         header, _, short = name.partition(".")

@@ -7,7 +7,7 @@ import pytest
 
 from tasuki import p4
 from tasuki.emulator.engine import Cells, Segment
-from tasuki.errors import InputError
+from tasuki.errors import InputError, UnsupportedError
 from tests.support.programs import samples
 from tests.support.programs.full_tables import KINDS, full_table
 
@@ -82,3 +82,11 @@ def test_a_snapshot_replaces_whatever_was_there():
 def test_cells_of_another_shape_are_refused():
     with pytest.raises(InputError, match="needs 9 cells of 70 bits"):
         run(Cells(WIDE_BITS, 8))
+
+
+def test_a_table_whose_ranges_would_take_millions_of_rows_is_refused_when_it_is_compiled():
+    wide = samples.header("wide", metadata=True, **{f"f{i}": 128 for i in range(16)})
+    keys = tuple(p4.Key(name, p4.Field("wide", name), "range") for name in wide.fields)
+    program = samples.program([replace(samples.step("ranges"), keys=keys)])
+    with pytest.raises(UnsupportedError, match="ranges"):
+        Segment(replace(program, headers={**program.headers, "wide": wide}))

@@ -216,9 +216,58 @@ class _Draw:
         return p4.Action(name, tuple(p4.Parameter(f"p{i}", bits) for i, bits in enumerate(widths)), body)
 
 
-def strange_tenant_program(seed: int) -> p4.Program:
+class _SparseDraw(_Draw):
+    """Shows little, so that the compiler finds much dead. Its parser and its checksums do more instead."""
+
+    def __init__(self, random: Random) -> None:
+        super().__init__(random)
+        standard = self._headers[p4.STANDARD_METADATA].all_fields()
+        if random.random() < 0.5:
+            self._targets = random.sample(self._targets, 10) + random.sample(standard[:-1], 3)
+        if random.random() < 0.5:
+            self._keys = list(dict.fromkeys(random.sample(self._keys, 6) + self._targets[:10]))
+            self._readable = self._keys + random.sample(standard, 3)
+
+    def program(self) -> p4.Program:
+        program, random = super().program(), self._random
+        last = program.egress.nodes["show"]
+        add_header, *copies = last.actions[0].body
+        body = (add_header, *(copy for copy in copies if random.random() < 0.15))
+        last = replace(last, actions=(p4.Action("show", (), body if random.random() < 0.7 else ()),))
+        deparser = list(program.deparser)
+        if random.random() < 0.3:
+            deparser = random.sample(deparser, len(deparser) - random.randint(0, 1))
+        return replace(
+            program,
+            egress=p4.Pipeline(program.egress.start, {**program.egress.nodes, "show": last}),
+            checksums=tuple(self._checksum() for _ in range(random.randint(0, 3))),
+            deparser=tuple(deparser),
+        )
+
+    def _checksum(self) -> p4.Checksum:
+        condition = self._random.choice([Const(1), p4.valid("a"), p4.valid("b"), self._expression(1)])
+        verify, update = self._random.choice([(True, False), (False, True), (True, True)])
+        return p4.Checksum(self._target(), self._calculation(), condition, verify, update)
+
+    def _parser_step(self) -> p4.ParserStep:
+        random = self._random
+        unusual = [
+            p4.SetValid(random.choice(self._wire)),
+            p4.SetInvalid(random.choice(self._wire)),
+            p4.CopyHeader(*random.choices(_TWINS, k=2)),
+            p4.CopyStack("other", "stack"),
+            p4.Hash(self._target(), Const(0), self._calculation(), Const(1 << 16)),
+            p4.Drop(),
+            p4.Extract(random.choice(_TWINS)),
+            p4.Extract("more_options", Const(16)),
+            p4.Assign(*(Field(name, "data") for name in _OPTIONS)),
+        ]
+        return random.choice(unusual) if random.random() < 0.2 else super()._parser_step()
+
+
+def strange_tenant_program(seed: int, *, sparse: bool = False) -> p4.Program:
     """One that a tenant could send: it loads, and has no header that passes for carried values."""
-    program = strange_program(seed)
+    program = _SparseDraw(Random(seed)).program() if sparse else strange_program(seed)
 
     def loadable(pipeline: p4.Pipeline) -> p4.Pipeline:
         nodes = dict(pipeline.nodes)

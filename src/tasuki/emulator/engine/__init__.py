@@ -2,6 +2,14 @@
 
 The tests fuzz the machine against its Python twin `tasuki.p4.Interpreter`, and the loop that feeds it
 against `tasuki.forwarding.packets.PacketLoop`.
+
+```
+segment                  what a switch holds: start here
+codegen, bytecode        a program into instructions
+tables, indexes, memory  entries, registers and counters, as words that the machine reads
+loop, datagrams          batches of packets, past the machine and through sockets
+native                   the C behind them
+```
 """
 
 from tasuki.emulator.engine.datagrams import (

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import struct
 
+from tasuki.addresses import host_and_port
 from tasuki.emulator.engine import _native
 
 BUFFER_BYTES = 64 << 20
@@ -28,8 +29,7 @@ def listening_socket(host: str, port: int) -> socket.socket:
 
 def connected_socket(address: str) -> socket.socket:
     """To HOST:PORT. Connected, so that the kernel looks up the route once."""
-    host, _, port = address.rpartition(":")
-    family, _, _, _, peer = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_DGRAM)[0]
+    family, _, _, _, peer = socket.getaddrinfo(*host_and_port(address), type=socket.SOCK_DGRAM)[0]
     sock = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
     sock.connect(peer)

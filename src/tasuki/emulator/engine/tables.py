@@ -9,6 +9,7 @@ each row is masked and shifted to suit them. The bank starts with the address of
 """
 
 import itertools
+import math
 from array import array
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
@@ -17,7 +18,10 @@ from tasuki.emulator.engine.bytecode import Label
 from tasuki.emulator.engine.codegen.values import Stored
 from tasuki.emulator.engine.indexes import Row, build_index
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_MASK
+from tasuki.errors import UnsupportedError
 from tasuki.p4 import Call, Entries, Entry, Masked, Range, Table
+
+_MOST_ROWS_PER_ENTRY = 256
 
 _Box = tuple[tuple[int, int], ...]
 
@@ -43,6 +47,13 @@ class TablePlan:
     @property
     def data_words(self) -> int:
         return (self.table.direct_counter is not None) + (2 if self.table.selector else self.call_words)
+
+
+def check_ranges(plan: TablePlan) -> None:
+    """A range over n pieces takes up to 2n - 1 rows, and an entry takes the product over its ranges."""
+    ranges = (stored for key, stored in zip(plan.table.keys, plan.keys, strict=True) if key.kind == "range")
+    if math.prod(2 * len(stored.pieces) - 1 for stored in ranges) > _MOST_ROWS_PER_ENTRY:
+        raise UnsupportedError(f"Table {plan.table.name} has more wide range keys than a switch can run.")
 
 
 def rows_of(table: Table, entries: Entries) -> tuple[Entry, ...]:

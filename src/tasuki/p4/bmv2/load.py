@@ -16,6 +16,7 @@ from tasuki.p4.program import (
     EGRESS_SPEC,
     INGRESS_PORT,
     INSTANCE_TYPE,
+    INTRINSICS,
     PACKET_LENGTH,
     STANDARD_METADATA,
     Array,
@@ -65,10 +66,16 @@ def _refuse_unsupported(raw: schema.Program) -> None:
 
 
 def _check_standard_metadata(program: Program, scope: Scope) -> None:
-    for field in (INGRESS_PORT, EGRESS_SPEC, EGRESS_PORT, PACKET_LENGTH, INSTANCE_TYPE):
+    taken = [INGRESS_PORT, EGRESS_SPEC, EGRESS_PORT, PACKET_LENGTH, INSTANCE_TYPE]
+    for field in taken:
         writable(scope.field(field), scope)
     if not program.headers[STANDARD_METADATA].metadata:
         raise InputError(f"{STANDARD_METADATA} must be metadata")
+    for name in INTRINSICS:
+        if (intrinsic := program.intrinsic(name)) is not None:
+            if intrinsic in taken or not program.headers[intrinsic.header].metadata:
+                raise UnsupportedError(f"{name} is {intrinsic}, and must be a metadata field of its own")
+            taken.append(intrinsic)
 
 
 def _headers(raw: schema.Program) -> dict[str, Header]:

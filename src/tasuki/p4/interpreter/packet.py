@@ -3,12 +3,11 @@
 from collections.abc import Iterable, Sequence
 from random import Random as RandomSource
 
-from tasuki.p4.access import MCAST_GRP
 from tasuki.p4.expressions import Const, Expression, Field, LastField, Lookahead, NextIndex, Op, Param, valid
 from tasuki.p4.hashes import HASHES
 from tasuki.p4.interpreter.state import State
 from tasuki.p4.interpreter.values import apply_operator, stored
-from tasuki.p4.program import DROP_PORT, EGRESS_SPEC, Key, Program
+from tasuki.p4.program import DROP_PORT, EGRESS_SPEC, MCAST_GRP, Key, Program
 from tasuki.p4.statements import (
     Assign,
     Calculation,

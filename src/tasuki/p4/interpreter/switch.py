@@ -4,26 +4,29 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from random import Random
 
-from tasuki.p4.access import MCAST_GRP
 from tasuki.p4.entries import Call, Entries, Entry
 from tasuki.p4.expressions import Field
 from tasuki.p4.interpreter.packet import GREEN, Packet
 from tasuki.p4.interpreter.parser import parse
 from tasuki.p4.interpreter.state import State
 from tasuki.p4.program import (
+    ARRIVAL_TIME,
+    CHECKSUM_ERROR,
     DROP_PORT,
     EGRESS_PORT,
     EGRESS_SPEC,
+    EGRESS_TIME,
     INGRESS_PORT,
     INSTANCE_TYPE,
+    MCAST_GRP,
     PACKET_LENGTH,
+    PARSER_ERROR,
+    PRIORITY,
     Conditional,
     Pipeline,
     Program,
     Table,
 )
-
-_QUEUE_FIELDS = ("enq_timestamp", "enq_qdepth", "deq_timedelta", "deq_qdepth")
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,11 +79,7 @@ class Interpreter:
         packet = self._arrive(port, frame, now_us)
         self._run(self.program.ingress, packet, steps)
         out_port = packet.unsigned(EGRESS_SPEC)
-        if (
-            out_port == DROP_PORT
-            or packet.get_intrinsic(MCAST_GRP)
-            or packet.get_intrinsic("intrinsic_metadata.priority")
-        ):
+        if out_port == DROP_PORT or packet.get_intrinsic(MCAST_GRP) or packet.get_intrinsic(PRIORITY):
             return Outcome(None, trace=tuple(steps or ()))
         self._queue(packet, out_port, now_us)
         self._run(self.program.egress, packet, steps)
@@ -99,7 +98,7 @@ class Interpreter:
         packet = Packet(self.program, frame, self.state, self._random)
         packet.put(INGRESS_PORT, port)
         packet.put(PACKET_LENGTH, len(frame))
-        packet.put_intrinsic("intrinsic_metadata.ingress_global_timestamp", now_us)
+        packet.put_intrinsic(ARRIVAL_TIME, now_us)
         error = parse(packet)
         wrong = any(
             packet.calculate(checksum.calculation) != packet.get(checksum.target)
@@ -108,8 +107,8 @@ class Interpreter:
             and packet.is_valid(checksum.target.header)
             and packet.evaluate(checksum.condition)
         )
-        packet.put_intrinsic("standard_metadata.parser_error", error)
-        packet.put_intrinsic("standard_metadata.checksum_error", int(wrong))
+        packet.put_intrinsic(PARSER_ERROR, error)
+        packet.put_intrinsic(CHECKSUM_ERROR, int(wrong))
         return packet
 
     def _queue(self, packet: Packet, port: int, now_us: int) -> None:
@@ -118,10 +117,9 @@ class Interpreter:
         packet.put(EGRESS_PORT, port)
         packet.put(EGRESS_SPEC, DROP_PORT + 1)  # which wraps to 0 in v1model's nine bits
         packet.put(PACKET_LENGTH, packet.length_bytes)
-        packet.put_intrinsic("intrinsic_metadata.egress_global_timestamp", now_us)
-        if all(self.program.intrinsic(f"queueing_metadata.{name}") for name in _QUEUE_FIELDS):
-            for name in (*_QUEUE_FIELDS, "qid"):
-                packet.put_intrinsic(f"queueing_metadata.{name}", now_us if name == "enq_timestamp" else 0)
+        packet.put_intrinsic(EGRESS_TIME, now_us)
+        for position, field in enumerate(self.program.queue_fields()):
+            packet.put(field, 0 if position else now_us)
 
     def _run(self, pipeline: Pipeline, packet: Packet, steps: list[Step] | None) -> None:
         name = pipeline.start

@@ -1,4 +1,9 @@
-"""Where each bit that crosses a cut sits in the packet."""
+"""Where each bit that crosses a cut sits in the packet.
+
+A value need only be right where all the facts of its `when` hold. So it may be parked in a slot that exists
+under one of those facts, and may share a word with a value that needs a rival fact. In any other packet the
+receiver unpacks 0, which is what the value is there, or what nobody cares about.
+"""
 
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -6,6 +11,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from tasuki import p4
+from tasuki.fabric.cost import members
 from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.slots import Slot
 from tasuki.split.dataflow import Term, Use, in_order
@@ -91,7 +97,7 @@ def lay_out(
     may_choose_by: Callable[[Term], bool],
 ) -> Layout:
     """Parks what it can, the values that have the least choice first, and packs the rest."""
-    free = {slot: [Cell(slot, bit) for bit in _positions(slot.bits)] for slot in slots}
+    free = {slot: [Cell(slot, bit) for bit in sorted(members(slot.bits))] for slot in slots}
     usable = {value.term: [slot for slot in slots if slot.suits(value)] for value in values}
     cells: dict[Term, list[Cell]] = {}
     for value in sorted(values, key=lambda value: len(usable[value.term])):
@@ -146,12 +152,8 @@ class _Words:
         return max(facts, key=saved_bits.__getitem__, default=None)
 
 
-def _positions(bits: int) -> list[int]:
-    return [bit for bit in range(bits.bit_length()) if bits >> bit & 1]
-
-
 def _pieces(value: Coding, cells: Sequence[Cell]) -> Iterator[Piece]:
-    positions = _positions(value.sent)
+    positions = sorted(members(value.sent))
     start = 0
     for end in range(1, len(cells) + 1):
         next_cell = Cell(cells[start].holder, cells[start].bit + end - start)

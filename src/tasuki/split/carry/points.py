@@ -13,7 +13,6 @@ from tasuki.split.carry.coding import Coding, coding_of
 from tasuki.split.carry.growth import headers_to_send_ahead
 from tasuki.split.carry.slots import overwritable_fields
 from tasuki.split.dataflow import Dataflow, Demand, Term, in_order
-from tasuki.split.parsing import CHECKSUM_ERROR
 from tasuki.split.result import Pass
 
 _LEAST_HOIST_GAIN_BITS = 4
@@ -40,7 +39,7 @@ def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
     demand = Demand(use for some in uses for use in some)
     users = Counter(term for some in uses for term in {use.term for use in some})
     users.update(operand for term in demand.uses for operand in set(term.operands))
-    error = flow.program.intrinsic(CHECKSUM_ERROR)
+    error = flow.program.intrinsic(p4.CHECKSUM_ERROR)
     verifies = error is not None and flow.parsed[error] in demand.uses
     ahead = headers_to_send_ahead(flow) if "ahead" in passes else {}
     fields = overwritable_fields(flow, verifies=verifies)

@@ -1,4 +1,9 @@
-"""Bits of the tenant's own headers in which values can be parked between segments."""
+"""Bits of the tenant's own headers in which values can be parked between segments.
+
+Parking is safe where no later segment can tell. Every segment parses the frame anew, so a slot is never a
+field that the parser or a verified checksum reads, unless its bits are known and put back first. And the
+packet must not leave with it as it is: the last segment overwrites the field, or takes its header off.
+"""
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass

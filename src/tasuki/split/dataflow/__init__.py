@@ -1,13 +1,12 @@
 """Turns a program into data flow, in which only true dependencies are left. Start at `terms.py`."""
 
 from tasuki.split.dataflow.demand import Demand, operand_uses
-from tasuki.split.dataflow.lowering import PRIORITY, lower
+from tasuki.split.dataflow.lowering import lower
 from tasuki.split.dataflow.model import Dataflow, Digest, HashInput, Step, Unit, Use
 from tasuki.split.dataflow.terms import NO_FACTS, Facts, Term, all_bits, clash, in_order
 
 __all__ = [
     "NO_FACTS",
-    "PRIORITY",
     "Dataflow",
     "Demand",
     "Digest",

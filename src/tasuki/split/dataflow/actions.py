@@ -1,4 +1,9 @@
-"""Runs a table's actions on terms. What glue can do becomes a term, and the rest stays in the table."""
+"""Runs a table's actions on terms. What glue can do becomes a term, and the rest stays in the table.
+
+After each statement, every field's term is the bits that the interpreter would hold in it, as an unsigned
+number. A term that needs an argument, an array or more than glue is *settled*: a step stores it in a result
+of the table, which stands for it from then on. So whatever outlives the table can be computed without it.
+"""
 
 from collections import ChainMap, Counter
 from collections.abc import Iterable, Mapping, MutableMapping, Sequence
@@ -78,6 +83,10 @@ class Fields:
     def read(self, of: p4.Field) -> Term:
         return assuming(self.before(of), self.facts)
 
+    def is_valid(self, header: str) -> Term:
+        """Metadata always counts as valid, though its validity bit reads as 0."""
+        return self.terms.true if self.program.headers[header].metadata else self.read(p4.valid(header))
+
     def content(self, of: p4.Field) -> Term:
         return self._parsed.content(self.read(of)) if self.program.type_of(of).varbit else self.read(of)
 
@@ -100,16 +109,14 @@ class Fields:
         """A table sees zeros in place of a field whose header is not valid."""
         if key.field.name == p4.VALID:
             return self.read(key.field)
-        value = self.terms.select(
-            self.read(p4.valid(key.field.header)), self.content(key.field), self.terms.false
-        )
+        value = self.terms.select(self.is_valid(key.field.header), self.content(key.field), self.terms.false)
         return assuming(value, self.facts)
 
     def digest(self, calculation: p4.Calculation, ledger: Ledger) -> Digest:
         if calculation.with_payload and any(self.read(ran).ones for ran in ledger.truncated):
             raise UnsupportedError("A program that hashes the payload after truncating it cannot be split")
         fields = [part for part in calculation.inputs if isinstance(part, p4.Field)]
-        inputs = tuple(HashInput(f, self.read(f), self.read(p4.valid(f.header))) for f in fields)
+        inputs = tuple(HashInput(f, self.read(f), self.is_valid(f.header)) for f in fields)
         return Digest(calculation, inputs)
 
 
@@ -314,7 +321,7 @@ class ActionRun(Fields):
             resized[change], self.changes[change] = sign, self.terms.select(happens, size, self.terms.false)
 
     def _copy(self, target: str, source: str) -> None:
-        valid = self.read(p4.valid(source))
+        valid = self.is_valid(source)
         for name in self.program.headers[source].fields:
             to = p4.Field(target, name)
             self.changes[to] = self.terms.select(valid, self.read(p4.Field(source, name)), self.read(to))

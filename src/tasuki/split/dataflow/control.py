@@ -80,9 +80,8 @@ class _Walk:
             )
         else:
             if not (node.direct_counter or node.direct_meter or p4.arrays(node)):
-                guard = (
-                    reached  # it need not wait to hear of an exit, since nobody will then use what it yields
-                )
+                # It need not wait to hear of an exit, since nobody will then use what it yields.
+                guard = reached
             applied = apply_table(node, at, self._lowering.ledger, number=len(units), guard=guard)
             if applied.unit:
                 units.append(replace(applied.unit, in_egress=self._in_egress))

@@ -11,25 +11,20 @@ from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.pruning import prune
 from tasuki.split.dataflow.terms import NO_FACTS, Term, Terms, all_bits, assuming
 from tasuki.split.parsing import (
-    ARRIVAL_TIME,
-    GROWN_BYTES,
+    PARSED_BYTES,
     PREFIX,
     WireFormat,
+    checksum_fields,
     noting_lengths,
     parser_facts,
     wire_format,
     without_stacks,
 )
 
-PRIORITY = "intrinsic_metadata.priority"
-_EGRESS_TIME = "intrinsic_metadata.egress_global_timestamp"
-_QUEUE_FIELDS = ("enq_timestamp", "enq_qdepth", "deq_timedelta", "deq_qdepth")
-
 
 def lower(program: p4.Program) -> Dataflow:
     """Raises `UnsupportedError` for the few things that can run on one switch but not on several."""
-    egress = program.egress.nodes.values()
-    read_in_egress = set().union(*(p4.reads(n, program) | p4.implicit_reads(n, program) for n in egress))
+    read_in_egress = _read_after_queueing(program)
     measures = p4.PACKET_LENGTH in read_in_egress
     program = noting_lengths(without_stacks(program)) if measures else without_stacks(program)
     wire, terms = wire_format(program), Terms()
@@ -37,7 +32,7 @@ def lower(program: p4.Program) -> Dataflow:
     parsed = Parsed(program, wire, facts, terms)
     lowering = Lowering(program, terms, parsed, Ledger({} if measures else None), [])
 
-    clock = program.intrinsic(ARRIVAL_TIME)
+    clock = program.intrinsic(p4.ARRIVAL_TIME)
     written = (
         {clock: _sampled(lowering, clock, in_egress=False)}
         if clock and clock not in facts.read | facts.written
@@ -55,10 +50,18 @@ def lower(program: p4.Program) -> Dataflow:
     return Dataflow(program, wire, facts, terms, parsed, units, departure)
 
 
+def _read_after_queueing(program: p4.Program) -> set[p4.Field]:
+    egress = program.egress.nodes.values()
+    return set().union(
+        *(p4.reads(node, program) | p4.implicit_reads(node, program) for node in egress),
+        *(checksum_fields(checksum, program) for checksum in program.checksums if checksum.update),
+    )
+
+
 def _port(at: Fields) -> Term:
     """No multicast group exists and a port has one queue, so to ask for either is to be dropped."""
     port = at.read(p4.EGRESS_SPEC)
-    for field in filter(None, map(at.program.intrinsic, (p4.MCAST_GRP, PRIORITY))):
+    for field in filter(None, map(at.program.intrinsic, (p4.MCAST_GRP, p4.PRIORITY))):
         port = at.terms.select(at.terms.truth(at.read(field)), at.terms.const(p4.DROP_PORT), port)
     port.label = port.label or str(p4.EGRESS_SPEC)
     return port
@@ -82,12 +85,11 @@ def _queued(lowering: Lowering, at: Fields, read: set[p4.Field]) -> Written:
     written[p4.EGRESS_SPEC] = terms.mask(
         terms.const(p4.DROP_PORT + 1), all_bits(program.bits(p4.EGRESS_SPEC))
     )
-    queue = [program.intrinsic(f"queueing_metadata.{name}") for name in _QUEUE_FIELDS]
-    queue = [*queue, program.intrinsic("queueing_metadata.qid")] if all(queue) else []
-    for field in (f for f in [program.intrinsic(_EGRESS_TIME), *queue] if f and f in read):
-        written[field] = _sampled(lowering, field, in_egress=True)
+    for field in (program.intrinsic(p4.EGRESS_TIME), *program.queue_fields()):
+        if field and field in read:
+            written[field] = _sampled(lowering, field, in_egress=True)
     if (resized := lowering.ledger.resized) is not None:
-        grown = [lowering.parsed[f] for f in (p4.PACKET_LENGTH, GROWN_BYTES)]
+        grown = [lowering.parsed[PARSED_BYTES]]
         grown += [at.read(change) for change, sign in resized.items() if sign > 0]
         shrunk = [terms.false, *(at.read(change) for change, sign in resized.items() if sign < 0)]
         length = terms.apply("-", _sum(grown, terms), _sum(shrunk, terms))
@@ -153,8 +155,8 @@ def _departure(at: Fields, parsed: Parsed, wire: WireFormat, port: Term) -> Depa
     for name in dict.fromkeys([*program.deparser, *sorted(field.header for field in tested | summed)]):
         header = program.headers[name]
         *own_fields, valid_bit = header.all_fields()
-        present = at.read(valid_bit)
-        if present is not parsed[valid_bit]:
+        present = at.is_valid(name)
+        if at.read(valid_bit) is not parsed[valid_bit]:
             valid[name] = present
         stays_as_parsed = not header.metadata and not (name in valid and name in wire.edited)
         for field in own_fields:

@@ -2,14 +2,7 @@
 
 from tasuki import p4
 from tasuki.split.dataflow.terms import Term, Terms, all_bits, make_rivals
-from tasuki.split.parsing import (
-    ARRIVAL_TIME,
-    CHECKSUM_ERROR,
-    PARSER_ERROR,
-    ParserFacts,
-    WireFormat,
-    varbit_bits,
-)
+from tasuki.split.parsing import ParserFacts, WireFormat, varbit_bits
 
 
 class Parsed(dict[p4.Field, Term]):
@@ -21,9 +14,8 @@ class Parsed(dict[p4.Field, Term]):
 
     def __init__(self, program: p4.Program, wire: WireFormat, facts: ParserFacts, terms: Terms) -> None:
         self._program, self._wire, self._facts, self._terms = program, wire, facts, terms
-        by_switch = [p4.INGRESS_PORT, p4.PACKET_LENGTH]
-        by_switch += filter(None, map(program.intrinsic, (PARSER_ERROR, CHECKSUM_ERROR, ARRIVAL_TIME)))
-        self._set = facts.written.union(by_switch)
+        intrinsics = map(program.intrinsic, (p4.PARSER_ERROR, p4.CHECKSUM_ERROR, p4.ARRIVAL_TIME))
+        self._set = facts.written | {p4.INGRESS_PORT, p4.PACKET_LENGTH, *filter(None, intrinsics)}
         fields = (field for header in program.headers.values() for field in header.all_fields()[:-1])
         varbits = (field for field in fields if program.type_of(field).varbit)
         self.varbits = sorted(f for f in varbits if f.header in wire.extracted | wire.edited)
@@ -63,8 +55,6 @@ class Parsed(dict[p4.Field, Term]):
     def _leaf(self, field: p4.Field) -> Term:
         ones, terms = all_bits(self._program.bits(field)), self._terms
         if self._program.headers[field.header].metadata:
-            if field.name == p4.VALID:
-                return terms.true
             if field not in self._set:
                 return terms.false
             return terms.leaf("arrival" if field in self._facts.first_only else "parsed", ones)

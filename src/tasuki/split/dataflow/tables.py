@@ -24,25 +24,24 @@ class Applied:
 
 
 def apply_table(table: p4.Table, at: Fields, ledger: Ledger, *, number: int, guard: Term) -> Applied:
+    """Runs the actions again until no result has had to widen. Widths only grow, so that ends."""
     ones: dict[tuple[p4.Field, int], int] = {}
     while True:
         results = Results(at.terms, number, table.name, guard.support, ones)
-        lowering = _Lowering(table, at, ledger, results)
+        applying = _Applying(table, at, ledger, results)
         if not results.stale:
-            return lowering.finish(guard)
+            return applying.finish(guard)
 
 
-class _Lowering:
+class _Applying:
     """Actions that do the same share an *outcome*, and the table yields the outcome's number."""
 
     def __init__(self, table: p4.Table, at: Fields, ledger: Ledger, results: Results) -> None:
         self._at, self._terms, self._results, self._ledger = at, at.terms, results, ledger
         arguments = None
         if not table.keys and table.default and table.const_default and not p4.arrays(table):
+            arguments = [at.terms.const(value) for value in table.default.arguments]
             table = replace(table, actions=(table.action(table.default.action),))
-            arguments = (
-                [at.terms.const(value) for value in table.default.arguments] if table.default else None
-            )
         self._table = table
         self._meter: tuple[Term, Term] | None = None
         if table.direct_meter:

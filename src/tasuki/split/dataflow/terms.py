@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from tasuki import p4
+from tasuki.p4.limits import MAX_FIELD_BITS
 
 Leaf = Literal["const", "parsed", "arrival", "result", "param", "local"]
 Kind = Leaf | p4.Operator | Literal["among"]
@@ -136,7 +137,11 @@ class Terms:
 
     def apply(self, operator: p4.Operator, *operands: Term) -> Term:
         if all(operand.kind == "const" for operand in operands):
-            return self.const(p4.apply_operator(operator, *(operand.value for operand in operands)))
+            value = p4.apply_operator(operator, *(operand.value for operand in operands))
+            # A segment could not be loaded with a constant that is wider than any field.
+            return (
+                self.const(value) if value.bit_length() <= MAX_FIELD_BITS else self._make(operator, operands)
+            )
         first, last = operands[0], operands[-1]
         match operator:
             case "?":

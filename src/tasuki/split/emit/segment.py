@@ -9,13 +9,13 @@ from dataclasses import replace
 
 from tasuki import p4
 from tasuki.split.carry import Part
-from tasuki.split.dataflow import PRIORITY, Dataflow
+from tasuki.split.dataflow import Dataflow
 from tasuki.split.emit.control import Chain, Group, Item, When
 from tasuki.split.emit.departure import depart
 from tasuki.split.emit.link import Receiver, Sender
 from tasuki.split.emit.units import UnitWriter
 from tasuki.split.emit.values import LOCALS, ZERO, Scratch, Values
-from tasuki.split.parsing import CHECKSUM_ERROR, PREFIX, checksum_fields
+from tasuki.split.parsing import PREFIX, checksum_fields, overran_skip
 
 _START = f"{PREFIX}start"
 _SWITCH_HEADERS = (p4.STANDARD_METADATA, "intrinsic_metadata", "queueing_metadata")
@@ -73,14 +73,18 @@ class _Writer:
         written = self._flow.parser_facts.written
         if port != ZERO or p4.EGRESS_SPEC in written:
             yield p4.Assign(p4.EGRESS_SPEC, port)
-        for field in map(self._source.intrinsic, (p4.MCAST_GRP, PRIORITY)):
+        for field in map(self._source.intrinsic, (p4.MCAST_GRP, p4.PRIORITY)):
             if field and field in written:
                 yield p4.Assign(field, ZERO)
 
     def _ending(self) -> list[Item]:
         if not self._sender:
             return depart(self._flow, self._values, self._scratch)
-        return self._sender.pack() + [When(*step) for log in self._flow.wire.logs for step in log.write_out()]
+        wire = self._flow.wire
+        undoing = [When(*step) for log in wire.logs for step in log.write_out()]
+        if overran := overran_skip(wire, self._source):
+            undoing.append(When(overran, (p4.Drop(),)))
+        return self._sender.pack() + undoing
 
     def _parser(self) -> p4.Parser:
         wire = self._flow.wire
@@ -103,7 +107,7 @@ class _Writer:
         )
 
     def _checksums(self) -> tuple[p4.Checksum, ...]:
-        verifies, updates = self._reads(self._source.intrinsic(CHECKSUM_ERROR)), not self._part.outgoing
+        verifies, updates = self._reads(self._source.intrinsic(p4.CHECKSUM_ERROR)), not self._part.outgoing
         wanted = (
             replace(c, verify=c.verify and verifies, update=c.update and updates)
             for c in self._source.checksums

@@ -68,9 +68,8 @@ class Values:
             for operand in term.operands:
                 self._waits_for[term] |= self._waits_for[operand]
             if term.kind == "result":
-                self._waits_for[term] = (_BRANCH if term in branches else _OTHER_RESULTS) << 2 * (
-                    term.origins.bit_length() - 1
-                )
+                writer = term.origins.bit_length() - 1
+                self._waits_for[term] = (_BRANCH if term in branches else _OTHER_RESULTS) << 2 * writer
         self._compute_shared(part)
 
     def glue_after(self) -> dict[int, list[Group]]:

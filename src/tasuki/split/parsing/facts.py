@@ -7,9 +7,7 @@ from tasuki import p4
 from tasuki.split.parsing.steps import checksum_fields, following, step_expressions, step_reads, step_writes
 from tasuki.split.parsing.wire import WireFormat
 
-PARSER_ERROR = "standard_metadata.parser_error"
-CHECKSUM_ERROR = "standard_metadata.checksum_error"
-ARRIVAL_TIME = "intrinsic_metadata.ingress_global_timestamp"
+_WHOLE_FRAME_BITS = 8 << 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,7 +29,7 @@ class Context:
 @dataclass(frozen=True, slots=True)
 class ParserFacts:
     """`contexts` says what holds of a packet that has a header. `peeked` are the fields that a lookahead
-    may see before they are extracted.
+    or a hash of the payload may see before they are extracted.
 
     `restored` are the fields that differ from switch to switch and steer the parser, so that every cut
     must carry them. `first_only` are those that differ and do not, with what the parser makes of them.
@@ -51,12 +49,12 @@ def parser_facts(program: p4.Program, wire: WireFormat) -> ParserFacts:
     steering = {key for state in states for key in state.keys if isinstance(key, p4.Field)}
     flows = [(step_reads(s, program), step_writes(s, program)) for state in states for s in state.steps]
     steering.update(*(reads for reads, writes in flows if not writes))
-    error = set(filter(None, [program.intrinsic(CHECKSUM_ERROR)]))
+    error = set(filter(None, [program.intrinsic(p4.CHECKSUM_ERROR)]))
     checks = [
         (checksum_fields(checksum, program), error) for checksum in program.checksums if checksum.verify
     ]
     restored, first_only = [], set()
-    for field in filter(None, [p4.INGRESS_PORT, program.intrinsic(ARRIVAL_TIME)]):
+    for field in filter(None, [p4.INGRESS_PORT, program.intrinsic(p4.ARRIVAL_TIME)]):
         derived = {field}
         while more := {f for reads, writes in flows + checks if reads & derived for f in writes} - derived:
             derived |= more
@@ -77,6 +75,8 @@ def _peeked(wire: WireFormat) -> frozenset[p4.Field]:
         ahead_bits = entering[state.name]
         for step in state.steps:
             ahead_bits = max(ahead_bits, _reach_bits(step_expressions(step)))
+            if isinstance(step, p4.Hash) and step.calculation.with_payload:
+                ahead_bits = _WHOLE_FRAME_BITS
             if isinstance(step, p4.Extract):
                 for name, kind in wire.headers[step.header].fields.items():
                     peeked.update([p4.Field(step.header, name)] if ahead_bits > 0 else [])

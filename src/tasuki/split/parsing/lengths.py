@@ -7,8 +7,8 @@ from tasuki import p4
 from tasuki.split.parsing.steps import PREFIX
 
 _NOTES = f"{PREFIX}lengths"
-GROWN_BYTES = p4.Field(_NOTES, "grown_bytes")
-"""What the parser itself has added to the length, by making headers valid or invalid."""
+PARSED_BYTES = p4.Field(_NOTES, "parsed_bytes")
+"""The length on arrival, and what the parser has added to it by making headers valid or invalid."""
 _ASKED_BITS = p4.Field(_NOTES, "asked_bits")
 
 
@@ -19,7 +19,7 @@ def varbit_bits(header: str) -> p4.Field:
 def noting_lengths(program: p4.Program) -> p4.Program:
     varying = [name for name, h in program.headers.items() if any(kind.varbit for kind in h.fields.values())]
     fields = {
-        field.name: p4.FieldType(32) for field in (GROWN_BYTES, _ASKED_BITS, *map(varbit_bits, varying))
+        field.name: p4.FieldType(32) for field in (PARSED_BYTES, _ASKED_BITS, *map(varbit_bits, varying))
     }
     states = {
         name: replace(
@@ -27,8 +27,12 @@ def noting_lengths(program: p4.Program) -> p4.Program:
         )
         for name, state in program.parser.states.items()
     }
+    # It is noted first, because the parser may overwrite packet_length.
+    states[_NOTES] = p4.ParserState(
+        _NOTES, (p4.Assign(PARSED_BYTES, p4.PACKET_LENGTH),), default=program.parser.start
+    )
     headers = {**program.headers, _NOTES: p4.Header(_NOTES, fields, metadata=True)}
-    return replace(program, headers=headers, parser=p4.Parser(program.parser.start, states))
+    return replace(program, headers=headers, parser=p4.Parser(_NOTES, states))
 
 
 def _noting(step: p4.ParserStep, program: p4.Program, varying: list[str]) -> Iterator[p4.ParserStep]:
@@ -40,7 +44,7 @@ def _noting(step: p4.ParserStep, program: p4.Program, varying: list[str]) -> Ite
             varbit_bytes = p4.op(">>", varbit_bits(header), 3) if header in varying else 0
             size = p4.op("+", program.headers[header].fixed_bits // 8, varbit_bytes)
             change = p4.op("-", int(isinstance(step, p4.SetValid)), p4.valid(header))
-            yield p4.Assign(GROWN_BYTES, p4.op("+", GROWN_BYTES, p4.op("*", change, size)))
+            yield p4.Assign(PARSED_BYTES, p4.op("+", PARSED_BYTES, p4.op("*", change, size)))
         case p4.CopyHeader(target, source) if target in varying:
             yield p4.Assign(
                 varbit_bits(target), p4.op("?", p4.valid(source), *map(varbit_bits, (source, target)))

@@ -50,11 +50,10 @@ class _Unroller:
 
     def _state(self, name: str, state: p4.ParserState, indices: dict[str, int]) -> p4.ParserState:
         out_of_bounds = p4.Const(self._program.error_code("StackOutOfBounds"))
+        stacks = self._program.stacks
         steps: list[p4.ParserStep] = []
         for step in state.steps:
-            if isinstance(step, p4.ExtractNext) and indices.get(step.stack) == len(
-                self._program.stacks[step.stack]
-            ):
+            if isinstance(step, p4.ExtractNext) and indices.get(step.stack) == len(stacks[step.stack]):
                 return p4.ParserState(name, (*steps, p4.Verify(p4.Const(0), out_of_bounds)))
             for expression in step_expressions(step):
                 if safe := _safe_if(expression, indices):

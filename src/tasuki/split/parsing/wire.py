@@ -16,6 +16,9 @@ from tasuki import p4
 from tasuki.split.parsing.loops import MOST_LOG_BYTES, Log, logged
 from tasuki.split.parsing.steps import PREFIX, following, step_writes
 
+_SKIPS = p4.Header(f"{PREFIX}skips", {"under_way": p4.FieldType(1)}, metadata=True)
+_SKIPPING = p4.Field(_SKIPS.name, "under_way")
+
 
 @dataclass(frozen=True, slots=True)
 class WireFormat:
@@ -57,6 +60,13 @@ def wire_format(program: p4.Program) -> WireFormat:
             rounds |= dict.fromkeys(shadows, (*(piece.name for piece in log.pieces), *shadows))
     order = _emitted(precedence, rounds)
     return WireFormat(p4.Parser(program.parser.start, states), headers, order, tuple(logs), extracted, edited)
+
+
+def overran_skip(wire: WireFormat, program: p4.Program) -> p4.Expression | None:
+    """Holds where a jumbo frame had more to skip than a shadow has room for, so that parsing went astray."""
+    if _SKIPS.name not in wire.headers or (error := program.intrinsic(p4.PARSER_ERROR)) is None:
+        return None
+    return p4.op("and", _SKIPPING, p4.op("==", error, program.error_code("HeaderTooShort")))
 
 
 def _extracts(states: Iterable[p4.ParserState]) -> list[str]:
@@ -132,7 +142,9 @@ def _with_shadows(
             case p4.Advance(bits):
                 skipped = p4.FieldType(8 * MOST_LOG_BYTES, varbit=True)
                 headers[shadow] = p4.Header(shadow, {"skipped": skipped})
-                steps.append(p4.Extract(shadow, bits))
+                headers[_SKIPS.name] = _SKIPS
+                begin, end = (p4.Assign(_SKIPPING, p4.Const(value)) for value in (1, 0))
+                steps += [begin, p4.Extract(shadow, bits), end]
             case _:
                 steps.append(step)
     return replace(state, steps=tuple(steps))

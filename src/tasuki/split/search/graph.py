@@ -1,6 +1,5 @@
 """The problem's dependency graph, and what any assignment of its units costs and needs."""
 
-import heapq
 from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
@@ -47,24 +46,13 @@ class Graph:
     @cached_property
     def blocks(self) -> list[tuple[int, ...]]:
         """The smallest sets of units that no cut can part, in the order nearest to the source's."""
-        graph: rustworkx.PyDiGraph[int, None] = rustworkx.PyDiGraph()
-        graph.add_nodes_from(range(len(self.units)))
-        graph.add_edges_from_no_data([(a, b) for b, found in enumerate(self.predecessors) for a in found])
-        blocks = sorted(tuple(sorted(block)) for block in rustworkx.strongly_connected_components(graph))
-        block_of = {unit: block for block in blocks for unit in block}
-        awaited = {b: {block_of[a] for unit in b for a in self.predecessors[unit]} - {b} for b in blocks}
-        awaiting: dict[tuple[int, ...], list[tuple[int, ...]]] = {block: [] for block in blocks}
-        for block in blocks:
-            for earlier in awaited[block]:
-                awaiting[earlier].append(block)
-        ready, ordered = [block for block in blocks if not awaited[block]], []
-        while ready:
-            ordered.append(heapq.heappop(ready))
-            for later in awaiting[ordered[-1]]:
-                awaited[later].remove(ordered[-1])
-                if not awaited[later]:
-                    heapq.heappush(ready, later)
-        return ordered
+        edges = [(a, b) for b, found in enumerate(self.predecessors) for a in found]
+        components = rustworkx.strongly_connected_components(_digraph(len(self.units), edges))
+        blocks = sorted(tuple(sorted(component)) for component in components)
+        block_of = {unit: number for number, block in enumerate(blocks) for unit in block}
+        between = [(block_of[a], block_of[b]) for a, b in edges if block_of[a] != block_of[b]]
+        order = rustworkx.lexicographical_topological_sort(_digraph(len(blocks), between), "{:09}".format)
+        return [blocks[number] for number in order]
 
     @cached_property
     def consumers(self) -> list[list[int]]:
@@ -174,6 +162,13 @@ def union_of(runs: Sequence[int], units: Iterable[int]) -> int:
     for unit in units:
         found |= runs[unit]
     return found
+
+
+def _digraph(nodes: int, edges: list[tuple[int, int]]) -> "rustworkx.PyDiGraph[int, None]":
+    graph: rustworkx.PyDiGraph[int, None] = rustworkx.PyDiGraph()
+    graph.add_nodes_from(range(nodes))
+    graph.add_edges_from_no_data(edges)
+    return graph
 
 
 def _live_cuts(value: Value, runs: Sequence[int], last_segment: int) -> range:

@@ -10,10 +10,8 @@ from tasuki.emulator.engine.codegen.parser import ParserCode
 from tasuki.emulator.engine.codegen.statements import GREEN, Region, Statements
 from tasuki.emulator.engine.codegen.values import Number, Stored, Value, apply, as_signed, in_words
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
-from tasuki.emulator.engine.tables import TablePlan
+from tasuki.emulator.engine.tables import TablePlan, check_ranges
 from tasuki.fabric import CARRIED_HEADER_PREFIX
-
-_QUEUE_FIELDS = ("enq_timestamp", "enq_qdepth", "deq_timedelta", "deq_qdepth")
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,7 +75,7 @@ class _ProgramCode:
         out = self._out
         out.put(p4.INGRESS_PORT, in_words(PORT))
         out.put(p4.PACKET_LENGTH, in_words(LENGTH))
-        out.put_intrinsic("intrinsic_metadata.ingress_global_timestamp", in_words(NOW))
+        out.put_intrinsic(p4.ARRIVAL_TIME, in_words(NOW))
         error = ParserCode(out).emit()
         wrong = self._storage.variable(1)
         for checksum in self._program.checksums:
@@ -90,14 +88,14 @@ class _ProgramCode:
                         "!=", out.hashes.calculate(checksum.calculation), out.value(checksum.target)
                     )
                     self._arithmetic.assign(wrong, apply("|", wrong, differs))
-        out.put_intrinsic("standard_metadata.parser_error", error)
-        out.put_intrinsic("standard_metadata.checksum_error", wrong)
+        out.put_intrinsic(p4.PARSER_ERROR, error)
+        out.put_intrinsic(p4.CHECKSUM_ERROR, wrong)
 
     def _queue(self) -> None:
         out, port = self._out, in_words(PORT)
         self._arithmetic.assign(port, self._storage.unsigned(p4.EGRESS_SPEC))
         self._arithmetic.jump_unless(apply("!=", port, p4.DROP_PORT), self._dropped)
-        for name in (p4.MCAST_GRP, "intrinsic_metadata.priority"):
+        for name in (p4.MCAST_GRP, p4.PRIORITY):
             if field := self._program.intrinsic(name):
                 self._arithmetic.jump_unless(apply("==", out.value(field), 0), self._dropped)
         self._arithmetic.assign(out.exited, Number(0))
@@ -105,12 +103,9 @@ class _ProgramCode:
         out.put(p4.EGRESS_PORT, port)
         out.put(p4.EGRESS_SPEC, Number(p4.DROP_PORT + 1))
         out.put(p4.PACKET_LENGTH, apply("+", in_words(LENGTH), as_signed(out.growth_bytes, WORD_BITS)))
-        out.put_intrinsic("intrinsic_metadata.egress_global_timestamp", in_words(NOW))
-        if all(self._program.intrinsic(f"queueing_metadata.{name}") for name in _QUEUE_FIELDS):
-            for name in (*_QUEUE_FIELDS, "qid"):
-                out.put_intrinsic(
-                    f"queueing_metadata.{name}", in_words(NOW) if name == "enq_timestamp" else Number(0)
-                )
+        out.put_intrinsic(p4.EGRESS_TIME, in_words(NOW))
+        for position, field in enumerate(self._program.queue_fields()):
+            out.put(field, Number(0) if position else in_words(NOW))
 
     def _leave(self) -> None:
         out, carried = self._out, in_words(CARRIED)
@@ -149,6 +144,7 @@ class _ProgramCode:
         dispatches = len(sequels) > 1
         call_words = dispatches + max(sum(map(words_for, sequel.widths)) for sequel in sequels)
         plan = TablePlan(table, tuple(self._key(key.field) for key in table.keys), code, call_words)
+        check_ranges(plan)
         data = self._code.arguments(1 + max(plan.data_words, call_words))
         call = data[table.direct_counter is not None :]
         if plan.data_words:
@@ -173,10 +169,8 @@ class _ProgramCode:
         stored = self._storage.stored(field)
         if self._program.headers[field.header].metadata or field.name == p4.VALID:
             return stored
-        valid, first = (
-            self._arithmetic.window(self._storage.is_valid(field.header)),
-            self._code.temporaries(len(stored.pieces)),
-        )
+        valid = self._arithmetic.window(self._storage.is_valid(field.header))
+        first = self._code.temporaries(len(stored.pieces))
         copies = (
             piece._replace(slot=self._code.emit(Opcode.MULTIPLY, slot, piece.slot, valid))
             for slot, piece in enumerate(stored.pieces, first)

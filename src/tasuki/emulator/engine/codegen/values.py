@@ -142,9 +142,8 @@ def _bound(operator: Operator, operands: Sequence[Value]) -> tuple[int, bool]:
     widest, signed = max(left.bits, right.bits), left.signed or right.signed
     match operator:
         case "&":
-            return min(
-                (o.bits for o in operands if not o.signed), default=widest
-            ), left.signed and right.signed
+            unsigned_bits = [operand.bits for operand in operands if not operand.signed]
+            return min(unsigned_bits, default=widest), not unsigned_bits
         case "|" | "^" | "?":
             return widest, signed
         case "+":
