@@ -31,4 +31,5 @@ was *next to* a dead owner, its way had no standby, because I had assumed that t
 the failed neighbour (fixed in 968afcf). Another kept a lane in the worse half of a divided fabric. All 8,000
 cases of a later run pass, and the seeds that failed are in the tests.
 
-**The cost.** Two failures on one lane can drop packets until the next generation.
+**The cost.** Two failures on one lane leave a dead end until the next generation. Packets were dropped there at
+first, which broke a promise. They are now [parked](parking-at-a-dead-end.md).

@@ -1,0 +1,43 @@
+# Parking packets at a dead end
+
+**The problem.** The contract lets a failure cost one second of packets, and after that only those with no path.
+A hop has one backup, so two failures on one lane leave a *dead end*, where packets were dropped until the leader
+had laid new routes. The independent check found it. After 80 of kestrel's switches were killed at once, 571
+packets that had a path were lost, the last 5.1 s after the failure.
+
+**The wrong guess** was that this is a matter of speed. Putting repairs first in the planner brought it to 146
+packets and 1.85 s, and the next step was to be routing in parallel. But no speed is enough. A new leader takes
+five seconds to arrive, and two *silent* failures in a row take 1.8 s just to find, since the second lies on a
+backup that nobody was using. The packets have to outlast the repair, however long it takes.
+
+| option | why not, or what it costs |
+|---|---|
+| Backups for backups | Covers two failures, not three, and every switch added to the graph forces a new generation when it is reprogrammed. Not built. |
+| Nodes route round the dead by themselves | The packet would have to carry what it has found dead, and it has two bytes. A graph that changes under its `close` markers no longer proves a switch empty. Not built. |
+| An alarm runs upstream, and the endpoint holds new packets | The held packets are untouched, so any later version can take them. But only the last segment knows a packet's port, so one dead rack would stall all the tenant's other flows. And it loses what enters before the second silent failure is found. Not built. |
+| **Park where the way ends, and let the next generation pick up** | One more kind of entry. Only the packets that would have been dropped wait. |
+
+**How.** The node keeps the packets and reports the dead end. The planner reads from the old graph what was to
+happen to them next, and adds a `Resume` entry with a route to that step. It is a hand-over, of packets instead of
+cells, and closes by itself in the same way. The old generation counts as open while anything is parked, so the
+proof that a switch is empty, and the count of what a crash lost, needed no change. The planner also picks up at
+dead ends that it can foresee, or else a quiet tenant would need a second generation for its first late packet.
+
+In the simulator, with up to five switches of one deployment's routes failing together and no leader for the next
+4 s (`tests/rollout/test_failures.py`, 40 seeds; parking was turned off by giving it no room):
+
+| | seeds that lose packets with a path | packets lost |
+|---|---|---|
+| killed, without parking | 37 | 116 of 4,040 |
+| frozen, without parking | 37 | 2,105 of 3,640 |
+| killed or frozen, with parking | 0 | 0 |
+
+The runs on real clusters are in [promise-check.md](../docs/promise-check.md).
+
+**What it costs.**
+
+- Resumed packets arrive late, and may be overtaken by later ones of their flow.
+- A packet with no path is counted when the next generation says so, and no longer at once.
+- Half-processed packets can be finished only by their own version. So a deployment whose routes are damaged is
+  repaired before it flips, which adds one generation to an edit that meets a failure.
+- A node parks for about 20 s and up to 128 MB. With the control plane away for longer, the old fault is back.
