@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 import weakref
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice
@@ -17,8 +17,8 @@ from tasuki.control.admission.request import Request, check_deliveries
 from tasuki.control.admission.solvers import PlaceJob, Solvers
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, ForbiddenError, InputError, UnavailableError
-from tasuki.fabric import Refusal
-from tasuki.place import Chain, Placement, split_limits
+from tasuki.fabric import Refusal, Service
+from tasuki.place import Chain, Occupancy, Placement, split_limits
 from tasuki.rollout import (
     Build,
     Receipt,
@@ -135,12 +135,11 @@ class Admission:
         fit: Callable[[Compiled], Awaitable[Fitted | Refusal]],
     ) -> Fitted | Refusal:
         """Tries the best split first. Each later one gives up bytes to suit the room that is left."""
-        situation, refusals = self._leader.situation(), []
-        room = await asyncio.to_thread(occupancy, situation, besides=deployment)
-        choices = split_limits(situation.network, request.service, room, switches_to_avoid(situation))
-        for attempt, limits in enumerate(islice(choices, MOST_SPLITS)):
-            job = replace(await self.job(deployment, version, request, limits), may_keep_split=not attempt)
-            compiled = await self._compile(job, tenant, insist=not attempt)
+        situation = self._leader.situation()
+        refusals: list[Refusal] = []
+        async for limits in _limits_to_try(situation, deployment, request.service):
+            job = replace(await self.job(deployment, version, request, limits), may_keep_split=not refusals)
+            compiled = await self._compile(job, tenant, insist=not refusals)
             outcome = compiled if isinstance(compiled, Refusal) else await fit(compiled)
             if not isinstance(outcome, Refusal):
                 return outcome
@@ -246,6 +245,15 @@ class Admission:
             if absent and avoid is None:
                 return await self._solvers.place(replace(job, avoid=frozenset()))
         return placement
+
+
+async def _limits_to_try(situation: Situation, deployment: str, service: Service) -> AsyncIterator[Limits]:
+    """The first nearly always fits and does not depend on the room, so that is added up only afterwards."""
+    choices = partial(split_limits, situation.network, service, avoid=switches_to_avoid(situation))
+    yield next(choices(Occupancy()))
+    room = await asyncio.to_thread(occupancy, situation, besides=deployment)
+    for limits in islice(choices(room), 1, MOST_SPLITS):
+        yield limits
 
 
 def _is_final(refusal: Refusal, situation: Situation) -> bool:
