@@ -37,6 +37,7 @@ class Job:
     target_compiler: TargetCompiler
     may_keep_split: bool = True
     improve: bool = False
+    seed: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -90,6 +91,7 @@ def _split(job: Job, program: Program, time_limit_s: float) -> Split | Refusal:
         job.limits,
         time_limit_s=time_limit_s,
         clock=time.process_time,
+        seed=job.seed,
         previous=previous,
         improve=job.improve,
     )

@@ -12,19 +12,17 @@ import structlog
 from tasuki.control.admission.builds import Compiled, compile_version
 from tasuki.control.admission.edits import Admission
 from tasuki.control.admission.request import Request, read_request
+from tasuki.control.admission.searches import Searches, gain
 from tasuki.control.admission.solvers import PLACERS, Solvers
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.fabric import Refusal
-from tasuki.place import Chain, Occupancy, Placement, split_limits
+from tasuki.place import Occupancy, Placement, split_limits
 from tasuki.rollout import Deployment, Release, Situation, State, intent, version_key, wanted_moves
 
 LOOK_EVERY_S = 0.25
-QUIET_S = 10.0
+REST_AFTER_FAILURE_S = 10.0
 IMPROVE_SEARCH_S = 12.0
-WORTH_BYTES = 0.04
-WORTH_SEGMENTS = 0.2
-"""A better split reprograms most of its switches, so it must save this share of bytes or segments."""
 
 log = structlog.get_logger()
 
@@ -38,7 +36,7 @@ class Upkeep:
         # A drain moves most deployments at once, and an edit must not wait in line behind them all.
         self._placing = asyncio.Semaphore(PLACERS - 1)
         self._improving: set[str] = set()
-        self._tried_splits: dict[str, str] = {}
+        self._searches = Searches(time.time())
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -91,43 +89,25 @@ class Upkeep:
         return read_request(deployment.name, body, self._leader.network.fabric)
 
     def _next_to_improve(self, situation: Situation) -> tuple[Deployment, Release] | None:
-        """The one that adds most bytes, of those at rest. It takes a sixteenth of the splitters at most."""
-        state = situation.state
+        """It takes a sixteenth of the splitters at most."""
         busy = len(self._improving) >= max(1, self._solvers.splitters // 16)
-        if busy or self._solvers.waiting > len(self._improving) or state.maintenance:
+        if busy or self._solvers.waiting > len(self._improving) or situation.state.maintenance:
             return None
-        self._tried_splits = {d: s for d, s in self._tried_splits.items() if d in state.deployments}
-        resting = [
-            (deployment, release)
-            for deployment in state.deployments.values()
-            if (release := state.release(deployment.target))
-            and deployment.serving == deployment.target
-            and not deployment.paused
-            and deployment.id not in self._improving
-            and time.time() > release.created_s + QUIET_S
-            and len(release.chain.segments) > 1
-            and self._tried_splits.get(deployment.id) != release.build.split
-        ]
-        return max(resting, key=lambda pair: pair[1].chain.metadata_bytes, default=None)
+        return self._searches.next_due(situation.state, situation.now_s, under_way=self._improving)
 
     async def _improve(self, situation: Situation, deployment: Deployment, old: Release) -> None:
-        self._tried_splits[deployment.id] = old.build.split
+        seed = self._searches.begin(deployment.id, old.build.split, situation.now_s)
         request = await self._request(deployment, old)
         limits = next(split_limits(situation.network, request.service, Occupancy(), frozenset()))
-        job = replace(await self._admission.job(deployment.id, old.version, request, limits), improve=True)
+        job = await self._admission.job(deployment.id, old.version, request, limits)
+        search = partial(compile_version, replace(job, improve=True, seed=seed), IMPROVE_SEARCH_S)
         async with self._solvers.turn(None):
-            compiled = await self._solvers.run(partial(compile_version, job, IMPROVE_SEARCH_S))
-        if isinstance(compiled, Compiled) and (why := _gain(old.chain, compiled.build.chain)):
-            await self._rearrange(deployment, old, compiled, why=why)
-
-
-def _gain(old: Chain, new: Chain) -> str | None:
-    if new.metadata_bytes <= old.metadata_bytes * (1 - WORTH_BYTES):
-        return f"A better split adds {new.metadata_bytes} bytes instead of {old.metadata_bytes}."
-    is_shorter = len(new.segments) < len(old.segments) * (1 - WORTH_SEGMENTS)
-    if is_shorter and new.metadata_bytes <= old.metadata_bytes:
-        return f"A better split has {len(new.segments)} segments instead of {len(old.segments)}."
-    return None
+            compiled = await self._solvers.run(search)
+        if isinstance(compiled, Compiled) and (why := gain(old.chain, compiled.build.chain)):
+            try:
+                await self._rearrange(deployment, old, compiled, why=why)
+            except ConflictError:
+                self._searches.take_back(deployment.id)
 
 
 async def _busy(marks: set[str], deployment: str, work: Coroutine[None, None, None]) -> None:
@@ -137,6 +117,6 @@ async def _busy(marks: set[str], deployment: str, work: Coroutine[None, None, No
             await work
     except Exception:
         log.exception("upkeep failed", deployment=deployment)
-        await asyncio.sleep(QUIET_S)
+        await asyncio.sleep(REST_AFTER_FAILURE_S)
     finally:
         marks.discard(deployment)
