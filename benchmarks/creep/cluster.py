@@ -1,0 +1,117 @@
+"""The real placer, gate and planner, over nodes that do at once what they are told and carry no packets."""
+
+from collections.abc import Callable
+from itertools import count
+
+from tasuki.control import ledger
+from tasuki.fabric import Fabric, Refusal
+from tasuki.forwarding import NodeConfig, NodeReport, Phase, Progress
+from tasuki.place import Network, Placement, place
+from tasuki.rollout import (
+    Build,
+    Observer,
+    Situation,
+    State,
+    changed_nodes,
+    intent,
+    node_configs,
+    occupancy,
+    step,
+    switches_to_avoid,
+    wanted_moves,
+)
+
+
+class Cluster:
+    """Its clock stands still during a rollout, and moves only in `wait`."""
+
+    def __init__(self, fabric: Fabric) -> None:
+        self.network, self.state, self.now_s = Network(fabric), State(), 100.0
+        self.reprogrammings = 0
+        self._observer = Observer(fabric.neighbours)
+        self._serials = count(1)
+        self._reports: dict[str, NodeReport] = {}
+        for name in fabric.neighbours:
+            self.start(name)
+        self.settle()
+
+    @property
+    def situation(self) -> Situation:
+        return Situation(self.network, self.state, self._observer.observed(), self.now_s)
+
+    def start(self, name: str) -> None:
+        self._report(name, NodeReport(f"boot {next(self._serials)}", 0))
+
+    def kill(self, name: str) -> None:
+        del self._reports[name]
+        self._observer.hear(name, None, self.now_s)
+
+    def submit(self, build: Build) -> bool:
+        name, known = build.chain.name, self.state.named(build.chain.name)
+        edit = intent.Edit(name, name, "", "tenant", known.version + 1 if known else 1, "")
+        return self._commit(build, lambda found: intent.acknowledge(self.situation, edit, build, found))
+
+    def rearrange(self, build: Build, avoid: frozenset[str] | None = None) -> bool:
+        old = self.state.target(self.state.deployments[build.chain.name])
+        return self._commit(
+            build, lambda found: intent.rearrange(self.situation, old, build, found, "It moves."), avoid
+        )
+
+    def wait(self, seconds: float) -> None:
+        self.settle()
+        self.now_s += seconds
+        for name, avoid in wanted_moves(self.situation).items():
+            old = self.state.target(self.state.deployments[name])
+            if not self.rearrange(old.build, avoid):
+                self.publish(intent.note_stuck(self.situation, old, Refusal(())))
+        self.settle()
+
+    def settle(self) -> None:
+        while True:
+            before = self.state
+            self.publish(step(self.situation))
+            if not ledger.changed_tables(before, self.state):
+                return
+
+    def publish(self, state: State) -> None:
+        before, self.state = self.state, state
+        nodes = sorted(changed_nodes(before, state) & self._reports.keys())
+        for name, config in node_configs(self.network.fabric, state, nodes).items():
+            self._obey(name, config)
+
+    def _commit(
+        self,
+        build: Build,
+        decide: Callable[[Placement], State | Refusal],
+        avoid: frozenset[str] | None = None,
+    ) -> bool:
+        situation, known = self.situation, self.state.named(build.chain.name)
+        found = place(
+            self.network,
+            build.chain,
+            occupancy(situation, besides=build.chain.name),
+            previous=known and intent.placed(self.state.release(known.target)),
+            serving=known and intent.placed(self.state.release(known.serving)),
+            avoid=switches_to_avoid(situation) if avoid is None else avoid,
+        )
+        outcome = found if isinstance(found, Refusal) else decide(found)
+        if isinstance(outcome, State):
+            self.publish(outcome)
+        return isinstance(outcome, State)
+
+    def _obey(self, name: str, config: NodeConfig) -> None:
+        last, progress = self._reports[name], {}
+        pipeline = config.reprogram.number if config.reprogram else last.pipeline
+        self.reprogrammings += pipeline != last.pipeline
+        for routes in config.routes:
+            commits = config.commits[routes.deployment]
+            if routes.generation not in commits:
+                progress[routes.generation] = Progress(Phase.READY)
+            elif routes.generation in last.generations and pipeline == last.pipeline:
+                is_current = routes.generation == commits[-1]
+                progress[routes.generation] = Progress(Phase.AWAKE if is_current else Phase.CLOSED)
+        self._report(name, NodeReport(last.boot, 0, pipeline=pipeline, generations=progress))
+
+    def _report(self, name: str, report: NodeReport) -> None:
+        self._reports[name] = report
+        self._observer.hear(name, report, self.now_s)
