@@ -119,6 +119,8 @@ class Member:
                 "key-file": str(self._tls.key),
                 "client-cert-auth": True,
             }
+            # A peer may call from another of its machine's addresses than the one in its certificate.
+            settings["PeerTLSInfo"] = {"SkipClientSANVerify": True}
         return settings
 
     async def _wait_for_admission(self) -> bool:
