@@ -1,5 +1,6 @@
 """What an endpoint does with what hosts send."""
 
+import select
 import socket
 from collections import Counter
 
@@ -8,13 +9,16 @@ from scapy.layers.inet import ICMP, IP, TCP, UDP, IPerror
 from scapy.layers.inet6 import ICMPv6PacketTooBig, IPv6
 from scapy.layers.l2 import Dot1Q, Ether
 
+from tasuki.emulator.engine import connected_socket, send_datagrams
 from tasuki.emulator.node.icmp import answer_too_big
+from tasuki.emulator.node.intake import MOST_STEERED_PORTS, Intake
 from tasuki.forwarding import NO_DEPLOYMENT
-from tests.emulator.node.rig import Packet
-from tests.support.graphs import TENANT_MTU_BYTES, VNI, stateless
+from tasuki.forwarding.packets import record
+from tests.emulator.node.rig import Packet, directory_of
+from tests.support.graphs import TENANT_MTU_BYTES, VNI, square, stateless
 from tests.support.hosts import needs_linux_hosts, run_isolated
 from tests.support.network import datagram
-from tests.support.waiting import until
+from tests.support.waiting import PATIENCE_S, until
 
 ETHERNET = Ether(src="02:00:00:00:00:01", dst="02:00:00:00:00:02")
 
@@ -77,6 +81,47 @@ async def test_what_the_kernel_drops_is_counted(start_rig):
         rig.send_datagram(bytes(60_000))
     await until(lambda: rig.counts(NO_DEPLOYMENT).total() == datagrams)
     assert rig.counts(NO_DEPLOYMENT)["endpoint_overload"]
+
+
+async def test_trains_that_the_kernel_drops_are_counted_packet_by_packet_against_their_tenant(start_rig):
+    rig, trains = await start_rig(), 2500
+    await rig.flip(stateless(1))
+    train = record(0, Packet(0, 0).frame(1000)) * 60
+    with connected_socket(str(rig.directory.nodes["west"].vxlan)) as host:
+        failed = sum(send_datagrams(host, datagram(VNI, b""), train) for _ in range(trains))
+    rig.send_datagram(datagram(VNI + 7, Packet(0, 0).frame()))
+    await until(lambda: rig.counts()["entered"] + rig.counts()["endpoint_overload"] == trains * 60 - failed)
+    assert rig.counts()["endpoint_overload"]
+    await until(lambda: rig.counts(NO_DEPLOYMENT) == {"unknown_vni": 1})
+
+
+def test_a_socket_passes_to_the_next_port_and_ports_beyond_the_limit_share_the_first():
+    address = directory_of(square(), one_machine=True).nodes["west"].vxlan
+    intake = Intake(address)
+
+    def socket_of(vni):
+        with connected_socket(str(address)) as host:
+            host.send(datagram(vni, b""))
+        (ready,), _, _ = select.select(intake.sockets, [], [], PATIENCE_S)
+        ready.recv(64)
+        return intake.sockets.index(ready)
+
+    intake.steer({5: "first", 6: "second"})
+    assert [socket_of(vni) for vni in (5, 6, 7)] == [1, 2, 0]
+    intake.steer({6: "second", 7: "third"})
+    assert [socket_of(vni) for vni in (5, 6, 7)] == [0, 2, 1]
+    many = range(1, MOST_STEERED_PORTS + 2)
+    intake.steer(dict.fromkeys(many, "large"))
+    assert sorted(map(socket_of, many)) == list(range(MOST_STEERED_PORTS + 1))
+    for sock in intake.sockets:
+        sock.close()
+
+
+async def test_what_cannot_be_sent_to_a_host_is_counted_against_its_tenant(start_rig):
+    rig = await start_rig()
+    await rig.flip(stateless(1, deliver_to="255.255.255.255:4789"))
+    rig.send(Packet(0, 0).frame())
+    await until(lambda: rig.counts()["host_unreachable"] == 1)
 
 
 @needs_linux_hosts

@@ -13,8 +13,11 @@ _SO_RCVBUFFORCE, _SO_MEMINFO, _UDP_GRO = 33, 55, 104
 _MEMINFO = struct.Struct("32xI")
 
 
-def listening_socket(host: str, port: int) -> socket.socket:
-    """With as large a buffer as this user may have. It takes trains, so read it with `receive_datagrams`."""
+def listening_socket(host: str, port: int, *, trains: bool = True, shared: bool = False) -> socket.socket:
+    """With as large a buffer as this user may have. Read it with `receive_datagrams`, which undoes trains.
+
+    Several that are `shared` can have one address.
+    """
     sock = socket.socket(
         socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK
     )
@@ -22,7 +25,8 @@ def listening_socket(host: str, port: int) -> socket.socket:
         with contextlib.suppress(PermissionError):
             sock.setsockopt(socket.SOL_SOCKET, option, BUFFER_BYTES)
     with contextlib.suppress(OSError):
-        sock.setsockopt(socket.IPPROTO_UDP, _UDP_GRO, 1)
+        sock.setsockopt(socket.IPPROTO_UDP, _UDP_GRO, trains)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, shared)
     sock.bind((host, port))
     return sock
 

@@ -65,8 +65,7 @@ class Node:
             catch_up_s=self._catch_up_s,
         )
         if vxlan := self._directory.nodes[self.name].vxlan:
-            self._hosts = Hosts(vxlan, self._machine)
-            self._poller.add(self._hosts.socket.fileno(), self._hosts.serve)
+            self._hosts = Hosts(vxlan, self._machine, self._poller)
 
     def close(self) -> None:
         """Stops at once, as a crash would."""
@@ -76,7 +75,7 @@ class Node:
         self._links.close()
         self._poller.close()
         if self._hosts:
-            self._hosts.socket.close()
+            self._hosts.close()
 
     def add_links(self, fabric: Fabric, directory: Directory) -> None:
         """Takes on the links that it has gained in a larger fabric, while traffic flows."""
@@ -86,11 +85,11 @@ class Node:
     def install(self, routes: NodeRoutes) -> None:
         """Raises InputError, and changes nothing, if the routes cannot be followed here."""
         self._machine.install(routes)
-        self._pump()
+        self._after_change()
 
     def remove(self, generation: int) -> None:
         self._machine.remove(generation)
-        self._pump()
+        self._after_change()
 
     def commit(self, deployment: str, generations: tuple[int, ...]) -> None:
         self._machine.commit(deployment, generations)
@@ -100,7 +99,7 @@ class Node:
         """Ends every session, refuses new ones, and forgets routes and cells. Counts survive."""
         self._links.in_service = False
         self._machine.reset()
-        self._pump()
+        self._after_change()
 
     def bring_up(self) -> None:
         self._links.in_service = True
@@ -140,6 +139,11 @@ class Node:
             yield
         finally:
             link.taps.remove(show)
+
+    def _after_change(self) -> None:
+        self._pump()
+        if self._hosts:
+            self._hosts.follow_ports()
 
     def _pump(self) -> None:
         """Carries out whatever the machine has to say."""

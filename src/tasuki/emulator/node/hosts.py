@@ -1,18 +1,15 @@
 """An endpoint's side towards its hosts: VXLAN (RFC 7348), one packet to a datagram."""
 
 import functools
+import socket
 import struct
 
-from tasuki.emulator.engine import (
-    connected_socket,
-    listening_socket,
-    overflow_count,
-    receive_datagrams,
-    send_datagrams,
-)
+from tasuki.emulator.engine import connected_socket, receive_datagrams, send_datagrams
 from tasuki.emulator.node.icmp import answer_too_big
+from tasuki.emulator.node.intake import Intake
+from tasuki.emulator.node.poller import Poller
 from tasuki.fabric import Port
-from tasuki.forwarding import Delivery, NodeMachine, TooBig
+from tasuki.forwarding import NO_DEPLOYMENT, Delivery, NodeMachine, TooBig
 from tasuki.forwarding.packets import VXLAN_HAS_VNI, record, split_records
 from tasuki.wire.directory import Address
 
@@ -22,37 +19,52 @@ _socket_to = functools.lru_cache(maxsize=256)(connected_socket)
 
 
 class Hosts:
-    def __init__(self, address: Address, machine: NodeMachine) -> None:
-        self._machine = machine
-        self._overflowed = 0
-        self.socket = listening_socket(address.host, address.port)
+    def __init__(self, address: Address, machine: NodeMachine, poller: Poller) -> None:
+        self._machine, self._poller = machine, poller
+        self._deployments: dict[int, str] = {}
+        self._intake = Intake(address)
+        self._watch(self._intake.sockets)
 
-    def serve(self, _events: int, _now: float) -> bool:
-        records, count = receive_datagrams(self.socket, _MOST_DATAGRAMS)
+    def close(self) -> None:
+        for sock in self._intake.sockets:
+            sock.close()
+
+    def follow_ports(self) -> None:
+        """To be called when generations have come or gone."""
+        if (deployments := self._machine.deployments_by_vni()) != self._deployments:
+            self.count_overflow()
+            self._deployments, watched = deployments, len(self._intake.sockets)
+            self._intake.steer(deployments)
+            self._watch(self._intake.sockets[watched:])
+
+    def send(self, notice: Delivery | TooBig) -> None:
+        if isinstance(notice, TooBig):
+            answers = (answer_too_big(f, notice.tenant_mtu_bytes) for _, f in split_records(notice.records))
+            _send(notice.port, b"".join(record(0, answer) for answer in answers if answer))
+        elif failed := _send(notice.port, notice.records):
+            deployment = self._deployments.get(notice.port.vni, NO_DEPLOYMENT)
+            self._machine.count_outside(deployment, "host_unreachable", failed)
+
+    def count_overflow(self) -> None:
+        for deployment, packets in self._intake.overflows():
+            self._machine.count_outside(deployment, "endpoint_overload", packets)
+
+    def _watch(self, sockets: list[socket.socket]) -> None:
+        for sock in sockets:
+            self._poller.add(sock.fileno(), functools.partial(self._serve, sock))
+
+    def _serve(self, sock: socket.socket, _events: int, _now: float) -> bool:
+        records, count = receive_datagrams(sock, _MOST_DATAGRAMS)
         self._machine.enter(records)
         return count >= _MOST_DATAGRAMS
 
-    def send(self, notice: Delivery | TooBig) -> None:
-        if isinstance(notice, Delivery):
-            self._send(notice.port, notice.records)
-        else:
-            answers = (answer_too_big(f, notice.tenant_mtu_bytes) for _, f in split_records(notice.records))
-            self._send(notice.port, b"".join(record(0, answer) for answer in answers if answer))
 
-    def count_overflow(self) -> None:
-        """Counts the datagrams for which the kernel had no room. Nobody knows whose they were."""
-        total = overflow_count(self.socket)
-        if total != self._overflowed:
-            self._machine.count_stray("endpoint_overload", (total - self._overflowed) % (1 << 32))
-            self._overflowed = total
-
-    def _send(self, port: Port, records: bytes) -> None:
-        if port.deliver_to is None:
-            return
-        header = struct.pack("!II", VXLAN_HAS_VNI << 24, port.vni << 8)
-        try:
-            failed = send_datagrams(_socket_to(port.deliver_to), header, records)
-        except (OSError, UnicodeError):
-            failed = sum(1 for _ in split_records(records))
-        if failed:
-            self._machine.count_stray("host_unreachable", failed)
+def _send(port: Port, records: bytes) -> int:
+    """Gives how many could not be sent."""
+    if port.deliver_to is None:
+        return 0
+    header = struct.pack("!II", VXLAN_HAS_VNI << 24, port.vni << 8)
+    try:
+        return send_datagrams(_socket_to(port.deliver_to), header, records)
+    except (OSError, UnicodeError):
+        return sum(1 for _ in split_records(records))

@@ -17,7 +17,7 @@ from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.registers import Cells, Registers
-from tasuki.forwarding.machine.traffic import NO_DEPLOYMENT, Delivery, TooBig, Traffic
+from tasuki.forwarding.machine.traffic import Delivery, TooBig, Traffic
 from tasuki.forwarding.messages import Bind, Close, Commit, Confirm, Message, Unbind, Writes
 from tasuki.forwarding.node import Binding, NodeRoutes, Progress
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, PacketLoop, Records, Runner
@@ -256,9 +256,18 @@ class NodeMachine:
         self._traffic.uncounted = False
         return {deployment: dict(counts) for deployment, counts in self._traffic.counts.items()}
 
-    def count_stray(self, reason: str, packets: int) -> None:
-        """For drops that happened before any deployment was known."""
-        self._traffic.counts[NO_DEPLOYMENT][reason] += packets
+    def count_outside(self, deployment: str, reason: str, packets: int) -> None:
+        """For drops before a packet has entered a generation, or after it has left."""
+        self._traffic.counts[deployment][reason] += packets
+
+    def deployments_by_vni(self) -> dict[int, str]:
+        """For this endpoint's ports in every installed generation. The newest has the last word."""
+        return {
+            port.vni: generation.routes.deployment
+            for _, generation in sorted(self._generations.items())
+            for port in generation.routes.ports
+            if port.endpoint == self._name
+        }
 
     def open_segments(self) -> set[str]:
         return {
