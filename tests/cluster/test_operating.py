@@ -1,6 +1,8 @@
 """The procedures of docs/operating.md, judged by whether a tenant's packets get through."""
 
 import json
+import os
+import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
@@ -15,9 +17,11 @@ from tasuki.cluster.layout import drafting
 from tasuki.cluster.layout.machines import Authority
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
 from tasuki.errors import TasukiError, UnavailableError
+from tasuki.wire.lookout import Sighting, Sightings
 from tasuki.workload import clos
 from tests.cluster.test_up import tasuki
 from tests.control.domain.rig import program
+from tests.support.waiting import eventually
 
 ONE_POD, TWO_PODS = (clos(pods=pods, racks=1, planes=1, spines=1) for pods in (1, 2))
 MARK = 0xABCDEF
@@ -101,16 +105,17 @@ def test_a_backup_brings_a_deployment_to_life_in_a_fresh_cluster(tmp_path):
 
 
 @pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
-def test_two_machines_run_one_cluster_over_tls(tmp_path):
-    authority, names = Authority(), ["a", "b"]
-    machines = {name: authority.certify(name, LOOPBACK) for name in names}
+def test_several_machines_run_one_cluster_over_tls(tmp_path):
+    """Each is called at an address of its own, but calls from 127.0.0.1. Machine c has no nodes."""
+    authority = Authority()
+    machines = {name: authority.certify(name, f"127.0.0.{n}") for n, name in enumerate("abc", 2)}
     with ExitStack() as stack:
         ports = stack.enter_context(closing(PortClaims()))
         blueprint = drafting.blank(machines, "etcd", authority=authority.pem)
-        blueprint = drafting.with_control(blueprint, TWO_PODS, names, ports.take, orchestrators=2)
-        drafting.with_nodes(blueprint, TWO_PODS, names, ports.take).write(tmp_path / "file")
-        a, b = (
-            stack.enter_context(running_machine(tmp_path / "file", name, tmp_path / name)) for name in names
+        blueprint = drafting.with_control(blueprint, TWO_PODS, ["b", "c"], ports.take, orchestrators=2)
+        drafting.with_nodes(blueprint, TWO_PODS, ["a", "b"], ports.take).write(tmp_path / "file")
+        a, b, _ = (
+            stack.enter_context(running_machine(tmp_path / "file", name, tmp_path / name)) for name in "abc"
         )
         assert ("pod0-rack0" in a.processes()) != ("pod1-rack0" in a.processes())
         tenant = stack.enter_context(closing(Tenant("across", 100, "pod0-rack0", "pod1-rack0")))
@@ -120,3 +125,7 @@ def test_two_machines_run_one_cluster_over_tls(tmp_path):
             assert trusting.deployment("across").state == "live"
             with pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
                 wary.deployments()
+        with closing(Sightings(a.directory())) as sightings:
+            name, switch = b.processes(Role.SWITCH).popitem()
+            os.kill(switch.pid, signal.SIGSTOP)
+            eventually(lambda: sightings.of(name) is Sighting.STOPPED)

@@ -70,7 +70,10 @@ def up(
     configure_logging("supervisor")
     folder = StateFolder(state)
     conduct = Conduct(
-        not no_restart, stop_with_stdin, lambda blueprint: _say_ready(blueprint, folder.info_file)
+        not no_restart,
+        stop_with_stdin,
+        on_waiting=lambda blueprint: _say_waiting(blueprint, machine),
+        on_ready=lambda blueprint: _say_ready(blueprint, folder.info_file),
     )
     choices = Choices(store, orchestrators, vxlan_host, tuple(deliver_to or ()) or None, exact_timing)
     if fabric and not (cluster or machine):
@@ -241,6 +244,12 @@ def _census(blueprint: "Blueprint", machine: str | None = None) -> str:
 
     processes = blueprint.share(machine) if machine else blueprint.processes
     return ", ".join(f"{role} x{n}" for role, n in Counter(p.role for p in processes.values()).items())
+
+
+def _say_waiting(blueprint: "Blueprint", machine: str | None) -> None:
+    control = {process.machine: None for process in blueprint.processes.values() if not process.role.is_node}
+    typer.echo(f"Started on {machine}: {_census(blueprint, machine)}.")
+    typer.echo(f"Waiting for the control plane, which runs on {', '.join(control)}.")
 
 
 def _say_ready(blueprint: "Blueprint", info_file: Path) -> None:

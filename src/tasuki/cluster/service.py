@@ -1,6 +1,7 @@
 """The supervisor's process: it starts a machine's share, answers the operator, and stops when told."""
 
 import asyncio
+import os
 import signal
 import ssl
 import sys
@@ -19,6 +20,7 @@ from tasuki.cluster.requests import GrowFabric, Reply, Request, StartProcess, St
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric, load_fabric
+from tasuki.wire.lookout import Lookout
 
 if TYPE_CHECKING:
     from tasuki.cluster.etcd import Member
@@ -27,6 +29,7 @@ _POLL_S = 0.1
 _GROWTH_TIMEOUT_S = 120.0
 _TRIM_LOGS_EVERY_S = 60.0
 _LOG_TAIL_LINES = 12
+_LOOKOUT_NICENESS = -15
 
 Fit = Callable[[Blueprint, Fabric], Blueprint]
 """Extends a blueprint to a larger fabric."""
@@ -34,10 +37,14 @@ Fit = Callable[[Blueprint, Fabric], Blueprint]
 
 @dataclass(frozen=True, slots=True)
 class Conduct:
-    """`on_ready` is called once a leader has heard of every node."""
+    """`on_waiting` is called once this machine's share has started, if there are other machines.
+
+    `on_ready` is called once a leader has heard of every node.
+    """
 
     restart: bool
     stop_with_stdin: bool
+    on_waiting: Callable[[Blueprint], None]
     on_ready: Callable[[Blueprint], None]
 
 
@@ -78,6 +85,9 @@ class Service:
                 restart=self._conduct.restart,
             )
             await self._supervisor.start_all()
+            if address := blueprint.lookout(self._machine):
+                stack.callback(Lookout(address, blueprint.secret, self._supervisor.pid_of).close)
+                _go_before_nodes()
             with self._state.socket_path() as path:
                 stack.callback((await asyncio.start_unix_server(self._answer, path)).close)
             await self._announce(blueprint, tasks.create_task(_wait_until_ready(blueprint, self._state)))
@@ -92,6 +102,8 @@ class Service:
             await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
             if not ready.done():
                 raise TasukiError(_obituary(self._state, self._supervisor.first_death.result()))
+        else:
+            self._conduct.on_waiting(blueprint)
         self._supervisor.announce()
         await ready
         self._conduct.on_ready(blueprint)
@@ -138,6 +150,12 @@ def _members(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[str
     from tasuki.cluster.etcd import Member
 
     return {name: Member(name, blueprint, state) for name in names}
+
+
+def _go_before_nodes() -> None:
+    """The lookout is asked most when cores are short. The nursery has started, and inherits nothing."""
+    with suppress(PermissionError):
+        os.nice(_LOOKOUT_NICENESS)
 
 
 def _stop_when_told(conduct: Conduct) -> None:

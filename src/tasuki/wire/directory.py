@@ -30,12 +30,13 @@ class Tls:
 
 @dataclass(frozen=True, slots=True)
 class NodeAddresses:
-    """Only an endpoint has `vxlan`."""
+    """Only an endpoint has `vxlan`. All nodes of a machine have one `lookout`."""
 
     device_id: int
     p4runtime: Address
     link: Address
     vxlan: Address | None = None
+    lookout: Address | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -35,8 +35,11 @@ class Watch:
         self._quiet_ticks += 1
         if self._quiet_ticks in (_TICKS_TO_PROBE, _TICKS_TO_PROBE + 1):
             self._probe_due.set()
-        elif self._quiet_ticks >= _TICKS_TO_GIVE_UP * self._patience() and not self._timeout.expired():
+        elif self._quiet_ticks > _TICKS_TO_PROBE and self._has_run_out() and not self._timeout.expired():
             self._timeout.reschedule(0)
+
+    def _has_run_out(self) -> bool:
+        return self._quiet_ticks >= _TICKS_TO_GIVE_UP * self._patience()
 
 
 class Watchdog:
@@ -54,7 +57,10 @@ class Watchdog:
 
     @contextlib.asynccontextmanager
     async def watching(self, patience: Callable[[], int] = lambda: 1) -> AsyncIterator[Watch]:
-        """Ends the block with TimeoutError if the peer goes unheard for about 1.5 s times `patience`."""
+        """Ends the block with TimeoutError if the peer goes unheard for about 1.5 s times `patience`.
+
+        That is called at each tick from 1 s of silence on.
+        """
         async with asyncio.timeout(None) as timeout:
             watch = Watch(timeout, patience)
             self._watches.add(watch)

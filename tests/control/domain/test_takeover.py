@@ -8,6 +8,7 @@ import pytest
 
 from tasuki.forwarding import Pipeline
 from tests.control.domain.rig import CONTROLLERS, NODES, Leader, bank, line_routes, segment
+from tests.support.lookouts import lookout_of
 from tests.support.waiting import until
 
 FAULTS = pytest.mark.parametrize(("fail", "recover"), [("kill", "start"), ("pause", "resume")])
@@ -31,6 +32,16 @@ async def test_a_failed_node_is_reported_and_so_is_its_return(rig, leader, fail,
     getattr(rig, recover)("s0")
     await until(lambda: leader["s0"])
     assert (leader["s0"].boot == boot) == (fail == "pause")
+
+
+async def test_a_silent_node_is_reported_only_once_its_machine_no_longer_sees_it_working(rig, leader):
+    forget_history(leader)
+    with lookout_of(rig.directory) as pids:
+        rig.pause("s0")
+        await asyncio.sleep(3)
+        assert None not in leader.history["s0"]
+        pids["s0"] = None
+        await until(lambda: leader["s0"] is None)
 
 
 @FAULTS

@@ -13,6 +13,7 @@ import pytest
 from tasuki.forwarding import NO_DEPLOYMENT, Phase
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless
+from tests.support.lookouts import lookout_of
 from tests.support.waiting import until
 
 
@@ -66,6 +67,7 @@ async def frozen_owner(start_rig):
         await until(lambda: len(rig.nodes["d"].cells(COUNT.id).nonzero()) == 8)
         os.kill(owner.pid, signal.SIGSTOP)
         await asyncio.sleep(0.6 * fence_s)
+        rig.owner_pid, rig.fence_s = owner.pid, fence_s
         yield rig
     finally:
         owner.kill()
@@ -76,6 +78,27 @@ async def test_packets_for_a_frozen_owner_are_held_and_then_go_to_the_standby(fr
     await frozen_owner.traffic(40)
     assert counts_are_exact(await frozen_owner.all_delivered())
     assert frozen_owner.progress(1)["d"].cut == {"b"}
+
+
+async def test_a_silent_neighbour_is_not_fenced_while_its_machine_sees_it_working(frozen_owner):
+    rig = frozen_owner
+    with lookout_of(rig.directory):
+        await rig.traffic(40)
+        await asyncio.sleep(2 * rig.fence_s)
+        assert len(rig.received) == 8
+        os.kill(rig.owner_pid, signal.SIGCONT)
+        assert counts_are_exact(await rig.all_delivered())
+    assert not any(progress.cut for progress in rig.progress(1).values())
+
+
+async def test_a_slow_neighbour_is_fenced_once_its_machine_sees_it_stopped(frozen_owner):
+    rig = frozen_owner
+    with lookout_of(rig.directory) as pids:
+        await rig.traffic(40)
+        await asyncio.sleep(rig.fence_s)
+        pids["b"] = rig.owner_pid
+        assert counts_are_exact(await rig.all_delivered())
+    assert rig.progress(1)["d"].cut == {"b"}
 
 
 async def test_a_frozen_switch_does_not_keep_a_generation_from_closing(frozen_owner):

@@ -54,6 +54,7 @@ class Supervisor:
         self._tasks = tasks
         self._restart = restart
         self._latest: dict[str, Child] = {}
+        self._nodes: dict[int, Child] = {}
         self._stopped: set[str] = set()
         self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._announced = False
@@ -104,6 +105,11 @@ class Supervisor:
         await asyncio.gather(*map(self.stop, control))
         await asyncio.gather(self.start_all(), *map(self.start, control))
 
+    def pid_of(self, device_id: int) -> int | None:
+        """None unless that node has a process here."""
+        child = self._nodes.get(device_id)
+        return child.pid if child and child.running else None
+
     def announce(self) -> None:
         """Write `cluster.json`, now and after every change."""
         self._announced = True
@@ -117,6 +123,8 @@ class Supervisor:
                 name, () if self._share[name].role.is_node else control_command(self._state, name)
             )
         child = self._latest[name] = await self._children.spawn(request)
+        if self._share[name].role.is_node:
+            self._nodes[self._share[name].number] = child
         if member:
             admission = self._tasks.create_task(member.admit(lambda: child.signal(RELEASE_SIGNAL)))
             child.exit_code.add_done_callback(lambda _: admission.cancel())

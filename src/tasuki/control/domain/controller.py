@@ -14,6 +14,7 @@ from tasuki.errors import TasukiError, UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.wire.channel import Channel
 from tasuki.wire.directory import Directory
+from tasuki.wire.lookout import Sightings
 from tasuki.wire.p4runtime.service import ElectionId, status_of
 from tasuki.wire.security import server_context
 from tasuki.wire.watchdog import TICK_S, Watchdog
@@ -47,10 +48,15 @@ class _Controller:
         self.watchdog = Watchdog()
         self._name = name
         self._directory = directory
+        self._sightings = Sightings(directory)
         self._epoch = 0
         self._leader: _LeaderChannel | None = None
 
     def close(self) -> None:
+        self._leave_leader()
+        self._sightings.close()
+
+    def _leave_leader(self) -> None:
         if self._leader is not None:
             self._leader.close()
 
@@ -71,11 +77,11 @@ class _Controller:
             channel.send(messages.Outranked(ElectionId(self._epoch, 0)))
             await channel.receive()  # closing first could lose that message
             return
-        self.close()
+        self._leave_leader()
         self._epoch, self._leader = epoch, channel
         log.info("following leader", epoch=epoch)
         blobs = Blobs(lambda digest: channel.send(messages.Fetch(digest)))
-        around = Surroundings(self._directory, self.watchdog, blobs, channel.send)
+        around = Surroundings(self._directory, self.watchdog, self._sightings, blobs, channel.send)
         async with asyncio.TaskGroup() as tasks:
             share = _Share(epoch, around, tasks)
             tasks.create_task(_beat(channel))

@@ -11,6 +11,7 @@ from tasuki.control.domain.blobs import Blobs
 from tasuki.control.domain.messages import Configure, FromController, Outranked, PackedRoutes, Report
 from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError, UnavailableError
 from tasuki.wire.directory import Directory
+from tasuki.wire.lookout import Sighting, Sightings
 from tasuki.wire.p4runtime.client import NodeClient
 from tasuki.wire.p4runtime.externs import Change, DeviceConfig, Inventory, Query
 from tasuki.wire.p4runtime.service import ElectionId
@@ -20,6 +21,7 @@ from tasuki.wire.watchdog import Watch, Watchdog
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.4
 _BLOB_RETRY_S = 0.2
+_PATIENCE_WHEN_WORKING = 40
 # A hundred handshakes in one turn of the loop silence a controller for so long that it loses its nodes.
 _TLS_DIAL_GAP_S = 0.003
 
@@ -32,6 +34,7 @@ class Surroundings:
 
     directory: Directory
     watchdog: Watchdog
+    sightings: Sightings
     blobs: Blobs
     tell_leader: Callable[[FromController], None]
     dial_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -89,7 +92,7 @@ class Driver:
             async with self._around.dial_turn:
                 await asyncio.sleep(_TLS_DIAL_GAP_S)
         client = NodeClient(self._node, self._around.directory, self._election_id)
-        async with self._around.watchdog.watching() as watch, client.connected():
+        async with self._around.watchdog.watching(self._patience) as watch, client.connected():
             await self._hear(client, watch)
             self._client = client
             self._dialled.set()
@@ -98,6 +101,10 @@ class Driver:
                 tasks.create_task(self._follow_configs(client))
                 while True:
                     await self._hear(client, watch)
+
+    def _patience(self) -> int:
+        """Routes laid around a node that is only slow would cost packets, and give the rest more work."""
+        return _PATIENCE_WHEN_WORKING if self._around.sightings.of(self._node) is Sighting.WORKING else 1
 
     async def _hear(self, client: NodeClient, watch: Watch) -> None:
         message = await client.receive()

@@ -19,13 +19,16 @@ from tasuki.emulator.node.poller import Poller
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeMachine, Outbox
 from tasuki.wire.directory import Directory
+from tasuki.wire.lookout import Sighting, Sightings
 
 _CHECKS_PER_FENCE = 6
 _WATCHES_PER_FENCE = 2
 # A dial takes several turns of both processes, where a probe takes one.
 _FENCES_PER_DIAL = 3
-# On a full machine a silent neighbour is most likely waiting for a core, and patience costs only delay.
+# With no word of it, a silent neighbour of a full machine most likely waits for a core too.
 _FENCES_WHEN_FULL = 4
+# Its own machine says that it only waits for a core. Or else it spins, so even this patience must end.
+_FENCES_WHEN_WORKING = 60
 _ANSWER_TIMEOUT_S = 30
 _SHORTEST_WAIT_S = 0.001
 
@@ -51,6 +54,7 @@ class Links:
         self._name, self._machine, self._poller, self._pump = name, machine, poller, pump
         self._fence_s, self._catch_up_s = fence_s, catch_up_s
         self._loop = asyncio.get_running_loop()
+        self._sightings = Sightings(directory)
         self.add_links(fabric, directory)
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._answers: set[asyncio.Task[None]] = set()
@@ -64,6 +68,7 @@ class Links:
 
     def add_links(self, fabric: Fabric, directory: Directory) -> None:
         self._handshake = Handshake(self._name, fabric.neighbours[self._name], directory)
+        self._sightings.directory = directory
         for neighbour in fabric.neighbours[self._name]:
             if neighbour not in self.by_neighbour:
                 mbps = fabric.capacity_mbps.get((self._name, neighbour))
@@ -77,6 +82,7 @@ class Links:
         for listener in self._listeners:
             self._loop.remove_reader(listener)
             listener.close()
+        self._sightings.close()
         for pending in (*self._answers, self._next_check, self._next_watch, self._next_credit):
             if pending:
                 pending.cancel()
@@ -150,14 +156,20 @@ class Links:
         """Silence is counted in checks, not read off the clock: a process that was not running made none."""
         self._next_check = None
         check_s = self._fence_s / _CHECKS_PER_FENCE
-        if self._poller.pace.is_machine_full(time.monotonic()):
-            check_s /= _FENCES_WHEN_FULL
         for link in list(self._asked):
             if link.silent_s is not None:
                 link.silent_s += check_s
-                if link.silent_s + check_s / 2 > self._fence_s * (1 if link.session else _FENCES_PER_DIAL):
+                if link.silent_s + check_s / 2 > self._fence_s * self._patience(link):
                     self._fence(link)
         self._pump()
+
+    def _patience(self, link: Link) -> int:
+        """In fence times."""
+        sighting = self._sightings.of(link.neighbour)
+        if sighting is Sighting.WORKING:
+            return _FENCES_WHEN_WORKING
+        full = sighting is Sighting.UNKNOWN and self._poller.pace.is_machine_full(time.monotonic())
+        return (_FENCES_WHEN_FULL if full else 1) * (1 if link.session else _FENCES_PER_DIAL)
 
     def _fence(self, link: Link) -> None:
         self._poller.poll()  # The answer may be waiting.
