@@ -40,6 +40,10 @@ class Blobs:
     def needed(self, state: State) -> set[str]:
         return _named_by(state) | self._held.keys()
 
+    def forget_unneeded(self, state: State) -> None:
+        for digest in self._cache.keys() - self.needed(state):
+            self._cached_bytes -= len(self._cache.pop(digest))
+
     def _remember(self, digest: str, content: bytes) -> None:
         self._cached_bytes += len(content) - len(self._cache.pop(digest, b""))
         self._cache[digest] = content

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import signal
 import sys
 from collections.abc import AsyncIterator, Callable
@@ -16,6 +17,9 @@ from tasuki.wire.directory import Directory
 
 # While a bank loads, the packet loop waits this long for the interpreter after each system call.
 _THREAD_SWITCH_INTERVAL_S = 0.0002
+# A lost gRPC connection is garbage that only a full collection finds, and by default the first of those
+# comes after 85,000 more objects. Python still spaces them out as what is alive grows.
+_COLLECTION_THRESHOLDS = (300, 0, 0)
 
 Reread = Callable[[], tuple[Fabric, Directory]]
 """Called on SIGHUP, which says that the fabric has grown and this node has gained links."""
@@ -71,6 +75,7 @@ async def serving(
 async def _serve_for_ever(
     name: str, fabric: Fabric, directory: Directory, fence_s: float, exact_timing: bool, reread: Reread | None
 ) -> None:
+    gc.set_threshold(*_COLLECTION_THRESHOLDS)
     grown = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, grown.set)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # a parent may hold it back until now

@@ -1,7 +1,8 @@
 """The fabric as a graph: indexes that are built once, and distances that are found on demand."""
 
+import weakref
 from collections.abc import Iterable, Mapping, Sequence
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 from statistics import median
 
 import numpy as np
@@ -63,7 +64,8 @@ class View:
         self.absent = nodes
         self._absent_links = links
         self._beside: dict[str, frozenset[str]] = {}
-        self.distances = lru_cache(_KEPT_DISTANCES)(self._find_distances)
+        # Weakly, or a view that is no longer kept would hold its distances until a full collection.
+        self.distances = lru_cache(_KEPT_DISTANCES)(partial(View._find_distances, weakref.proxy(self)))
 
         count, index = len(network.switches), network.index
         self.present = ~network.mask(nodes)

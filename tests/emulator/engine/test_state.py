@@ -1,5 +1,6 @@
 """Banks, cells and counters."""
 
+import weakref
 from dataclasses import replace
 from random import Random
 
@@ -90,3 +91,19 @@ def test_a_table_whose_ranges_would_take_millions_of_rows_is_refused_when_it_is_
     program = samples.program([replace(samples.step("ranges"), keys=keys)])
     with pytest.raises(UnsupportedError, match="ranges"):
         Segment(replace(program, headers={**program.headers, "wide": wide}))
+
+
+def test_a_bank_that_is_gone_leaves_its_counts_and_nothing_else():
+    program, entries, frames = full_table("exact", 2, Random(0))
+    counted = replace(program.tables()["table"], direct_counter="hits")
+    segment, rows = Segment(replace(program, ingress=samples.pipeline(counted))), entries.of("table").rows
+    runner = segment.bind(segment.load_bank(entries))
+    hit = next(f for f in frames if samples.out_of(runner.process(1, f)) == rows[1].calls[0].arguments[0])
+    counts = segment.counters()
+    rows_counted = weakref.ref(runner.bank.direct["table"])
+    for _ in range(50):
+        runner = segment.bind(segment.load_bank(p4.Entries({"table": p4.TableEntries(rows[1:])})))
+        runner.process(1, hit)
+    packets, octets = counts["hits"][1]
+    assert segment.counters()["hits"] == counts["hits"] | {1: (packets + 50, octets + 50 * len(hit))}
+    assert rows_counted() is None

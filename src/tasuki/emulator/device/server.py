@@ -34,6 +34,10 @@ _ECHO = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.PROBE_URL))
 _Call = Stream[Any, Any]
 
 
+class _Server(Server):
+    __gc_interval__ = 1  # grpclib lets go of lost connections only at every tenth new one
+
+
 class P4RuntimeServer:
     """Anyone who can connect may read tables and counters. All else takes the cluster's secret."""
 
@@ -44,7 +48,7 @@ class P4RuntimeServer:
         self._credential = service.credential(directory.secret, device.name)
         self._arbiter = Arbiter(self._addresses.device_id)
         # Without an explicit codec grpclib loads a status.proto that clashes with finsy's.
-        self._server = Server([self], codec=ProtoCodec(), config=Configuration(_keepalive_time=None))
+        self._server = _Server([self], codec=ProtoCodec(), config=Configuration(_keepalive_time=None))
         device.reporter.listener = self._owe_report
 
     @contextlib.asynccontextmanager

@@ -11,6 +11,9 @@ WORD_BYTES = 8
 WORD_BITS = 64
 WORD_MASK = (1 << WORD_BITS) - 1
 
+Counts = dict[int, tuple[int, int]]
+"""The packets and the bytes of each cell that has counted."""
+
 _INDEX_BYTES = 4
 _WRITES, _CHANGED, _HEAD_WORDS = range(3)
 _HEAD_BYTES = _HEAD_WORDS * WORD_BYTES
@@ -133,6 +136,6 @@ class Counters:
     def __init__(self, size: int) -> None:
         self.values = zeroed(2 * size)
 
-    def nonzero(self) -> dict[int, tuple[int, int]]:
+    def nonzero(self) -> Counts:
         words = memoryview(self.values).cast("Q")
         return {index: (count, words[2 * index + 1]) for index, count in enumerate(words[::2]) if count}

@@ -11,12 +11,11 @@ from tasuki.emulator.engine._native import LANES, WORKSPACE_BYTES, Machine
 from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT
 from tasuki.emulator.engine.codegen.program import compile_program
 from tasuki.emulator.engine.codegen.statements import Region
-from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Cells, Counters, wrapping, zeroed
+from tasuki.emulator.engine.direct import DirectCounter
+from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Cells, Counters, Counts, wrapping, zeroed
 from tasuki.emulator.engine.tables import lay_out, rows_of
 from tasuki.errors import InputError
 from tasuki.p4 import Entries, Match, Program
-
-Counts = dict[int, tuple[int, int]]
 
 
 class Result(NamedTuple):
@@ -29,9 +28,10 @@ class Result(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Runner:
-    """A segment with one bank and its registers."""
+    """A segment with one bank and its registers. It keeps `bank` alive, so that its hits are counted."""
 
     machine: Machine
+    bank: "Bank | None" = None
 
     def process(self, port: int, frame: bytes, now_us: int | None = None) -> Result:
         """Timestamps are those of the monotonic clock, unless `now_us` is given."""
@@ -40,21 +40,12 @@ class Runner:
         return Result(None, b"", 0) if out_port == NO_PORT else Result(out_port, out, carried_bytes)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class Bank:
     """One version of a segment's entries. `direct` counts the hits of each row, by table."""
 
     words: mmap
     direct: Mapping[str, Counters]
-
-
-@dataclass(frozen=True, slots=True)
-class _DirectCounts:
-    """One bank's share of a direct counter. `cells` gives the segment's number for each of its rows."""
-
-    name: str
-    cells: list[int]
-    rows: Counters
 
 
 class Segment:
@@ -66,19 +57,18 @@ class Segment:
         arrays = program.arrays.values()
         self._counters = {a.name: Counters(a.size) for a in arrays if a.kind == "counter"}
         self._own_cells = {a.name: Cells(a.bits, a.size) for a in arrays if a.kind == "register"}
-        self._direct_cells: dict[str, dict[tuple[Match, ...], int]] = {}
-        self._direct_counts: list[_DirectCounts] = []
+        self._counted = [
+            plan.table for plan in self._compiled.tables if plan.table.direct_counter is not None
+        ]
+        self._direct = {str(table.direct_counter): DirectCounter() for table in self._counted}
 
     def load_bank(self, entries: Entries) -> Bank:
-        direct = {}
-        for table in (plan.table for plan in self._compiled.tables):
-            if table.direct_counter is not None:
-                rows = rows_of(table, entries)
-                cells = self._direct_cells.setdefault(table.direct_counter, {})
-                numbers = [cells.setdefault(row.match, len(cells)) for row in rows]
-                direct[table.name] = Counters(len(rows))
-                self._direct_counts.append(_DirectCounts(table.direct_counter, numbers, direct[table.name]))
-        return Bank(wrapping(lay_out(self._compiled.tables, entries)), direct)
+        matches = {table.name: [row.match for row in rows_of(table, entries)] for table in self._counted}
+        direct = {name: Counters(len(rows)) for name, rows in matches.items()}
+        bank = Bank(wrapping(lay_out(self._compiled.tables, entries)), direct)
+        for table in self._counted:
+            self._direct[str(table.direct_counter)].add_bank(bank, matches[table.name], direct[table.name])
+        return bank
 
     def bind(self, bank: Bank, registers: Mapping[str, Cells] | None = None) -> Runner:
         """Register arrays that are not named use cells of the segment's own."""
@@ -101,7 +91,8 @@ class Segment:
                 regions,
                 compiled.escapes,
                 seed,
-            )
+            ),
+            bank,
         )
 
     def counters(self) -> dict[str, Counts]:
@@ -109,17 +100,12 @@ class Segment:
 
         A direct counter has a cell for each match, whichever banks hold it: see `direct_cell`.
         """
-        found = {name: counts for name, held in self._counters.items() if (counts := held.nonzero())}
-        for share in self._direct_counts:
-            for row, (packets, octets) in share.rows.nonzero().items():
-                counts = found.setdefault(share.name, {})
-                earlier_packets, earlier_octets = counts.get(share.cells[row], (0, 0))
-                counts[share.cells[row]] = (earlier_packets + packets, earlier_octets + octets)
-        return found
+        arrays = self._counters | self._direct
+        return {name: counts for name, held in arrays.items() if (counts := held.nonzero())}
 
     def direct_cell(self, counter: str, match: tuple[Match, ...]) -> int | None:
         """Matches are numbered in the order in which banks first held them."""
-        return self._direct_cells.get(counter, {}).get(match)
+        return self._direct[counter].cell(match) if counter in self._direct else None
 
     def _buffer(self, region: Region, bank: Bank, cells: Mapping[str, Cells]) -> mmap:
         match region.kind:

@@ -100,6 +100,7 @@ class NodeMachine:
                 self._traffic.send(neighbour, Unbind(number))
             elif generation.has_open_edge(neighbour):
                 self._hang_up(neighbour)
+        generation.vertices.clear()  # They point back at it, and would keep its banks until a collection.
         self._note_change()
 
     def commit(self, deployment: str, generations: tuple[int, ...]) -> None:

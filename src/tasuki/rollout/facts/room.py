@@ -7,12 +7,10 @@ from functools import lru_cache
 from tasuki.fabric import StageUse, stage_use, sum_stage_use
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import ChainSegment, Copy, Load, Occupancy
+from tasuki.rollout.facts.caching import cached_while_alive
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Release, Stage, State
 from tasuki.rollout.facts.sums import Sum
-
-CACHED_DEPLOYMENTS = 512
-"""Releases and generations never change and compare by identity, so what follows from them is cached."""
 
 
 def copies_of(release: Release) -> Iterator[tuple[ChainSegment, str, Copy]]:
@@ -41,7 +39,7 @@ def wanted_segments(state: State) -> dict[str, dict[str, LoadedSegment]]:
     return wanted
 
 
-@lru_cache(maxsize=CACHED_DEPLOYMENTS)
+@cached_while_alive
 def _wanted_by(serving: Release | None, target: Release | None) -> tuple[tuple[str, LoadedSegment], ...]:
     coming = (
         [row for row in copies_of(target) if serving in (None, target) or not row[2].late] if target else []
@@ -60,7 +58,7 @@ def link_occupancy(state: State, *, besides: str | None) -> Occupancy:
         if generation.stage is not Stage.CLOSED:
             running[generation.deployment].append(generation)
     others = (d for d in state.deployments.values() if d.id != besides)
-    charges = [_charge(tuple(releases_of(state, d)), tuple(running[d.id])) for d in others]
+    charges = [_charge(*releases_of(state, d), *running[d.id]) for d in others]
     return Occupancy(
         load=Sum([charge.load for charge in charges]),
         spare_load=Sum([charge.spare_load for charge in charges]),
@@ -68,9 +66,10 @@ def link_occupancy(state: State, *, besides: str | None) -> Occupancy:
     )
 
 
-@lru_cache(maxsize=CACHED_DEPLOYMENTS)
-def _charge(releases: tuple[Release, ...], generations: tuple[Generation, ...]) -> Occupancy:
-    homes, routings = [r.placement for r in releases], [g.routing for g in generations]
+@cached_while_alive
+def _charge(*parts: Release | Generation) -> Occupancy:
+    homes = [part.placement for part in parts if isinstance(part, Release)]
+    routings = [part.routing for part in parts if isinstance(part, Generation)]
     return Occupancy(
         load=_largest([p.load for p in homes] + [r.load for r in routings]),
         spare_load=_largest([p.spare_load for p in homes] + [r.spare_load for r in routings]),
@@ -108,18 +107,18 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
     )
 
 
-@lru_cache(maxsize=CACHED_DEPLOYMENTS)
+@cached_while_alive
 def _stage_uses(*releases: Release) -> tuple[tuple[str, tuple[StageUse, ...]], ...]:
     distinct = {(c.switch, s.id): (c.layout, s.needs) for r in releases for s, _, c in copies_of(r)}
     return tuple((switch, stage_use([part])) for (switch, _), part in distinct.items())
 
 
-@lru_cache(maxsize=8 * CACHED_DEPLOYMENTS)
+@lru_cache(maxsize=4096)
 def _stages_of(*uses: tuple[StageUse, ...]) -> tuple[StageUse, ...]:
     return sum_stage_use(uses)
 
 
-@lru_cache(maxsize=CACHED_DEPLOYMENTS)
+@cached_while_alive
 def _home_switches(release: Release) -> frozenset[str]:
     carrying = {switch for route in release.placement.routes if route.share for switch in route.path}
     return frozenset(carrying | {copy.switch for _, _, copy in copies_of(release)})

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 
 from finsy.proto import p4r
 from grpclib.const import Cardinality, Status
+from h2.connection import H2Connection
 
 from tasuki.errors import (
     ConflictError,
@@ -18,6 +19,10 @@ from tasuki.wire.security import proof
 
 API_VERSION = "1.4.1"
 AUTHORIZATION = "authorization"
+
+# Each end of a connection remembers how its last calls ended, to excuse late frames. The default of
+# 65,536 calls takes 7 MB, and grpclib offers no other way to its connections.
+H2Connection.MAX_CLOSED_STREAMS = 256
 
 
 class Method(NamedTuple):

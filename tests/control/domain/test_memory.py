@@ -1,0 +1,91 @@
+"""What a node has finished with is given back, with no help from a full collection."""
+
+import contextlib
+import gc
+import sys
+
+import pytest
+from h2.connection import H2Connection
+
+from tasuki.emulator.engine import Runner
+from tasuki.emulator.process import serving
+from tasuki.forwarding import Phase, Pipeline
+from tests.control.domain.rig import (
+    BLOBS,
+    CONTROLLERS,
+    FABRIC,
+    NODES,
+    Hosts,
+    Leader,
+    Rig,
+    bank,
+    line_routes,
+    segment,
+)
+
+
+class ControllersOnly(Rig):
+    def start(self, name):
+        if name in CONTROLLERS:
+            super().start(name)
+
+
+@pytest.fixture
+async def rig():
+    """The nodes are in this process, where their objects can be counted."""
+    async with contextlib.AsyncExitStack() as stack:
+        running = stack.enter_context(ControllersOnly())
+        for node in NODES:
+            await stack.enter_async_context(serving(node, FABRIC, running.directory))
+        yield running
+
+
+@pytest.fixture
+def no_collections():
+    thresholds = gc.get_threshold()
+    gc.collect()
+    gc.set_threshold(0)
+    yield
+    gc.set_threshold(*thresholds)
+
+
+def existing(kind):
+    return sum(type(each) is kind for each in gc.get_objects())
+
+
+async def flip(leader: Leader, hosts: Hosts, generation: int):
+    """To a new bank, with one packet through it. The test itself keeps nothing of the last one."""
+    for node, routes in line_routes(generation, bank(generation), hosts.address).items():
+        earlier = leader.configs[node].routes if node in leader.configs else ()
+        leader.send(node, routes=(*earlier, routes))
+    await leader.reach(generation, Phase.READY)
+    for node in NODES:
+        leader.send(node, commits={"marker": (generation,)})
+    await leader.reach(generation, Phase.AWAKE)
+    assert await hosts.pass_through() == [generation]
+    for node in NODES:
+        await leader.configure(node, routes=leader.configs[node].routes[-1:])
+        del leader.history[node][:-1]
+    del BLOBS[bank(generation)], leader.fetched[:], hosts.marks[:]
+
+
+async def test_nodes_do_not_grow_with_their_generations_banks_and_calls(leader, hosts, no_collections):
+    await leader.configure("s0", reprogram=Pipeline(1, (segment(),)))
+    runners, blocks = existing(Runner), []
+    for generations in (range(1, 131), range(131, 171)):  # The first fill the caches that have a limit.
+        for generation in generations:
+            await flip(leader, hosts, generation)
+        assert existing(Runner) == runners + 1
+        gc.collect()  # which also empties the interpreter's free lists
+        blocks.append(sys.getallocatedblocks())
+    assert blocks[1] - blocks[0] < len(generations) * len(NODES)
+
+
+async def test_a_node_keeps_only_its_last_lost_connection(rig, leader):
+    gc.collect()
+    connections = existing(H2Connection)
+    for epoch in range(2, 9):
+        async with Leader(rig.directory, epoch=epoch) as successor:
+            await successor.settled()
+    gc.collect()
+    assert existing(H2Connection) <= connections + 2 * len(NODES)
