@@ -53,6 +53,7 @@ async def _run(settings: OrchestratorSettings) -> None:
                 finally:
                     seat.office = None
                     await term.resign()
+                gc.collect()  # A term's parts refer to each other, and hold a whole state.
     finally:
         solvers.close()
 

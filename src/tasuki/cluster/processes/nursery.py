@@ -37,6 +37,8 @@ from tasuki.cluster.processes.roles import NodeRunner
 from tasuki.cluster.state import StateFolder
 
 _GRACE_S = 2.0
+# A socket's path has 107 bytes at most, and the solvers' socket lies 48 bytes below.
+_LONGEST_TEMPORARY_ROOT_BYTES = 59
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
 _prctl = ctypes.CDLL(None).prctl
 
@@ -75,7 +77,7 @@ class Nursery:
     def _spawn(self, request: Spawn) -> None:
         if request.command:
             with suppress(OSError):  # a full disk must not keep a process down
-                self._temporary_folders[request.name] = tempfile.mkdtemp(prefix="tasuki-")
+                self._temporary_folders[request.name] = _new_temporary_folder()
         else:
             self._nodes.prepare()
         gc.freeze()  # or a child's first collection would copy every page that it shares
@@ -170,6 +172,11 @@ def _end_group(pid: int) -> None:
     with suppress(ProcessLookupError):
         os.killpg(pid, signal.SIGTERM)
         os.killpg(pid, signal.SIGCONT)
+
+
+def _new_temporary_folder() -> str:
+    is_short = len(tempfile.gettempdirb()) <= _LONGEST_TEMPORARY_ROOT_BYTES
+    return tempfile.mkdtemp(prefix="tasuki-", dir=None if is_short else "/tmp")
 
 
 def _open_log(path: Path) -> int:
