@@ -76,6 +76,19 @@ def test_a_deleted_deployment_leaves_no_routes_and_frees_its_room():
     assert not any(process.machine.progress() for process in cluster.wiring.processes.values())
 
 
+def test_nodes_forget_a_deleted_deployment_when_they_next_get_routes():
+    cluster = Scenario()
+    cluster.deploy("a", "xY")
+    cluster.wait(1)
+    del cluster.promises.acknowledged["a"]
+    cluster.change(intent.delete, "a", "tenant")
+    cluster.settle()
+    endpoint = cluster.wiring.processes[min(cluster.fabric.endpoints)].machine
+    assert "a" in endpoint.counts()
+    cluster.deploy("b", "xY")
+    assert "a" not in endpoint.counts()
+
+
 def test_two_hundred_edits_on_a_fabric_with_hardly_an_idle_switch():
     cluster, rng = Scenario(small_clos(planes=3)), random.Random(1)
     chains = {name: ["a", "B", "c"] for name in "abc"}

@@ -96,6 +96,8 @@ class Process:
             self.machine.install(routes)
         for deployment, generations in config.commits.items():
             self.machine.commit(deployment, generations)
+        for deployment in config.forget:
+            self.machine.forget(deployment)
 
     def report(self, *, even_if_unchanged: bool = False) -> NodeReport | None:
         if not self.stirred and not even_if_unchanged:

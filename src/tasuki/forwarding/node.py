@@ -57,6 +57,7 @@ class NodeConfig:
     `commits` gives each deployment's committed generations in rising order, those that do not touch
     this node included. A committed generation that the node lacks is never installed. `reprogram` is
     set only once the switch has been proved empty, and is done unless the switch has that number.
+    `forget` names deleted deployments, whose counts the node need no longer keep.
     """
 
     boot: str
@@ -64,6 +65,7 @@ class NodeConfig:
     routes: tuple[NodeRoutes, ...] = ()
     commits: Mapping[str, tuple[int, ...]] = field(default_factory=dict)
     reprogram: Pipeline | None = None
+    forget: tuple[str, ...] = ()
 
 
 class Phase(enum.IntEnum):

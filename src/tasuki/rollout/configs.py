@@ -25,6 +25,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
             routes=tuple(shares),
             commits={share.deployment: commits[share.deployment] for share in shares},
             reprogram=node.pipeline if node.duty is Duty.LOADING else None,
+            forget=state.tallies[name].deleted if name in state.tallies else (),
         )
         for name, shares in routes.items()
     }

@@ -81,6 +81,15 @@ async def test_nodes_do_not_grow_with_their_generations_banks_and_calls(leader, 
     assert blocks[1] - blocks[0] < len(generations) * len(NODES)
 
 
+async def test_a_node_forgets_the_counts_of_a_deleted_deployment(leader, hosts):
+    await leader.deploy(1, bank(11), hosts.address)
+    await hosts.pass_through()
+    await leader.configure("left", routes=(), commits={})
+    assert "marker" in leader["left"].counts
+    await leader.configure("left", forget=("marker",))
+    assert "marker" not in leader["left"].counts
+
+
 async def test_a_node_keeps_only_its_last_lost_connection(rig, leader):
     gc.collect()
     connections = existing(H2Connection)

@@ -185,6 +185,7 @@ class _Holdings:
             add_banks={key: contents[key.digest] for key in banks - held.banks},
             add_routes=tuple(wanted[new].encoded for new in sorted(wanted.keys() - held.generations)),
             commits=dict(config.commits.items() - self._commits_written.items()),
+            forget=config.forget,
         )
         await self._client.write(change)
         self._held = Inventory(config.boot, config.revision, held.pipeline, frozenset(wanted), banks)

@@ -50,6 +50,7 @@ class Configure(_Message, frozen=True):
     routes: tuple[int | PackedRoutes, ...]
     commits: Mapping[str, tuple[int, ...]]
     reprogram: Pipeline | None
+    forget: tuple[str, ...] = ()
 
 
 class Blob(_Message, frozen=True):

@@ -125,6 +125,8 @@ class Device:
                 self.node.install(routes)
             for deployment, generations in change.commits.items():
                 self.node.commit(deployment, generations)
+            for deployment in change.forget:
+                self.node.forget(deployment)
             self._revision, self._rejected = change.revision, None
             self.reporter.state_changed()
 

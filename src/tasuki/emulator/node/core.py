@@ -95,6 +95,9 @@ class Node:
         self._machine.commit(deployment, generations)
         self._pump()
 
+    def forget(self, deployment: str) -> None:
+        self._machine.forget(deployment)
+
     def take_down(self) -> None:
         """Ends every session, refuses new ones, and forgets routes and cells. Counts survive."""
         self._links.in_service = False

@@ -122,6 +122,11 @@ class NodeMachine:
                 self._wake(generation)
         self._note_change()
 
+    def forget(self, deployment: str) -> None:
+        """Drops all that is left of a deleted deployment, whose id is never used again."""
+        self._traffic.counts.pop(deployment, None)
+        self._committed.pop(deployment, None)
+
     def reset(self) -> None:
         """Ends every session, and forgets all but the counts."""
         for number in list(self._generations):

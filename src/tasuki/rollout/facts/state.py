@@ -149,7 +149,10 @@ class Maintenance:
 
 @dataclass(frozen=True, slots=True)
 class Tally:
-    """The last counts heard from a node, kept because the node may die."""
+    """The last counts heard from a node, kept because the node may die.
+
+    `deleted` are the deployments that no longer exist, and of which the node still reports counts.
+    """
 
     boot: str = ""
     sequence: int = 0
@@ -158,6 +161,7 @@ class Tally:
     balances: Mapping[int, int] = field(default_factory=dict)
     counters: Mapping[str, Mapping[str, Cells]] = field(default_factory=dict)
     admitted: Mapping[int, Mapping[str, int]] = field(default_factory=dict)
+    deleted: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

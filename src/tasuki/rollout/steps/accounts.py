@@ -36,8 +36,9 @@ def absorb(state: State, node: str, report: NodeReport) -> None:
     admitted.update((number, p.admitted) for number, p in report.generations.items() if p.admitted)
     counts_now = {name: counts for name, counts in report.counts.items() if _is_kept(state, name)}
     counters = {**tally.counters, **report.idle_counters}
+    deleted = tuple(name for name in report.counts if name not in counts_now)
     state.tallies[node] = Tally(
-        report.boot, report.sequence, report.pipeline, counts_now, balances, counters, admitted
+        report.boot, report.sequence, report.pipeline, counts_now, balances, counters, admitted, deleted
     )
 
 

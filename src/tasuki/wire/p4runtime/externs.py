@@ -72,6 +72,7 @@ class Change:
     add_banks: Mapping[BankKey, bytes] = field(default_factory=dict)
     add_routes: tuple[bytes, ...] = ()
     commits: Mapping[str, tuple[int, ...]] = field(default_factory=dict)
+    forget: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -143,6 +144,7 @@ def encode_change(change: Change) -> list[p4r.Update]:
         (modify, Extern.REVISION, pack((change.boot, change.revision))),
         *((delete, Extern.ROUTES, pack(generation)) for generation in change.remove_generations),
         *((delete, Extern.BANK, pack(key)) for key in change.remove_banks),
+        *((delete, Extern.COMMITS, pack(deployment)) for deployment in change.forget),
         *((insert, Extern.BANK, pack(bank)) for bank in change.add_banks.items()),
         *((insert, Extern.ROUTES, routes) for routes in change.add_routes),
         (modify, Extern.COMMITS, pack(change.commits)),
@@ -171,6 +173,7 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
         add_banks=dict(take(p4r.Update.INSERT, Extern.BANK, tuple[BankKey, bytes])),
         add_routes=tuple(values.pop((p4r.Update.INSERT, Extern.ROUTES), ())),
         commits={name: generations for each in commits for name, generations in each.items()},
+        forget=tuple(take(p4r.Update.DELETE, Extern.COMMITS, str)),
     )
     if values:
         raise InputError("Only routes, banks and commits can be written. Table entries go in a bank.")
