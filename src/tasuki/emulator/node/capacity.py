@@ -1,11 +1,35 @@
 """How much one direction of a link may carry."""
 
+import math
+
 CATCH_UP_S = 1.0
 EXACT_CATCH_UP_S = 0.001  # The event loop's timers are no finer.
 QUEUE_S = 0.05
 _SMALLEST_QUEUE_BYTES = 1 << 14
 # However fast the link, and however long the neighbour has been slow.
 MOST_QUEUED_BYTES = 128 << 20
+SHORT_QUEUE_BYTES, STANDING_S = 1 << 20, 10.0
+
+
+class Backlog:
+    """What may wait for a neighbour that is slower than its link.
+
+    A deep queue rides out a stall. Against a lasting overload it saves nothing, and holds up by minutes the
+    messages of every rollout. So one that has stood for too long is cut short, until it has once emptied.
+    """
+
+    def __init__(self) -> None:
+        self._deep_since = math.inf
+
+    def note(self, waiting_bytes: int, now: float) -> None:
+        """`waiting_bytes` are those that capacity would have let go."""
+        if not waiting_bytes:
+            self._deep_since = math.inf
+        elif waiting_bytes > SHORT_QUEUE_BYTES:
+            self._deep_since = min(self._deep_since, now)
+
+    def most_bytes(self, now: float) -> int:
+        return SHORT_QUEUE_BYTES if now - self._deep_since > STANDING_S else MOST_QUEUED_BYTES
 
 
 class Capacity:

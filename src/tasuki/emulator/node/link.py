@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable
 
 from tasuki.emulator.node import frames
-from tasuki.emulator.node.capacity import MOST_QUEUED_BYTES, Capacity
+from tasuki.emulator.node.capacity import Backlog, Capacity
 from tasuki.emulator.node.poller import Poller
 from tasuki.errors import InputError
 from tasuki.forwarding import Batch, NodeMachine, Outbox
@@ -50,10 +50,12 @@ class Link:
         self._reader = frames.FrameReader()
         self._unsent = bytearray()
         self._stalled = False
+        self._backlog = Backlog()
         self.heard_at = self._spoke_at = -math.inf
 
     def begin(self, session: socket.socket) -> None:
         self.session, self.silent_s, self._stalled = session, None, False
+        self._backlog = Backlog()
         self.heard_at = self._spoke_at = time.monotonic()
 
     def end(self) -> None:
@@ -94,7 +96,7 @@ class Link:
         """Sends what may be sent. Gives how long until capacity allows more, or 0 if it is no obstacle."""
         capacity, quiet = self._capacity, (now - self.heard_at) / self._fence_s
         credit_bytes = capacity.credit_bytes(now, stalled=self._stalled)
-        keep_bytes = min(max(credit_bytes, 0) + capacity.queue_bytes, MOST_QUEUED_BYTES)
+        keep_bytes = min(max(credit_bytes, 0) + capacity.queue_bytes, self._backlog.most_bytes(now))
         if outbox.packet_bytes > keep_bytes:
             self._machine.shed(self.neighbour, keep_bytes)
         if quiet > _PROBE:
@@ -111,7 +113,9 @@ class Link:
             for tap in self.taps:
                 tap(True, b"".join(item.records for item in items if isinstance(item, Batch)))
         self._stalled = bool(outbox.items)
-        return capacity.wait_s() if self._stalled else 0
+        wait_s = capacity.wait_s() if self._stalled else 0
+        self._backlog.note(0 if wait_s else outbox.packet_bytes, now)
+        return wait_s
 
     def probe(self, session: socket.socket, now: float) -> None:
         if self.silent_s is None:
