@@ -38,6 +38,7 @@ from tasuki.workload import RMT
 from tests.emulator.node.rig import directory_of
 from tests.support import simple_switch
 from tests.support.graphs import VNI, Graph, square
+from tests.support.lookouts import lookout_of
 
 ROUNDS = 3
 OUR_PACKETS, THEIR_PACKETS, BURST_PACKETS = 1_000_000, 50_000, 500
@@ -126,7 +127,7 @@ class Line:
         switch.start()
         os.sched_setaffinity(switch.pid, {CORE})
         try:
-            return asyncio.run(self._drive(listening, Path(f"/proc/{switch.pid}/schedstat")))
+            return asyncio.run(self._drive_watched(listening, switch.pid))
         finally:
             switch.kill()
 
@@ -146,6 +147,12 @@ class Line:
         await self._start(["a"], listening)
         await asyncio.Event().wait()
 
+    async def _drive_watched(self, listening: Barrier, pid: int) -> float:
+        """With a lookout, as in a cluster. Or else the switch is fenced whenever its one core is taken."""
+        with lookout_of(self._directory) as pids:
+            pids["a"] = pid
+            return await self._drive(listening, Path(f"/proc/{pid}/schedstat"))
+
     async def _drive(self, listening: Barrier, statistics_file: Path) -> float:
         nodes, frames = await self._start(["west", "b", "east"], listening), self._case.frames
         while any(node.progress()[1].phase < Phase.READY for node in nodes):  # noqa: ASYNC110
@@ -157,7 +164,8 @@ class Line:
             deadline = time.monotonic() + PATIENCE_S
             while received < OUR_PACKETS:
                 if time.monotonic() > deadline:
-                    raise SystemExit(f"{sent - received} packets did not come back.")
+                    counts = {node.name: node.counts() for node in nodes}
+                    raise SystemExit(f"{sent - received} packets did not come back. Counted: {counts}")
                 if sent < min(OUR_PACKETS, received + 4 * BURST_PACKETS):
                     sent += BURST_PACKETS - send_datagrams(host, vxlan_header(VNI), burst)
                 await asyncio.sleep(0)

@@ -85,6 +85,19 @@ def test_flows_are_uneven_and_sizes_come_to_the_demands_mean(bench):
     assert bench.sender.sent_bytes.sum() / sent.sum() == pytest.approx(MEAN_BYTES, rel=0.1)
 
 
+def test_no_train_holds_the_packets_of_two_ports():
+    ports = (Port(1, "west", 81, "127.0.0.1:9"), Port(2, "east", 82, "127.0.0.1:9"))
+    other = Tenant("u", Service(ports, (Demand(1, 2, 1000, MEAN_BYTES),)), vectors(1))
+    fabric = Fabric()
+    sender = Sender(make_flows([tenant(), other]), fabric.vxlan)
+    with fabric.socket:
+        for _ in range(30):
+            sender.send(0.01, 1)
+        while select.select([fabric.socket], [], [], 0.1)[0]:
+            train = fabric.socket.recv(1 << 16)
+            assert (vxlan_header(71) in train) != (vxlan_header(81) in train)
+
+
 def test_any_changed_byte_before_the_mark_is_seen(bench):
     for place in [*range(8 + COUNTER_AT), *range(12 + COUNTER_AT, 52), -17]:
         outputs = bench.outputs()

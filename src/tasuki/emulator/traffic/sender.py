@@ -76,8 +76,9 @@ class Sender:
         marks["oldest_version"] = np.repeat(self._oldest_version[flows], counts)
         marks["size"] = np.repeat(sizes[flows], counts)
         marks["sent_us"] = now_us()
-        endpoints = self._endpoints[flows]
-        last = np.append(endpoints[1:] != endpoints[:-1], True)
+        # No train may mix ports, since the kernel takes all of one for its first datagram's tenant.
+        endpoints, ports = self._endpoints[flows], self._ports[flows]
+        last = np.append(ports[1:] != ports[:-1], True)
         start = 0
         for endpoint, end in zip(endpoints[last].tolist(), ends[last].tolist(), strict=True):
             self.failed += send_datagrams(self._sockets[endpoint], b"", records[start:end].tobytes())
