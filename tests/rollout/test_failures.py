@@ -4,7 +4,8 @@ import random
 
 import pytest
 
-from tasuki.rollout import NOT_DROPS, packet_counts
+from tasuki.forwarding import NOT_DROPS
+from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 
 ALLOWED_S = 1.0

@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 
 from tasuki.fabric import Port, Switch, overuse, stage_use
-from tasuki.forwarding import NO_DEPLOYMENT, Binding, NodeRoutes, Pipeline
+from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, Binding, NodeRoutes, Pipeline
 from tasuki.forwarding.packets import Records, record, split_records
-from tasuki.rollout import NOT_DROPS, Build, State, packet_counts
+from tasuki.rollout import Build, State, packet_counts
 
 DURABLE, ONE_VERSION, WITHIN_LIMITS, ALL_OR_NOTHING, NO_DROPS = PROMISES = (
     "acknowledged deployments survive",

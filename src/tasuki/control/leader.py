@@ -18,7 +18,16 @@ from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.place import Network
-from tasuki.rollout import Observer, Situation, State, changed_nodes, node_configs, step, store_is_behind
+from tasuki.rollout import (
+    Observer,
+    Situation,
+    State,
+    changed_nodes,
+    has_uncounted_losses,
+    node_configs,
+    step,
+    store_is_behind,
+)
 from tasuki.store import Term
 from tasuki.wire.directory import Directory
 
@@ -85,14 +94,18 @@ class Leader:
             if not await self._is_frozen() and self.has_heard_of_all:
                 began_s = time.monotonic()
                 await self._to_the_end(step)
-                self.informed.set()
+                if not self.informed.is_set() and not has_uncounted_losses(self.situation()):
+                    self.informed.set()
                 if (took_s := time.monotonic() - began_s) > SLOW_STEP_S:
                     log.warning("slow step", took_s=round(took_s, 2))
                 await self._let_intent_gather(took_s)
 
     async def _let_intent_gather(self, step_s: float) -> None:
-        """While requests queue up they get as long as the planner took, and then share its next wave."""
-        if self._waiting:
+        """While requests queue up they get as long as the planner took, and then share its next wave.
+
+        After a failure the planner's next steps are what the counts wait for, so it takes no pause.
+        """
+        if self._waiting and not has_uncounted_losses(self.situation()):
             await asyncio.sleep(min(step_s, LONGEST_PAUSE_S))
 
     async def _is_frozen(self) -> bool:

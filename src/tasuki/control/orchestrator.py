@@ -65,7 +65,8 @@ async def _lead(seat: Seat, term: Term, network: Network, solvers: Solvers) -> N
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())
         tasks.create_task(Upkeep(leader, admission, solvers).run())
-        # Stored counts may be old, so it answers once the nodes have reported, unless no controller is left.
+        # Stored counts may be old. It answers once the nodes have reported, and what failed while nobody led
+        # has been counted, unless that takes too long.
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
         seat.office = Office(leader, admission, solvers)

@@ -26,6 +26,7 @@ from tasuki.forwarding.machine import (
 )
 from tasuki.forwarding.messages import Message
 from tasuki.forwarding.node import (
+    NOT_DROPS,
     Binding,
     LoadedSegment,
     NodeConfig,
@@ -37,6 +38,7 @@ from tasuki.forwarding.node import (
 )
 
 __all__ = [
+    "NOT_DROPS",
     "NO_DEPLOYMENT",
     "Action",
     "Batch",

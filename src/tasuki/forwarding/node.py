@@ -7,6 +7,9 @@ from dataclasses import dataclass, field
 from tasuki.fabric import Layout, Port, StageUse
 from tasuki.forwarding.entries import Entry, Register
 
+NOT_DROPS = ("entered", "delivered")
+"""All other counts in a report are of drops."""
+
 
 @dataclass(frozen=True, slots=True)
 class LoadedSegment:

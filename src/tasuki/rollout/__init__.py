@@ -25,12 +25,12 @@ from tasuki.rollout.facts.state import (
 )
 from tasuki.rollout.planner import step, store_is_behind
 from tasuki.rollout.status import MaintenanceProgress, hosts_of, maintenance_progress, waiting_for
-from tasuki.rollout.steps.accounts import NOT_DROPS, add_cells, owner_of, packet_counts
+from tasuki.rollout.steps.accounts import add_cells, owner_of, packet_counts
+from tasuki.rollout.steps.losses import has_uncounted_losses
 from tasuki.rollout.steps.moves import switches_to_avoid, wanted_moves
 
 __all__ = [
     "KEPT_EVENTS",
-    "NOT_DROPS",
     "TABLES",
     "Build",
     "Deployment",
@@ -53,6 +53,7 @@ __all__ = [
     "changed_nodes",
     "copies_of",
     "forecast",
+    "has_uncounted_losses",
     "hosts_of",
     "intent",
     "maintenance_progress",

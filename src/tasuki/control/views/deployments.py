@@ -5,9 +5,8 @@ from collections.abc import Iterator, Mapping
 
 from tasuki import api
 from tasuki.control.views.fabric import reasons
-from tasuki.forwarding import NO_DEPLOYMENT
+from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS
 from tasuki.rollout import (
-    NOT_DROPS,
     Deployment,
     Situation,
     State,

@@ -1,17 +1,23 @@
-"""When a node reports: at once for what a rollout waits on, and now and then for counts."""
+"""When a node reports: at once for what a rollout waits on, soon for drops, and now and then for counts."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
-# Counts may be 5 s behind, and a report costs as much as several wake-ups for packets.
-_COUNTS_INTERVAL_S = 2.0
+from tasuki.forwarding import NOT_DROPS
+
+# Drops may be 5 s behind, of which a controller that falls silent takes over two. A report costs as much as
+# several wake-ups for packets, so a node that has dropped nothing keeps its counts for a few looks.
+_LOOK_EVERY_S = 0.5
+_MOST_LOOKS = 4
 
 
 class Reporter:
     """Tells its listener that a report is due. With no traffic it keeps no timer."""
 
-    def __init__(self) -> None:
+    def __init__(self, counts: Callable[[], Mapping[str, Mapping[str, int]]]) -> None:
         self.listener: Callable[[], None] | None = None
+        self._counts = counts
+        self._drops = 0
         self._timer: asyncio.TimerHandle | None = None
 
     def state_changed(self) -> None:
@@ -23,4 +29,16 @@ class Reporter:
 
     def counts_changed(self) -> None:
         if self._timer is None:
-            self._timer = asyncio.get_running_loop().call_later(_COUNTS_INTERVAL_S, self.state_changed)
+            self._look_later(_MOST_LOOKS)
+
+    def _look_later(self, looks_left: int) -> None:
+        self._timer = asyncio.get_running_loop().call_later(_LOOK_EVERY_S, self._look, looks_left - 1)
+
+    def _look(self, looks_left: int) -> None:
+        rows = self._counts().values()
+        drops = sum(packets for row in rows for reason, packets in row.items() if reason not in NOT_DROPS)
+        if looks_left and drops == self._drops:
+            self._look_later(looks_left)
+        else:
+            self._drops = drops
+            self.state_changed()

@@ -39,7 +39,7 @@ class Device:
         self, name: str, fabric: Fabric, directory: Directory, *, fence_s: float, exact_timing: bool
     ) -> None:
         self.name = name
-        self.reporter = Reporter()
+        self.reporter = Reporter(lambda: self.node.counts())
         self.tables = Tables()
         self.routes: dict[int, NodeRoutes] = {}
         self.node = Node(

@@ -8,8 +8,6 @@ from tasuki.forwarding import NO_DEPLOYMENT, Export, NodeReport, Phase
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Cells, Generation, State, Tally, Totals
 
-NOT_DROPS = ("entered", "delivered")
-
 
 def owner_of(segment: str) -> str:
     """A segment's id begins with its deployment's."""
