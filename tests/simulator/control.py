@@ -8,7 +8,16 @@ from tasuki.control import ledger
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeConfig
 from tasuki.place import Network
-from tasuki.rollout import Observer, Situation, State, changed_nodes, node_configs, step, store_is_behind
+from tasuki.rollout import (
+    Observer,
+    Situation,
+    State,
+    changed_nodes,
+    node_configs,
+    route_here,
+    step,
+    store_is_behind,
+)
 from tests.simulator.nodes import Wiring
 from tests.simulator.promises import DURABLE, Promises, expect
 
@@ -51,7 +60,7 @@ class Leader:
         self._silent_since_s: dict[str, float] = {}
 
     def situation(self, now_s: float) -> Situation:
-        return Situation(self.network, self.state, self._observer.observed(), now_s)
+        return Situation(self.network, self.state, self._observer.observed(), now_s, route_here)
 
     def plan(self, now_s: float) -> None:
         self.news = False

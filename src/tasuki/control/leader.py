@@ -20,6 +20,7 @@ from tasuki.forwarding import NodeReport
 from tasuki.place import Network
 from tasuki.rollout import (
     Observer,
+    Router,
     Situation,
     State,
     changed_nodes,
@@ -44,7 +45,9 @@ log = structlog.get_logger()
 class Leader:
     """One term of office. `frozen` says why nothing may change, if the store has fallen behind the nodes."""
 
-    def __init__(self, term: Term, network: Network, directory: Directory, state: State) -> None:
+    def __init__(
+        self, term: Term, network: Network, directory: Directory, state: State, router: Router | None
+    ) -> None:
         self.term = term
         self.network = network
         self.blobs = Blobs(term)
@@ -53,6 +56,7 @@ class Leader:
         )
         self.state = self._saved = state
         self.frozen: str | None = None
+        self._router = router
         self._saved_s = 0.0
         self._configured = False
         self._waiting = 0
@@ -66,7 +70,7 @@ class Leader:
         return self._observer.has_heard_of_all
 
     def situation(self) -> Situation:
-        return Situation(self.network, self.state, self._observer.observed(), time.time())
+        return Situation(self.network, self.state, self._observer.observed(), time.time(), self._router)
 
     async def change(self, decide: Callable[[Situation], Decision]) -> Decision:
         """Returns once the decided state is durable. A caller who gives up does not cut it short."""

@@ -13,8 +13,10 @@ from tasuki.control.admission import Admission, Solvers, Upkeep
 from tasuki.control.http import serve
 from tasuki.control.leader import Leader
 from tasuki.control.office import Office, OrchestratorSettings, Seat
+from tasuki.control.routers import routers_for
 from tasuki.errors import DeposedError
 from tasuki.place import Network
+from tasuki.rollout import Router
 from tasuki.store import Term, campaign, open_store
 
 REPORTS_DUE_S = 5.0
@@ -43,7 +45,8 @@ async def _run(settings: OrchestratorSettings) -> None:
                 term = await campaign(store, settings.name, address)
                 log.info("leading", epoch=term.epoch)
                 try:
-                    await _lead(seat, term, network, solvers)
+                    with routers_for(settings.fabric) as router:
+                        await _lead(seat, term, network, solvers, router)
                 except* DeposedError as errors:
                     log.warning("deposed", epoch=term.epoch, why=str(errors.exceptions[0]))
                 except* Exception:
@@ -58,9 +61,9 @@ async def _run(settings: OrchestratorSettings) -> None:
         solvers.close()
 
 
-async def _lead(seat: Seat, term: Term, network: Network, solvers: Solvers) -> None:
+async def _lead(seat: Seat, term: Term, network: Network, solvers: Solvers, router: Router | None) -> None:
     state = await asyncio.to_thread(ledger.load_state, await term.load())
-    leader = Leader(term, network, seat.settings.directory, state)
+    leader = Leader(term, network, seat.settings.directory, state, router)
     admission = Admission(leader, solvers, seat.settings.deliver_to_networks)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())

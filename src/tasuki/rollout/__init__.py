@@ -2,6 +2,7 @@
 
 from tasuki.rollout import forecast, intent, tenancy
 from tasuki.rollout.configs import changed_nodes, node_configs
+from tasuki.rollout.facts.jobs import Charges, RouteJob, Router, route_here
 from tasuki.rollout.facts.observer import Observed, Observer
 from tasuki.rollout.facts.room import copies_of, occupancy, releases_of
 from tasuki.rollout.facts.situation import Situation
@@ -33,6 +34,7 @@ __all__ = [
     "KEPT_EVENTS",
     "TABLES",
     "Build",
+    "Charges",
     "Deployment",
     "Duty",
     "Event",
@@ -43,6 +45,8 @@ __all__ = [
     "Observer",
     "Receipt",
     "Release",
+    "RouteJob",
+    "Router",
     "Situation",
     "Stage",
     "State",
@@ -62,6 +66,7 @@ __all__ = [
     "owner_of",
     "packet_counts",
     "releases_of",
+    "route_here",
     "step",
     "store_is_behind",
     "switches_to_avoid",

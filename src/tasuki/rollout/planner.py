@@ -4,6 +4,8 @@ It keeps nothing between calls, so recovering from a crash is the same as carryi
 store the result before it tells any node of it.
 """
 
+from itertools import islice
+
 from tasuki.forwarding import Pipeline
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Duty, Stage, State, link_ends, link_name
@@ -46,9 +48,10 @@ def _renew_some(situation: Situation) -> None:
     state = situation.state
     enough = len(state.generations) + RENEWALS_IN_A_STEP
     newest = {generation.deployment: number for number, generation in state.generations.items()}
-    for deployment in sorted(state.deployments.values(), key=lambda d: newest.get(d.id, 0)):
-        if len(state.generations) < enough:
-            generations.renew(situation, deployment)
+    in_turn = sorted(state.deployments.values(), key=lambda d: newest.get(d.id, 0))
+    due = (deployment for deployment in in_turn if generations.is_due(situation, deployment))
+    while batch := list(islice(due, enough - len(state.generations))):
+        generations.renew(situation, batch)
 
 
 def store_is_behind(situation: Situation) -> str | None:

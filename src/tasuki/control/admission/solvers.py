@@ -3,11 +3,9 @@
 import asyncio
 import contextlib
 import multiprocessing
-import multiprocessing.connection
 import os
 import resource
 import signal
-import threading
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
@@ -21,6 +19,7 @@ import msgspec
 import structlog
 
 from tasuki.control.admission.builds import TargetCompiler
+from tasuki.control.workers import follow_parent
 from tasuki.errors import InputError, UnavailableError
 from tasuki.fabric import Fabric, Refusal, dump_fabric, load_fabric
 from tasuki.place import Chain, Network, Occupancy, Placement, place
@@ -115,17 +114,10 @@ def _begin(fabric: Any) -> None:
     global _network
     os.nice(NICENESS)
     resource.setrlimit(resource.RLIMIT_DATA, (MOST_MEMORY_BYTES, resource.getrlimit(resource.RLIMIT_DATA)[1]))
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPROF, _give_up)
-    threading.Thread(target=_die_with_parent, daemon=True).start()
+    follow_parent()
     if fabric is not None:
         _network = Network(load_fabric(fabric))
-
-
-def _die_with_parent() -> None:
-    if parent := multiprocessing.parent_process():
-        multiprocessing.connection.wait([parent.sentinel])
-        os._exit(0)
 
 
 def _give_up(*_: object) -> None:

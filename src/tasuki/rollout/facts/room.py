@@ -8,9 +8,9 @@ from tasuki.fabric import StageUse, stage_use, sum_stage_use
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import ChainSegment, Copy, Load, Occupancy
 from tasuki.rollout.facts.caching import cached_while_alive
+from tasuki.rollout.facts.jobs import Charges, others_of
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Release, Stage, State
-from tasuki.rollout.facts.sums import Sum
 
 
 def copies_of(release: Release) -> Iterator[tuple[ChainSegment, str, Copy]]:
@@ -51,19 +51,13 @@ def _wanted_by(serving: Release | None, target: Release | None) -> tuple[tuple[s
     return tuple((c.switch, LoadedSegment(s.id, program, c.layout)) for s, program, c in staying + coming)
 
 
-def link_occupancy(state: State, *, besides: str | None) -> Occupancy:
-    """The links and route entries that others hold. Each is charged its largest load, old or new."""
+def charges_of(state: State) -> Charges:
+    """Each deployment is charged its largest load, old or new."""
     running: dict[str, list[Generation]] = defaultdict(list)
     for generation in state.generations.values():
         if generation.stage is not Stage.CLOSED:
             running[generation.deployment].append(generation)
-    others = (d for d in state.deployments.values() if d.id != besides)
-    charges = [_charge(*releases_of(state, d), *running[d.id]) for d in others]
-    return Occupancy(
-        load=Sum([charge.load for charge in charges]),
-        spare_load=Sum([charge.spare_load for charge in charges]),
-        route_entries=Sum([charge.route_entries for charge in charges]),
-    )
+    return {d.id: _charge(*releases_of(state, d), *running[d.id]) for d in state.deployments.values()}
 
 
 @cached_while_alive
@@ -96,7 +90,7 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
         for switch, use in _stage_uses(*releases):
             uses[switch].append(use)
         crossings.update(_home_switches(releases[-1]))
-    links = link_occupancy(state, besides=besides)
+    links = others_of(charges_of(state), besides)
     return Occupancy(
         stages={switch: _stages_of(*parts) for switch, parts in uses.items()},
         load=links.load,

@@ -1,22 +1,27 @@
 """The stored state and the nodes' reports together, and the questions that every decision asks of them."""
 
-from collections.abc import Collection
-from dataclasses import dataclass, replace
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Phase, Progress
 from tasuki.place import Network, Outage
+from tasuki.rollout.facts.jobs import Routed, Router
 from tasuki.rollout.facts.observer import Observed
 from tasuki.rollout.facts.state import Deployment, Duty, Event, Generation, Release, State, link_ends
 
 
 @dataclass(frozen=True, slots=True)
 class Situation:
+    """With a `router`, the routes of many deployments are made together, and wait in `ahead`."""
+
     network: Network
     state: State
     observed: Observed
     now_s: float
+    router: Router | None = None
+    ahead: Mapping[str, Routed] = field(default_factory=dict)
 
     @property
     def fabric(self) -> Fabric:

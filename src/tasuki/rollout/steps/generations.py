@@ -4,6 +4,7 @@ A packet is never mixed, because a generation is committed only when all its nod
 tags are freed only when it has closed on every node in reach. See docs/forwarding.md for the rest.
 """
 
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 from tasuki.fabric import Refusal
@@ -12,7 +13,7 @@ from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Stage, version_key
 from tasuki.rollout.steps import accounts
 from tasuki.rollout.steps.dead_ends import are_parked, is_dropping
-from tasuki.rollout.steps.routes import install, propose, release_to_run
+from tasuki.rollout.steps.routes import install, propose, release_to_run, route_ahead
 
 INSTALL_TIMEOUT_S = 30.0
 SETTLE_S = 5.0
@@ -134,15 +135,27 @@ def _can_let_go(situation: Situation, endpoint: str, closed: Generation) -> bool
     )
 
 
-def renew(situation: Situation, deployment: Deployment) -> None:
-    """Starts a generation if the current one is of the wrong release, damaged, or on a needless detour."""
+def is_due(situation: Situation, deployment: Deployment) -> bool:
+    """Whether its generation is of the wrong release, damaged, or on a needless detour, with no successor."""
+    if situation.state.pending(deployment.id):
+        return False
+    current = situation.state.current(deployment.id)
+    outworn = current is not None and _is_outworn(situation, current)
+    return outworn or release_to_run(situation, deployment) != deployment.serving
+
+
+def renew(situation: Situation, deployments: Iterable[Deployment]) -> None:
+    """Starts a generation for each of them that is due one."""
+    due = [deployment for deployment in deployments if is_due(situation, deployment)]
+    prepared = route_ahead(situation, due)
+    for deployment in due:
+        _renew(prepared, deployment)
+
+
+def _renew(situation: Situation, deployment: Deployment) -> None:
     state = situation.state
-    if state.pending(deployment.id):
-        return
     current = state.current(deployment.id)
     outworn = current is not None and _is_outworn(situation, current)
-    if not outworn and release_to_run(situation, deployment) == deployment.serving:
-        return
     proposal = propose(situation, deployment)
     if outworn and not isinstance(proposal, Refusal) and proposal.routing.stranded:
         proposal = _recall_switches(situation, deployment, proposal)
@@ -180,14 +193,21 @@ def _is_damaged(situation: Situation, current: Generation) -> bool:
 
 def repair(situation: Situation) -> bool:
     """Renews the deployments whose backups have failed too. Says whether one is about to be committed."""
-    state, urgent = situation.state, False
-    for deployment in list(state.deployments.values()):
-        current = state.current(deployment.id)
-        if current and (is_dropping(situation, current) or are_parked(situation, deployment.id)):
-            renew(situation, deployment)
-            pending = state.pending(deployment.id)
-            urgent |= pending is not None and situation.now_s < pending.created_s + REPAIR_S
-    return urgent
+    state = situation.state
+    broken = [
+        deployment
+        for deployment in state.deployments.values()
+        if (current := state.current(deployment.id))
+        and (is_dropping(situation, current) or are_parked(situation, deployment.id))
+    ]
+    return hurry(situation, broken, REPAIR_S)
+
+
+def hurry(situation: Situation, deployments: Sequence[Deployment], right_of_way_s: float) -> bool:
+    """Renews them all. Says whether other work should wait, since a claim would replace a successor."""
+    renew(situation, deployments)
+    successors = filter(None, (situation.state.pending(deployment.id) for deployment in deployments))
+    return any(situation.now_s < pending.created_s + right_of_way_s for pending in successors)
 
 
 def is_worse(situation: Situation, current: Generation, proposal: Generation) -> bool:

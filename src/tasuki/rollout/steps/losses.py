@@ -2,20 +2,15 @@
 
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Generation, Stage
-from tasuki.rollout.steps.generations import renew
+from tasuki.rollout.steps.generations import hurry
 
 RIGHT_OF_WAY_S = 2.0
-"""How long other work waits for such a generation's successor. A claim would replace it with a later one."""
 
 
 def replace_lossy(situation: Situation) -> bool:
     """Renews all of them in one step. Says whether a successor is about to be committed."""
-    state = situation.state
-    lossy = [d for d in state.deployments.values() if _serves_with_losses(situation, d)]
-    for deployment in lossy:
-        renew(situation, deployment)
-    successors = filter(None, (state.pending(deployment.id) for deployment in lossy))
-    return any(situation.now_s < pending.created_s + RIGHT_OF_WAY_S for pending in successors)
+    lossy = [d for d in situation.state.deployments.values() if _serves_with_losses(situation, d)]
+    return hurry(situation, lossy, RIGHT_OF_WAY_S)
 
 
 def has_uncounted_losses(situation: Situation) -> bool:

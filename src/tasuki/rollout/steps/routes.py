@@ -1,10 +1,12 @@
 """Works out a deployment's next generation. Every kind of change goes through `propose`."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
 from tasuki.fabric import TAG_BYTES, Reason, Refusal
-from tasuki.place import Outage, Routing, route
-from tasuki.rollout.facts.room import copies_of, link_occupancy
+from tasuki.place import Outage, Routing
+from tasuki.rollout.facts.jobs import Routed, RouteJob
+from tasuki.rollout.facts.room import charges_of, copies_of
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Release, Stage, State, link_ends
 from tasuki.rollout.steps.dead_ends import may_park, pickups
@@ -12,6 +14,7 @@ from tasuki.rollout.steps.dead_ends import may_park, pickups
 TAGS = 1 << 8 * TAG_BYTES
 BANKS = 2
 PATIENT_WAVES = 2
+FEWEST_SIDE_BY_SIDE = 3
 
 _HARMFUL_WARNINGS = ("link_capacity", "no_path")
 """An overloaded link, and a hand-over of registers that has no route."""
@@ -114,17 +117,12 @@ def _generation(situation: Situation, deployment: Deployment, serial: int | None
         return Generation(
             state.next_serial(), deployment.id, None, _NO_ROUTES, {}, (), frozenset(), situation.now_s
         )
-    hosts = situation.hosts(release)
-    routing = route(
-        situation.network,
-        release.chain,
-        hosts,
-        release.placement.routes,
-        link_occupancy(state, besides=deployment.id),
-        outage=outage,
-        holders=_holders(situation, deployment),
-        pickups=pickups(situation, deployment.id, release),
-    )
+    job, charges = _job(situation, deployment, release, outage), charges_of(state)
+    ahead = situation.ahead.get(deployment.id)
+    if ahead and ahead.job == job and ahead.still_fits(situation.fabric.capacity_mbps, charges):
+        routing = ahead.routing
+    else:
+        routing = job.run(situation.network, charges)
     first_tags = _allocate_tags(situation, deployment, routing)
     if isinstance(first_tags, Refusal):
         return first_tags
@@ -135,10 +133,36 @@ def _generation(situation: Situation, deployment: Deployment, serial: int | None
         release.serial,
         routing,
         first_tags,
-        hosts,
+        job.hosts,
         missing,
         situation.now_s,
     )
+
+
+def _job(situation: Situation, deployment: Deployment, release: Release, outage: Outage) -> RouteJob:
+    return RouteJob(
+        deployment.id,
+        release.chain,
+        situation.hosts(release),
+        release.placement.routes,
+        outage,
+        _holders(situation, deployment),
+        pickups(situation, deployment.id, release),
+    )
+
+
+def route_ahead(situation: Situation, deployments: Sequence[Deployment]) -> Situation:
+    """The same state, with routes made side by side. `propose` makes again those that no longer fit."""
+    if situation.router is None or len(deployments) < FEWEST_SIDE_BY_SIDE:
+        return situation
+    state, outage = situation.state, situation.outage()
+    releases = ((d, state.release(release_to_run(situation, d))) for d in deployments)
+    jobs, charges = [_job(situation, d, r, outage) for d, r in releases if r], charges_of(state)
+    routings = situation.router(situation.network, charges, jobs)
+    ahead = {
+        job.deployment: Routed(job, charges, routing) for job, routing in zip(jobs, routings, strict=True)
+    }
+    return replace(situation, ahead=ahead)
 
 
 def install(state: State, generation: Generation) -> None:

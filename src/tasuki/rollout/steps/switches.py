@@ -13,7 +13,7 @@ from tasuki.rollout.facts.situation import Situation, in_words
 from tasuki.rollout.facts.state import Deployment, Duty, Stage
 from tasuki.rollout.steps.generations import is_worse
 from tasuki.rollout.steps.moves import awaited_by_maintenance
-from tasuki.rollout.steps.routes import harm, install, propose
+from tasuki.rollout.steps.routes import harm, install, propose, route_ahead
 
 RETRY_S = 1.0
 
@@ -198,11 +198,14 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
 def _route_around(trial: Situation, switches: frozenset[str], *, allow_drops: bool) -> tuple[Reason, ...]:
     """Gives each deployment that crosses these switches its next generation, or says who cannot leave."""
     state = trial.state
-    for deployment in list(state.deployments.values()):
-        before = state.pending(deployment.id) or state.current(deployment.id)
-        current = state.current(deployment.id)
-        if before is None or current is None or before.routing.lasting.isdisjoint(switches):
-            continue
+    crossing = [
+        (deployment, current, before)
+        for deployment in state.deployments.values()
+        if (current := state.current(deployment.id))
+        and not (before := state.pending(deployment.id) or current).routing.lasting.isdisjoint(switches)
+    ]
+    trial = route_ahead(trial, [deployment for deployment, _, _ in crossing])
+    for deployment, current, before in crossing:
         after = propose(trial, deployment)
         if isinstance(after, Refusal):
             return after.reasons
