@@ -27,8 +27,8 @@ from tasuki.rollout.facts.state import (
 from tasuki.rollout.planner import step, store_is_behind
 from tasuki.rollout.status import MaintenanceProgress, hosts_of, maintenance_progress, waiting_for
 from tasuki.rollout.steps.accounts import add_cells, owner_of, packet_counts
-from tasuki.rollout.steps.losses import has_uncounted_losses
 from tasuki.rollout.steps.moves import switches_to_avoid, wanted_moves
+from tasuki.rollout.steps.repairs import has_uncounted_losses
 
 __all__ = [
     "KEPT_EVENTS",

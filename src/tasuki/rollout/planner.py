@@ -9,7 +9,7 @@ from itertools import islice
 from tasuki.forwarding import Pipeline
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Duty, Stage, State, link_ends, link_name
-from tasuki.rollout.steps import accounts, generations, losses, switches
+from tasuki.rollout.steps import accounts, generations, repairs, switches
 
 SHUN_S = 5.0
 RENEWALS_IN_A_STEP = 12
@@ -26,8 +26,7 @@ def step(given: Situation) -> State:
         generations.advance(situation, deployment)
     switches.advance(situation)
     # Routing is slow, and neither a commit nor a repair should have to wait for it to be sent.
-    urgent = generations.repair(situation) or _has_committed(given.state, situation.state)
-    if not urgent and not losses.replace_lossy(situation):
+    if not repairs.repair(situation) and not _has_committed(given.state, situation.state):
         situation = switches.claim(situation)
         switches.advance(situation)
         _renew_some(situation)

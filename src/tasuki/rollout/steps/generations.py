@@ -4,7 +4,7 @@ A packet is never mixed, because a generation is committed only when all its nod
 tags are freed only when it has closed on every node in reach. See docs/forwarding.md for the rest.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import replace
 
 from tasuki.fabric import Refusal
@@ -17,7 +17,6 @@ from tasuki.rollout.steps.routes import install, propose, release_to_run, route_
 
 INSTALL_TIMEOUT_S = 30.0
 SETTLE_S = 5.0
-REPAIR_S = 0.5
 
 
 def advance(situation: Situation, deployment: Deployment) -> None:
@@ -189,25 +188,6 @@ def _is_damaged(situation: Situation, current: Generation) -> bool:
         if progress is None or progress.cut or progress.took_over or progress.incomplete:
             return True
     return False
-
-
-def repair(situation: Situation) -> bool:
-    """Renews the deployments whose backups have failed too. Says whether one is about to be committed."""
-    state = situation.state
-    broken = [
-        deployment
-        for deployment in state.deployments.values()
-        if (current := state.current(deployment.id))
-        and (is_dropping(situation, current) or are_parked(situation, deployment.id))
-    ]
-    return hurry(situation, broken, REPAIR_S)
-
-
-def hurry(situation: Situation, deployments: Sequence[Deployment], right_of_way_s: float) -> bool:
-    """Renews them all. Says whether other work should wait, since a claim would replace a successor."""
-    renew(situation, deployments)
-    successors = filter(None, (situation.state.pending(deployment.id) for deployment in deployments))
-    return any(situation.now_s < pending.created_s + right_of_way_s for pending in successors)
 
 
 def is_worse(situation: Situation, current: Generation, proposal: Generation) -> bool:
