@@ -14,6 +14,7 @@ import structlog
 from tasuki.control import ledger
 from tasuki.control.blobs import Blobs
 from tasuki.control.domain import Fleet
+from tasuki.control.freshness import Freshness
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport
@@ -35,6 +36,8 @@ from tasuki.wire.directory import Directory
 TICK_S = 0.25
 SLOW_STEP_S = 0.5
 LONGEST_PAUSE_S = 0.5
+LONGEST_READ_WAIT_S = 2.0
+READ_POLL_S = 0.02
 SAVE_COUNTS_EVERY_S = 2.0
 SWEEP_EVERY_S = 60.0
 
@@ -63,6 +66,7 @@ class Leader:
         self._observer = Observer(network.fabric.neighbours)
         self._lock = asyncio.Lock()
         self._news = asyncio.Event()
+        self._freshness = Freshness(time.monotonic())
         self.informed = asyncio.Event()
 
     @property
@@ -71,6 +75,14 @@ class Leader:
 
     def situation(self) -> Situation:
         return Situation(self.network, self.state, self._observer.observed(), time.time(), self._router)
+
+    async def catch_up(self) -> None:
+        """Waits until its counts may be shown, as they always may but after a takeover or a stall."""
+        deadline_s = time.monotonic() + LONGEST_READ_WAIT_S
+        while self._freshness.is_behind(now_s := time.monotonic()):
+            if now_s > deadline_s:
+                raise UnavailableError("The leader's counts are not yet up to date.")
+            await asyncio.sleep(READ_POLL_S)
 
     async def change(self, decide: Callable[[Situation], Decision]) -> Decision:
         """Returns once the decided state is durable. A caller who gives up does not cut it short."""
@@ -96,21 +108,20 @@ class Leader:
             tick.cancel()
             self._news.clear()
             if not await self._is_frozen() and self.has_heard_of_all:
-                began_s = time.monotonic()
-                await self._to_the_end(step)
-                if not self.informed.is_set() and not has_uncounted_losses(self.situation()):
-                    self.informed.set()
-                if (took_s := time.monotonic() - began_s) > SLOW_STEP_S:
-                    log.warning("slow step", took_s=round(took_s, 2))
-                await self._let_intent_gather(took_s)
+                await self._step()
 
-    async def _let_intent_gather(self, step_s: float) -> None:
-        """While requests queue up they get as long as the planner took, and then share its next wave.
-
-        After a failure the planner's next steps are what the counts wait for, so it takes no pause.
-        """
-        if self._waiting and not has_uncounted_losses(self.situation()):
-            await asyncio.sleep(min(step_s, LONGEST_PAUSE_S))
+    async def _step(self) -> None:
+        began_s = time.monotonic()
+        await self._to_the_end(step)
+        now_s, uncounted = time.monotonic(), has_uncounted_losses(self.situation())
+        self._freshness.note_step(began_s, now_s, has_uncounted_losses=uncounted)
+        self.informed.set()
+        if (took_s := now_s - began_s) > SLOW_STEP_S:
+            log.warning("slow step", took_s=round(took_s, 2))
+        # While requests queue up they get as long as the planner took, and then share its next wave.
+        # A repair does not wait for them.
+        if self._waiting and not uncounted:
+            await asyncio.sleep(min(took_s, LONGEST_PAUSE_S))
 
     async def _is_frozen(self) -> bool:
         ahead = store_is_behind(self.situation()) or (self.fleet.ahead and "A node")

@@ -68,8 +68,7 @@ async def _lead(seat: Seat, term: Term, network: Network, solvers: Solvers, rout
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())
         tasks.create_task(Upkeep(leader, admission, solvers).run())
-        # Stored counts may be old. It answers once the nodes have reported, and what failed while nobody led
-        # has been counted, unless that takes too long.
+        # It answers once the nodes have reported, unless no controller is left.
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
         seat.office = Office(leader, admission, solvers)

@@ -4,7 +4,7 @@ import asyncio
 import hmac
 import secrets
 from collections.abc import Callable, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Annotated, Any, ClassVar
 
 from fastapi import Depends, HTTPException, Request, Response
@@ -50,6 +50,10 @@ class Visit:
     @property
     def tenant(self) -> str | None:
         return self.caller.tenant
+
+    async def with_fresh_counts(self) -> "Visit":
+        await self.office.leader.catch_up()
+        return replace(self, situation=self.office.leader.situation())
 
     def full_name(self, name: str) -> str:
         return tenancy.full_name(self.tenant, name)

@@ -18,12 +18,14 @@ def _view(visit: Visit, deployment: Deployment) -> api.Deployment:
 @router.get("/{name}")
 async def get_deployment(name: str, visit: Visiting) -> api.Deployment:
     """How far its latest version has come, and what has become of its packets."""
+    visit = await visit.with_fresh_counts()
     return _view(visit, visit.find(name))
 
 
 @router.get("")
 async def list_deployments(visit: Visiting) -> list[api.Deployment]:
     """All that the caller may see, by name."""
+    visit = await visit.with_fresh_counts()
     return [_view(visit, deployment) for deployment in tenancy.deployments_of(visit.state, visit.tenant)]
 
 
