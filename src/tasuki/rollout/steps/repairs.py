@@ -3,26 +3,35 @@
 What they lost is counted only once they have closed, and what they have parked waits for a successor.
 """
 
+from collections.abc import Iterator
+
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Generation, Stage
 from tasuki.rollout.steps.dead_ends import are_parked
 from tasuki.rollout.steps.generations import renew
 
-RIGHT_OF_WAY_S = 2.0
+RIGHT_OF_WAY_S = 3.0
+"""A claim would replace a successor with a later one, and any routing delays the steps that follow."""
 
 
 def repair(situation: Situation) -> bool:
-    """Renews them all at once. Says whether other work should wait: a claim would replace the successors."""
+    """Renews them all at once. Says whether other work should wait for them to close."""
     state = situation.state
-    hit = [deployment for deployment in state.deployments.values() if _needs_repair(situation, deployment)]
-    renew(situation, hit)
-    successors = filter(None, (state.pending(deployment.id) for deployment in hit))
-    return any(situation.now_s < pending.created_s + RIGHT_OF_WAY_S for pending in successors)
+    renew(situation, [d for d in state.deployments.values() if _needs_repair(situation, d)])
+    for hit in _open_and_hit(situation):
+        successor = next((g for g in state.generations_of(hit.deployment) if g.number > hit.number), None)
+        if successor and situation.now_s < successor.created_s + RIGHT_OF_WAY_S:
+            return True
+    return False
 
 
 def has_uncounted_losses(situation: Situation) -> bool:
+    return any(_open_and_hit(situation))
+
+
+def _open_and_hit(situation: Situation) -> Iterator[Generation]:
     generations = situation.state.generations.values()
-    return any(g.stage is Stage.COMMITTED and _is_hit(situation, g) for g in generations)
+    return (g for g in generations if g.stage is Stage.COMMITTED and _is_hit(situation, g))
 
 
 def _needs_repair(situation: Situation, deployment: Deployment) -> bool:
