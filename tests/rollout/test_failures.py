@@ -1,11 +1,14 @@
 """Backups cover one failure. When several switches fail together, packets wait for the next routes."""
 
 import random
+import string
+from dataclasses import replace
 
 import pytest
 
 from tasuki.forwarding import NOT_DROPS
-from tasuki.rollout import packet_counts
+from tasuki.rollout import Duty, packet_counts, step
+from tasuki.rollout.planner import RENEWALS_IN_A_STEP
 from tests.rollout.scenario import Scenario, small_clos
 
 ALLOWED_S = 1.0
@@ -85,3 +88,23 @@ def test_parked_packets_that_prove_to_have_no_path_are_counted_as_such():
     lost, counts = lost_since(cluster, first), packet_counts(cluster.leader.state)["a"]
     assert lost
     assert {reason: n for reason, n in counts.items() if reason not in NOT_DROPS} == {"no_path": len(lost)}
+
+
+def test_all_that_a_failure_hits_are_replaced_in_one_step_and_before_an_edit():
+    cluster = Scenario(small_clos(pods=6, racks=4))
+    names = string.ascii_lowercase[: RENEWALS_IN_A_STEP + 2]
+    for name in names:
+        cluster.submit(name, "x", blocks=1)
+    cluster.until(lambda: all(cluster.deployment(name).live_version for name in names))
+    cluster.settle()
+    cluster.submit("a", "y", blocks=1)
+    situation, rack = cluster.situation, min(cluster.fabric.endpoints)
+    dead = cluster.fabric.endpoints[rack].switches
+    down = replace(situation.observed, down=dict.fromkeys(dead, situation.now_s))
+    for switch in dead:
+        cluster.wiring.kill(switch)
+    cluster.wiring.turn(cluster.now_s, tick=True)
+    down.reports[rack] = cluster.wiring.processes[rack].report(even_if_unchanged=True)
+    state = step(replace(situation, observed=down))
+    assert all(state.pending(name) for name in names)
+    assert all(node.duty is Duty.IN for node in state.nodes.values())

@@ -48,6 +48,10 @@ class Routers:
         self._starter = ThreadPoolExecutor(1)
         self._pool = self._starter.submit(self._start)
 
+    @property
+    def are_ready(self) -> bool:
+        return self._pool.done() and not self._pool.exception()
+
     def _start(self) -> ProcessPoolExecutor:
         context, fabric = multiprocessing.get_context("forkserver"), dump_fabric(self._fabric)
         pool = ProcessPoolExecutor(self._size, context, initializer=_begin, initargs=(fabric,))
@@ -55,7 +59,7 @@ class Routers:
         return pool
 
     def __call__(self, network: Network, charges: Charges, jobs: Sequence[RouteJob]) -> Sequence[Routing]:
-        if not (jobs and self._pool.done()) or self._pool.exception():
+        if not (jobs and self.are_ready):
             return route_here(network, charges, jobs)
         encoded = {name: msgspec.msgpack.encode(charge) for name, charge in charges.items()}
         each = -(-len(jobs) // self._size)
@@ -74,7 +78,8 @@ class Routers:
         self._starter.shutdown(wait=False)
 
     def _stop(self) -> None:
-        self._pool.add_done_callback(lambda pool: pool.result().shutdown(wait=False, cancel_futures=True))
+        """Behind the start, which may still be under way."""
+        self._starter.submit(lambda pool: pool.result().shutdown(wait=False, cancel_futures=True), self._pool)
 
 
 def _begin(fabric: Any) -> None:

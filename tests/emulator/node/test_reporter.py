@@ -1,0 +1,17 @@
+import asyncio
+
+from tasuki.emulator.device.reporter import Reporter
+
+
+async def looks_until_a_report(counts):
+    looks, due = [], asyncio.Event()
+    reporter = Reporter(lambda: looks.append(None) or {"a": counts})
+    reporter.listener = due.set
+    reporter.counts_changed()
+    await due.wait()
+    return len(looks)
+
+
+async def test_drops_are_reported_at_the_first_look_and_other_counts_later():
+    assert await looks_until_a_report({"entered": 5, "no_path": 1}) == 1
+    assert await looks_until_a_report({"entered": 5, "delivered": 5}) > 1
