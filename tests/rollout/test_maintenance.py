@@ -69,3 +69,15 @@ def test_edits_go_on_during_maintenance():
     cluster.deploy("a", "Zw")
     power_cycle_and_return(cluster, switches)
     cluster.expect_nothing_lost()
+
+
+def test_an_endpoint_gets_its_backup_as_soon_as_its_second_switch_returns():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    hosts = hosts_of(cluster.situation, cluster.deployment("a"))
+    ports = cluster.leader.state.target(cluster.deployment("a")).chain.service.ports
+    uplink = next(s for p in ports for s in cluster.fabric.endpoints[p.endpoint].switches if s not in hosts)
+    drain(cluster, [uplink])
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.wait(1)
+    assert uplink in cluster.leader.state.current("a").routing.lasting

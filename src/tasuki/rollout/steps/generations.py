@@ -173,9 +173,18 @@ def _is_outworn(situation: Situation, current: Generation) -> bool:
     away = {m for m in current.missing if m in situation.state.shunned or _is_away(situation, m)}
     if situation.hosts(release) != current.hosts:
         return True
+    if away == current.missing:
+        return False
     # A mere detour is harmless, and in a busy spell the next wave may well need it again.
     flawed = bool(current.routing.stranded) or len(current.routing.warnings) > len(release.placement.warnings)
-    return away != current.missing and (flawed or situation.now_s > current.created_s + SETTLE_S)
+    flawed |= not _second_uplinks(situation, current).isdisjoint(current.missing - away)
+    return flawed or situation.now_s > current.created_s + SETTLE_S
+
+
+def _second_uplinks(situation: Situation, current: Generation) -> set[str]:
+    """The switches that would give a backup to an endpoint which has none."""
+    uplinks = (situation.fabric.endpoints[name].switches for name in _endpoints(situation, current))
+    return {s for group in uplinks if len(current.routing.lasting.intersection(group)) < 2 for s in group}
 
 
 def _is_away(situation: Situation, name: str) -> bool:
