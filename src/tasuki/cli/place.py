@@ -29,21 +29,22 @@ class SolverName(enum.StrEnum):
     SOURCE_ORDER = "source-order"
 
 
+_TimeLimit = Annotated[
+    float | None,
+    typer.Option(min=0, max=1e6, metavar="SECONDS", help="For the whole command.", show_default="30"),
+]
+_Solver = Annotated[SolverName, typer.Option(help="hermes is our re-implementation of that baseline.")]
+_Cores = Annotated[int | None, typer.Option(min=1, help="Processes that split.", show_default="all")]
+
+
 @app.command(rich_help_panel="Plan offline")
 def place(
     workload: Annotated[Path, typer.Argument(help="A folder with fabric.json and deployments/.")],
     out: Annotated[Path, typer.Option(metavar="DIR", help="Where plan.json and the segments go.")],
-    time_limit: Annotated[
-        float | None,
-        typer.Option(min=0, max=1e6, metavar="SECONDS", help="For the whole command.", show_default="30"),
-    ] = None,
+    time_limit: _TimeLimit = None,
     down: Annotated[Path | None, typer.Option(metavar="CASE.json", help="Switches to do without.")] = None,
-    solver: Annotated[
-        SolverName, typer.Option(help="hermes is our re-implementation of that baseline.")
-    ] = SolverName.DEFAULT,
-    cores: Annotated[
-        int | None, typer.Option(min=1, help="Processes that split.", show_default="all")
-    ] = None,
+    solver: _Solver = SolverName.DEFAULT,
+    cores: _Cores = None,
     seed: Annotated[int, typer.Option(min=0, help="For the search.")] = 0,
 ) -> None:
     """Split and place every deployment of a workload on its empty fabric. Starts nothing.
@@ -64,9 +65,8 @@ def place(
     if down:
         given = given.without(read_switch_set(down))
     out.mkdir(parents=True, exist_ok=True)
-    kept_s = (
-        time.monotonic() - started_s + START_AND_EXIT_S + WRITING_S_PER_DEPLOYMENT * len(given.deployments)
-    )
+    writing_s = WRITING_S_PER_DEPLOYMENT * len(given.deployments)
+    kept_s = time.monotonic() - started_s + START_AND_EXIT_S + writing_s
     plan = place_workload(
         given,
         time_limit_s=(DEFAULT_TIME_LIMIT_S if time_limit is None else time_limit) - kept_s,

@@ -2,6 +2,7 @@
 
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -15,7 +16,20 @@ if TYPE_CHECKING:
     from tasuki.emulator.traffic import Traffic, Version
 
 _PROGRESS_S = 1.0
-_SEVERAL = "On several machines"
+
+_Workload = Annotated[
+    Path, typer.Argument(help="A workload folder with vectors.", exists=True, file_okay=False)
+]
+_Pps = Annotated[
+    float | None, typer.Option(min=1, help="Packets a second in all.", show_default="the demand")
+]
+_Edits = Annotated[int, typer.Option(min=0, help="Submit so many of its edits meanwhile, evenly spread.")]
+
+_of_several = partial(typer.Option, rich_help_panel="On several machines")
+_Hosts = Annotated[list[str] | None, _of_several(help="Drive only this address's endpoints.")]
+_FirstPort = Annotated[int | None, _of_several(help="Where deliveries go; the same on all.")]
+_At = Annotated[float, _of_several(help="The Unix time at which to start sending.", show_default=False)]
+_Follow = Annotated[bool, _of_several("--follow", help="Submit nothing: another machine does.")]
 
 app = typer.Typer()
 
@@ -23,34 +37,17 @@ app = typer.Typer()
 @app.command(rich_help_panel=PANEL)
 def traffic(
     context: typer.Context,
-    workload: Annotated[
-        Path, typer.Argument(help="A workload folder with vectors.", exists=True, file_okay=False)
-    ],
+    workload: _Workload,
     state: State,
-    pps: Annotated[
-        float | None, typer.Option(min=1, help="Packets a second in all.", show_default="the demand")
-    ] = None,
+    pps: _Pps = None,
     seconds: Annotated[float, typer.Option(min=0, help="How long to send, at least.")] = 10,
-    edits: Annotated[
-        int, typer.Option(min=0, help="Submit so many of its edits meanwhile, evenly spread.")
-    ] = 0,
+    edits: _Edits = 0,
     processes: Annotated[int | None, typer.Option(min=1, show_default="by the rate")] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the account as JSON.")] = False,
-    host: Annotated[
-        list[str] | None, typer.Option(help="Drive only this address's endpoints.", rich_help_panel=_SEVERAL)
-    ] = None,
-    first_port: Annotated[
-        int | None, typer.Option(help="Where deliveries go; the same on all.", rich_help_panel=_SEVERAL)
-    ] = None,
-    at: Annotated[
-        float,
-        typer.Option(
-            help="The Unix time at which to start sending.", show_default=False, rich_help_panel=_SEVERAL
-        ),
-    ] = 0,
-    follow: Annotated[
-        bool, typer.Option("--follow", help="Submit nothing: another machine does.", rich_help_panel=_SEVERAL)
-    ] = False,
+    host: _Hosts = None,
+    first_port: _FirstPort = None,
+    at: _At = 0,
+    follow: _Follow = False,
 ) -> None:
     """Deploy a workload so that it delivers here, send its demand, and check every packet that comes back.
 
@@ -61,28 +58,35 @@ def traffic(
       tasuki traffic workload --state run
       tasuki traffic workload --state run --pps 1000000 --seconds 300 --edits 60
     """
-    import msgspec
-
     from tasuki.cluster.exercise import Exercise
 
     if follow and (edits or first_port is None):
         raise typer.BadParameter("--follow needs --first-port, and cannot go with --edits")
     exercise = context.with_resource(Exercise(workload, state, first_port=first_port))
     if not follow:
-        typer.echo(f"Deploying {len(exercise.firsts)} programs...", err=True)
-        if refused := exercise.deploy():
-            typer.echo(f"Refused, and left out: {', '.join(refused)}", err=True)
+        _deploy(exercise)
     if not exercise.demand_pps:
         raise typer.BadParameter("no deployment of this workload has any demand")
-    with exercise.traffic(
-        pps or exercise.demand_pps, hosts=host, processes=processes, at=at, follow=follow
-    ) as generator:
+    pps = pps or exercise.demand_pps
+    with exercise.traffic(pps, hosts=host, processes=processes, at=at, follow=follow) as generator:
         with suppress(KeyboardInterrupt):
             _run(exercise, generator, seconds, exercise.edits[:edits], follow=follow)
         account = exercise.finish(generator)
-    typer.echo(msgspec.json.encode(account).decode() if as_json else _describe(account, whole=not host))
+    _conclude(account, as_json=as_json, whole=not host)
+
+
+def _deploy(exercise: "Exercise") -> None:
+    typer.echo(f"Deploying {len(exercise.firsts)} programs...", err=True)
+    if refused := exercise.deploy():
+        typer.echo(f"Refused, and left out: {', '.join(refused)}", err=True)
+
+
+def _conclude(account: "Account", *, as_json: bool, whole: bool) -> None:
+    import msgspec
+
+    typer.echo(msgspec.json.encode(account).decode() if as_json else _describe(account, whole=whole))
     total = account.report.total
-    if total.wrong or total.miscounted or (account.unexplained and not host):
+    if total.wrong or total.miscounted or (account.unexplained and whole):
         raise typer.Exit(ExitCode.ERROR)
 
 

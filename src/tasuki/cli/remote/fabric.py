@@ -22,6 +22,11 @@ Patterns = Annotated[
     list[str] | None,
     typer.Argument(metavar="SWITCH...", help="Names, patterns such as 'pod0-*', or domains."),
 ]
+_SwitchFile = Annotated[
+    Path | None, typer.Option("--file", "-f", help="Or a file with a list of `switches`.")
+]
+_DrainName = Annotated[str | None, typer.Option(help="For `undrain`. A name in use gets the new switches.")]
+_AllowDrops = Annotated[bool, typer.Option("--allow-drops", help="Even if flows lose their last path.")]
 
 
 @app.command(rich_help_panel=PANEL)
@@ -66,16 +71,10 @@ def endpoints(session: "Session") -> None:
 def drain(
     session: "Session",
     patterns: Patterns = None,
-    file: Annotated[
-        Path | None, typer.Option("--file", "-f", help="Or a file with a list of `switches`.")
-    ] = None,
-    name: Annotated[
-        str | None, typer.Option(help="For `undrain`. A name in use gets the new switches.")
-    ] = None,
+    file: _SwitchFile = None,
+    name: _DrainName = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what would happen.")] = False,
-    allow_drops: Annotated[
-        bool, typer.Option("--allow-drops", help="Even if flows lose their last path.")
-    ] = False,
+    allow_drops: _AllowDrops = False,
     wait: Annotated[bool, typer.Option(help="Return only once all is drained or blocked.")] = True,
     timeout_s: Timeout = 600,
 ) -> None:
