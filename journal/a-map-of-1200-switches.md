@@ -4,7 +4,7 @@
 smooth, and follow changes without taking the leader's time from rollouts. It may load nothing from outside.
 
 All figures are from one shared machine, with a load average of 40 to 90 on 32 cores, and headless Chromium with no
-GPU. Unless said otherwise they are from one run of `python -m benchmarks.page` at 7fd8de5, on kestrel with its 60
+GPU. Unless said otherwise they are from one run of `python -m benchmarks.api.page` at 7fd8de5, on kestrel with its 60
 deployments live and no traffic.
 
 ## Where the nodes go

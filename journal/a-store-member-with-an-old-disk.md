@@ -10,11 +10,11 @@ disk. An old disk looks like any other, so the cure would have to run on every r
 | option | what happened |
 |---|---|
 | A counter on the disk that rises with each start, and that the others remember | Not built. A copy taken during the last run has the right counter. |
-| Remove, add as a learner, promote | Built, and kept as the baseline in `benchmarks/store.py`. It needs a quorum, so it cannot restart three members after a power loss, which is when an old disk is most likely. |
+| Remove, add as a learner, promote | Built, and kept as the baseline in `benchmarks/control/store.py`. It needs a quorum, so it cannot restart three members after a power loss, which is when an old disk is most likely. |
 | Hold the member back until what it may have forgotten no longer matters | Kept: `cluster/etcd/admission.py`. |
 
 From starting a member until it votes and answers a linearizable read, with 30 MB in the ledger (median and worst
-of 5, three members with TLS on one shared machine, `python -m benchmarks.store members`):
+of 5, three members with TLS on one shared machine, `python -m benchmarks.control.store members`):
 
 | the member returns | down for 2 s | down for 6 s |
 |---|---|---|
@@ -45,7 +45,7 @@ otherwise: that case is the lost write above. `--trust-disk` lets an operator de
 
 ## On real machines
 
-Three virtual machines of 2 cores, with a member each, over TLS. `benchmarks/store_record.py` ran on a fourth. It
+Three virtual machines of 2 cores, with a member each, over TLS. `benchmarks/control/store_record.py` ran on a fourth. It
 commits without pause and reads everything back every 3 s. Power loss here drops whatever was not synced. One run each.
 
 | fault | longest wait for a commit |

@@ -22,7 +22,7 @@ packets present. Tables reached (and hit) by 48 packets:
   width, so it cannot match a 12-bit key in full. Const entries are read as it reads them, and written as
   ternary, which costs the same. Runtime entries count from the field's own top.
 
-**Result.** `python -m benchmarks.p4_agreement PROGRAMS --seeds 3` runs each program on `simple_switch`
+**Result.** `python -m benchmarks.compiler.p4_agreement PROGRAMS --seeds 3` runs each program on `simple_switch`
 both as p4c wrote it and as we write it. Of the 436 v1model samples of p4c that compile for BMv2:
 
 | programs | outcome |
@@ -44,6 +44,6 @@ that no split could carry.
 **Not checked.** Groups of several actions behind a selector cannot be built into a program's JSON. The
 member is `hash % size`, as in `simple_switch`'s source, and only the hash itself is held against it.
 
-**Damaged input.** `python -m benchmarks.p4_fuzz PROGRAMS` made 100,000 mutations of those programs and of their
+**Damaged input.** `python -m benchmarks.compiler.p4_fuzz PROGRAMS` made 100,000 mutations of those programs and of their
 entries. 39,801 still loaded, and each of them was written, read back and run with the same result. The rest
 raised `InputError`, and nothing else was raised.

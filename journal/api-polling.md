@@ -10,7 +10,7 @@ of CPU a request, which at 600 a second is most of a core. A profile of the smal
 building the document at about 5% of the samples. The rest was the store's thread, woken for nearly every
 request; FastAPI's layers; and sockets.
 
-**Measured** with `benchmarks/api_speed.py`: 60 pollers, 72 switches, SQLite. The variants alternated, four
+**Measured** with `benchmarks/api/api_speed.py`: 60 pollers, 72 switches, SQLite. The variants alternated, four
 readings each. The machine was shared, with a load of 33 to 86 on 32 threads, so trust the ratios more than
 the figures.
 

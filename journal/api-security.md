@@ -23,7 +23,7 @@ time to send them; `http/connections.py` adds both.
 
 ## The fuzzer
 
-`benchmarks/api_fuzz.py` damages well-formed requests, from one value of a program down to the bytes of HTTP,
+`benchmarks/api/api_fuzz.py` damages well-formed requests, from one value of a program down to the bytes of HTTP,
 and holds the audit trail against the answers: there may be no more changes than successes.
 
 | run, seeds 1 to 3 | failures | cause | fix |

@@ -12,7 +12,7 @@ with onward routes from every copy, makes the graph larger, for failures that we
 built from the egress backwards and stored once by content. So the graph is acyclic by construction, and lanes
 share entries with no code for sharing.
 
-Measured with `benchmarks/placement.py --mbps 400` (1,200 switches, 60 tenants), by switching each part off. The
+Measured with `benchmarks/control/placement.py --mbps 400` (1,200 switches, 60 tenants), by switching each part off. The
 machine was shared, so times are CPU time and rough.
 
 | | lasting nodes, median (most) | ms to route, median | tenants warned of overload |

@@ -4,7 +4,7 @@
 A wake-up costs 100 to 250 µs, and a packet in a batch about 0.6 µs. So the question is how long a node
 rests after a wake-up, while a batch forms in its sockets.
 
-`benchmarks/links.py` forwards 256-byte packets along random walks, and runs no segments. The machine was
+`benchmarks/packets/links.py` forwards 256-byte packets along random walks, and runs no segments. The machine was
 shared in every run, often heavily, so trust the cores more than the delays.
 
 ## A fixed rest

@@ -6,7 +6,7 @@
 **The design.** A dynamic programme over all switches, in numpy, knows only totals of free room. The chain is then
 walked forwards, and really packed at each step. Everything else is a price on a switch, in hops.
 
-`benchmarks/placement.py --mbps 400`, one seed, on a shared machine:
+`benchmarks/control/placement.py --mbps 400`, one seed, on a shared machine:
 
 | | hops | switches with tables | |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Kestrel under its real load
 
-`benchmarks/line_rate.py` runs `kestrel` (1,620 nodes, 60 programs) under checked traffic of 256-byte packets
+`benchmarks/packets/line_rate.py` runs `kestrel` (1,620 nodes, 60 programs) under checked traffic of 256-byte packets
 on average, through edits and a drain of 80 switches. The targets are 1 Mpps on one machine and 3 Mpps on
 several, for 5 minutes, with nothing wrong or lost, and a p99 from submit to live of at most 5 s.
 
@@ -37,7 +37,7 @@ were acknowledged in 1.6 s.
 
 ## Several machines
 
-`benchmarks/line_rate_machines.py`, on virtual machines of 8 cores with etcd and TLS. Their network is a tunnel
+`benchmarks/packets/line_rate_machines.py`, on virtual machines of 8 cores with etcd and TLS. Their network is a tunnel
 that runs on those same cores: one idle TCP connection reached 260 to 1,700 Mbit/s, depending on the pair.
 Each rate was held for 15 s, with no edits. Nothing was ever delivered wrong.
 

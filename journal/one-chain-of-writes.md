@@ -17,7 +17,7 @@ those of a blob or a checkpoint.
 third for large values. I did not build it. Each commit is one compressed record, whose first piece is written last, and a
 checkpoint replaces the log once the log outweighs it. The loss is that `etcdctl` shows nothing readable.
 
-Median and worst, on a shared machine under a load of about 20 on 32 cores (`python -m benchmarks.store`). etcd is three
+Median and worst, on a shared machine under a load of about 20 on 32 cores (`python -m benchmarks.control.store`). etcd is three
 members with TLS. Values compress fourfold.
 
 | | SQLite | etcd |

@@ -32,7 +32,7 @@ These were weighed on paper, before there was code to measure. Only the last was
   are stored anywhere. My first sketch kept them in the store, with a write for each broken link.
 
 The cost is that a detour rewrites all of a deployment's entries, on about 80 nodes. One write to 80 nodes
-takes 13 to 17 ms (`benchmarks/southbound.py`), against 1,000 ms to reprogram one switch.
+takes 13 to 17 ms (`benchmarks/control/southbound.py`), against 1,000 ms to reprogram one switch.
 
 ## Counting what a dead switch took
 

@@ -15,7 +15,7 @@ nodes, and 60 tenants may edit at once.
 - A controller forgets everything with its leader's connection. Keeping connections to nodes across leaders
   would save a redial, and add a second way for state to go stale. The redial is cheap, as the last rows show.
 
-`benchmarks/southbound.py` on Kestrel (1,620 nodes, 12 controllers), from `configure` until every report is back.
+`benchmarks/control/southbound.py` on Kestrel (1,620 nodes, 12 controllers), from `configure` until every report is back.
 The writes hold only a commit. Two runs, on a 32-core machine shared with other work.
 
 | | first run | second run |

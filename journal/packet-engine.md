@@ -49,7 +49,7 @@ for 16, and that packets share a run only if they come one after another for the
 
 ## Against simple_switch
 
-`python -m benchmarks.switch_speed`: a whole switch process with its sockets, and simple_switch 1.15 (-O2,
+`python -m benchmarks.packets.switch_speed`: a whole switch process with its sockets, and simple_switch 1.15 (-O2,
 no logging) with its capture files, each on one core, in turn. Medians of three, with ranges.
 
 | segment | simple_switch, µs | ours, µs | times as fast |
@@ -65,7 +65,7 @@ waits for every packet, and some did not come. The reason was not found.
 
 ## Full tables
 
-`python -m benchmarks.full_tables`, ns for a whole packet. An empty table costs 60 to 100.
+`python -m benchmarks.packets.full_tables`, ns for a whole packet. An empty table costs 60 to 100.
 
 | 10,000 rows | scan | a hash table for each mask | bit vectors | as chosen | as chosen, 100,000 rows |
 |---|---|---|---|---|---|

@@ -5,7 +5,7 @@ within about 1.5 s, so each of Kestrel's 1,620 nodes is probed twice a second wh
 whole idle cluster may take 3 cores.
 
 **The first version** (85c5a1a) sent the probe as a message on the P4Runtime stream. I guessed 0.3 ms a probe on
-the node. `benchmarks/southbound.py` showed 1.77 cores in the nodes and 0.56 in the controllers, for probes alone:
+the node. `benchmarks/control/southbound.py` showed 1.77 cores in the nodes and 0.56 in the controllers, for probes alone:
 0.55 ms each. The guess was for warm code. A process that wakes twice a second among 1,600 others probably finds
 its caches cold, so the cost follows how much Python it goes through.
 

@@ -18,7 +18,7 @@ the packet on before it froze, and the host would get it twice.
 on the wire or still here, never both, so what was held can take the backup. A wrong suspicion costs delay
 and not loss, so the fence time can be generous. An idle link costs nothing. The price is a round trip
 before the first packet on a quiet link: a hop takes 0.50 ms at 2 packets a second, 0.19 ms at 100, and
-0.11 ms at 1,000 (`benchmarks/links.py --pods 2 --routes 1 --pps N`).
+0.11 ms at 1,000 (`benchmarks/packets/links.py --pods 2 --routes 1 --pps N`).
 
 ## How lately?
 

@@ -18,7 +18,7 @@ The parent is a process of its own, the nursery. The supervisor has an event loo
 The split also solves clean-up: the nursery sees its pipe close however the supervisor ends, and kills each child's
 process group, paused ones and solvers included.
 
-With everything running (`benchmarks/startup.py`, one run each, under a load of 60 to 70 on 32 cores):
+With everything running (`benchmarks/control/startup.py`, one run each, under a load of 60 to 70 on 32 cores):
 
 | | SQLite, one orchestrator | etcd, three |
 |---|---|---|

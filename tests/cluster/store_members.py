@@ -13,7 +13,7 @@ from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.layout.machines import Authority
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
 from tasuki.errors import UnavailableError
-from tasuki.store.etcd_rpc import EtcdConnection, messages
+from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
 from tasuki.workload import clos
 
 MEMBERS = ("store-0", "store-1", "store-2")

@@ -13,8 +13,8 @@ from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.errors import UnavailableError
 from tasuki.store import Timing, campaign, open_store
-from tasuki.store.etcd_rpc import messages
-from tasuki.store.interface import KeyRange, Write
+from tasuki.store.backends.etcd_rpc import messages
+from tasuki.store.backends.interface import KeyRange, Write
 from tests.cluster.store_members import (
     MEMBERS,
     connect,

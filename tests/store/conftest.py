@@ -1,7 +1,7 @@
 import pytest
 
 from tasuki.store import open_store
-from tasuki.store.interface import KeyRange, Write
+from tasuki.store.backends.interface import KeyRange, Write
 from tests.cluster.store_members import members_file, once_available, running_members
 
 

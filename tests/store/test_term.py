@@ -9,7 +9,7 @@ import pytest
 from tasuki.digests import digest
 from tasuki.errors import DeposedError, InputError, NotFoundError, UnavailableError
 from tasuki.store import Timing, back_up, campaign, current_leader, open_store, restore
-from tasuki.store.interface import KeyRange
+from tasuki.store.backends.interface import KeyRange
 
 QUICK = Timing(heartbeat_s=0.02, poll_s=0.02, silence_s=0.2)
 SILENT = Timing(heartbeat_s=3600, give_up_s=0)

@@ -5,15 +5,15 @@ term, election, backup     what the orchestrator and the operator use
 ledger, blobs              atomic changes of any size; content-addressed data
 records                    values of any size, cut into pieces
 fence                      every write of a term, each guarded by the one before
-interface                  get, scan and compare-and-swap: all that `sqlite` and `etcd` provide
+backends                   get, scan and compare-and-swap: all that SQLite and etcd provide
 ```
 """
 
+from tasuki.store.backends.interface import Store, TlsFiles
+from tasuki.store.backends.urls import open_store
 from tasuki.store.backup import back_up, restore
 from tasuki.store.election import Timing, campaign, current_leader
-from tasuki.store.interface import Store, TlsFiles
 from tasuki.store.term import Term
-from tasuki.store.urls import open_store
 
 __all__ = [
     "Store",

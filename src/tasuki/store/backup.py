@@ -9,9 +9,9 @@ import zstandard
 
 from tasuki.errors import InputError
 from tasuki.store import blobs, ledger, records
+from tasuki.store.backends.interface import KeyRange, Store
 from tasuki.store.election import bid
 from tasuki.store.fence import HEAD_KEY, Head
-from tasuki.store.interface import KeyRange, Store
 
 _MAGIC = b"tasuki backup 1\n"
 

@@ -6,8 +6,8 @@ from collections.abc import Callable, Sequence, Set
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError
 from tasuki.store import records
+from tasuki.store.backends.interface import MAX_OPERATIONS, KeyRange, Write
 from tasuki.store.fence import Fence
-from tasuki.store.interface import MAX_OPERATIONS, KeyRange, Write
 
 PREFIX = "blobs/"
 

@@ -12,8 +12,8 @@ from dataclasses import dataclass
 import structlog
 
 from tasuki.errors import UnavailableError
+from tasuki.store.backends.interface import Store, Write
 from tasuki.store.fence import HEAD_KEY, Fence, Head
-from tasuki.store.interface import Store, Write
 from tasuki.store.term import Term
 
 log = structlog.get_logger()

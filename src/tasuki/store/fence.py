@@ -19,7 +19,7 @@ from typing import NoReturn, Self, TypeVar
 import msgspec
 
 from tasuki.errors import DeposedError, UnavailableError
-from tasuki.store.interface import KeyRange, Store, Write
+from tasuki.store.backends.interface import KeyRange, Store, Write
 
 T = TypeVar("T")
 

@@ -11,8 +11,8 @@ from dataclasses import dataclass, field
 import msgspec
 
 from tasuki.store import records
+from tasuki.store.backends.interface import KeyRange, Write
 from tasuki.store.fence import Fence
-from tasuki.store.interface import KeyRange, Write
 
 Changes = Mapping[str, bytes | None]
 

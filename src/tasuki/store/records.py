@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 
 import zstandard
 
-from tasuki.store.interface import MAX_OPERATIONS, MAX_WRITE_BYTES, KeyRange, Write
+from tasuki.store.backends.interface import MAX_OPERATIONS, MAX_WRITE_BYTES, KeyRange, Write
 
 _PIECE_BYTES = MAX_WRITE_BYTES // 4
 _COUNT_BYTES = 4

@@ -8,9 +8,9 @@ from typing import Any, TypeVar
 import structlog
 
 from tasuki.errors import DeposedError, UnavailableError
+from tasuki.store.backends.interface import Store, Write
 from tasuki.store.blobs import Blobs
 from tasuki.store.fence import Fence
-from tasuki.store.interface import Store, Write
 from tasuki.store.ledger import Changes, Ledger
 
 T = TypeVar("T")

@@ -17,7 +17,7 @@ from tasuki.cluster.etcd.wal import log_files, log_position
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.state import Role, StateFolder, replace_file
 from tasuki.errors import TasukiError, UnavailableError
-from tasuki.store.etcd_rpc import EtcdConnection, messages
+from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
 from tasuki.wire.security import client_context, server_context
 
 _CALL_TIMEOUT_S = 0.5

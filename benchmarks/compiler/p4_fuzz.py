@@ -1,6 +1,6 @@
 """Feeds damaged programs, entries and packets to the loader, the writer and the interpreter.
 
-    python -m benchmarks.p4_fuzz [PROGRAM.json...] [--count 100000]
+    python -m benchmarks.compiler.p4_fuzz [PROGRAM.json...] [--count 100000]
 
 Anything but an InputError is a failure. Without programs it starts from the tests' own.
 """

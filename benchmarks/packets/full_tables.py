@@ -1,4 +1,4 @@
-"""The time a packet takes through one table, as the table fills: python -m benchmarks.full_tables
+"""The time a packet takes through one table, as the table fills: python -m benchmarks.packets.full_tables
 
 The figure includes parsing, deparsing and the packet loop, which is about what one row costs.
 `--index` forces one kind of index, to show why each is chosen where it is.

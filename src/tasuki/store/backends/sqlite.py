@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from tasuki.errors import UnavailableError
-from tasuki.store.interface import KeyRange, Write
+from tasuki.store.backends.interface import KeyRange, Write
 
 T = TypeVar("T")
 

@@ -1,6 +1,6 @@
 """Holds the interpreter and the writer against simple_switch, on any BMv2 programs.
 
-    python -m benchmarks.p4_agreement PROGRAM.json... [--seeds N]
+    python -m benchmarks.compiler.p4_agreement PROGRAM.json... [--seeds N]
 
 Each program runs twice on simple_switch with drawn entries and packets: as it is, and as we write it.
 A difference is excused where the program has no single answer: it reads the clock, a queue or a random

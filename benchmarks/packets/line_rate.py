@@ -1,7 +1,7 @@
 """A whole cluster under checked traffic, through edits and a drain. It exits 1 unless no packet suffered.
 
-python benchmarks/line_rate.py WORKLOAD --pps 1000000 --seconds 300 --edits 100 --drain random
-python benchmarks/line_rate.py WORKLOAD --ramp 500000 1000000 1500000
+python -m benchmarks.packets.line_rate WORKLOAD --pps 1000000 --seconds 300 --edits 100 --drain random
+python -m benchmarks.packets.line_rate WORKLOAD --ramp 500000 1000000 1500000
 """
 
 import argparse

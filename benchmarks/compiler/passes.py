@@ -1,6 +1,6 @@
 """Measures what each of the compiler's passes saves and costs. It makes the tables in docs/compiler.md.
 
-    python -m benchmarks.passes WORKLOAD [--model-of OTHER_WORKLOAD] [--seconds S] [--each-program]
+    python -m benchmarks.compiler.passes WORKLOAD [--model-of OTHER_WORKLOAD] [--seconds S] [--each-program]
 
 Every distinct program of the workload is split with no pass, with each pass alone, with all but each,
 and with all. Times are CPU seconds. Bytes leave out the tag.

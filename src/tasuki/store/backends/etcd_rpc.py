@@ -12,7 +12,7 @@ from h2.exceptions import H2Error
 
 from tasuki.addresses import host_and_port
 from tasuki.errors import UnavailableError
-from tasuki.store.interface import TlsFiles
+from tasuki.store.backends.interface import TlsFiles
 
 messages: Any = rpc_pb2
 

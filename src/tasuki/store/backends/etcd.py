@@ -8,8 +8,8 @@ from collections.abc import Sequence
 from typing import Any
 
 from tasuki.errors import UnavailableError
-from tasuki.store.etcd_rpc import EtcdConnection, messages
-from tasuki.store.interface import KeyRange, TlsFiles, Write
+from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
+from tasuki.store.backends.interface import KeyRange, TlsFiles, Write
 
 _PREFIX = b"tasuki/"
 _SHORTEST_DEADLINE_S = 0.4

@@ -1,6 +1,6 @@
 """Sends damaged requests to real clusters, one for each worker. tests/api/fuzzing.py says what is a failure.
 
-python -m benchmarks.api_fuzz [--count 100000] [--workers 4] [--seed 1]
+python -m benchmarks.api.api_fuzz [--count 100000] [--workers 4] [--seed 1]
 """
 
 import argparse

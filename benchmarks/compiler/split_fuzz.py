@@ -1,6 +1,6 @@
 """Holds split programs against the unsplit ones, on any BMv2 programs, with drawn entries and packets.
 
-    python -m benchmarks.split_fuzz PROGRAM.json... [--seeds N] [--interpreter-only]
+    python -m benchmarks.compiler.split_fuzz PROGRAM.json... [--seeds N] [--interpreter-only]
 
 Each run cuts a program at random, so that a small one is split too, with all passes or a random few.
 The chain must agree with the program in the interpreter (output, registers, counters, bytes on each link),
@@ -18,7 +18,7 @@ from itertools import product
 from pathlib import Path
 from random import Random
 
-from benchmarks.p4_agreement import has_one_answer
+from benchmarks.compiler.p4_agreement import has_one_answer
 from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.split import ALL_PASSES

@@ -1,6 +1,6 @@
 """Bytes and time of each solver, by program size: the tables and the plot of docs/solvers.md.
 
-    python -m benchmarks.solvers WORKLOAD... [--seconds 3] [--exact-seconds 20] [--plot FILE.svg]
+    python -m benchmarks.compiler.solvers WORKLOAD... [--seconds 3] [--exact-seconds 20] [--plot FILE.svg]
 
 The first four solvers are given the model of the prior work, in which every metadata field crosses whole
 and nothing is recomputed. The last is the whole splitter, with the compiler's passes.

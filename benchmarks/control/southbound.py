@@ -1,6 +1,6 @@
 """Times the path between a leader and its nodes, and measures what it costs when idle. Linux only.
 
-python benchmarks/southbound.py FABRIC.json
+python -m benchmarks.control.southbound FABRIC.json
 """
 
 import asyncio

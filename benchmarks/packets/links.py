@@ -1,7 +1,7 @@
 """What links alone cost: one process for each node of a Clos, forwarding along random 13-switch walks.
 
-python benchmarks/links.py --pods 30 --pps 1000000     1,200 switches and 420 endpoints
-python benchmarks/links.py --pods 2 --routes 1 --pps 100     the delay of a hop at light load
+python -m benchmarks.packets.links --pods 30 --pps 1000000     1,200 switches and 420 endpoints
+python -m benchmarks.packets.links --pods 2 --routes 1 --pps 100     the delay of a hop at light load
 
 No segment runs. `--rest-ms` replaces the adaptive rest between wake-ups with a fixed one. Linux only.
 """

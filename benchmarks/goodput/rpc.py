@@ -1,7 +1,7 @@
-"""The two ends of RPCs over TCP, which `goodput` runs on its hosts.
+"""The two ends of RPCs over TCP, which `measure` runs on its hosts.
 
-python -m benchmarks.rpc              serves
-python -m benchmarks.rpc SERVER_IP    reads a list of `Call`s from each line, and answers with a `Timing`
+python -m benchmarks.goodput.rpc              serves
+python -m benchmarks.goodput.rpc SERVER_IP    reads a list of `Call`s from each line; answers with a `Timing`
 """
 
 import asyncio

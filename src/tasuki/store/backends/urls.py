@@ -7,8 +7,8 @@ from pathlib import Path
 from urllib.parse import parse_qsl
 
 from tasuki.errors import InputError
-from tasuki.store.interface import Store, TlsFiles
-from tasuki.store.sqlite import SqliteStore
+from tasuki.store.backends.interface import Store, TlsFiles
+from tasuki.store.backends.sqlite import SqliteStore
 
 
 @asynccontextmanager
@@ -29,7 +29,9 @@ def _store_at(url: str, tls: TlsFiles | None) -> Store:
     if scheme == "sqlite" and place:
         return SqliteStore(Path(place))
     if scheme == "etcd" and place:
-        from tasuki.store.etcd import EtcdStore  # gRPC is slow to import, and SQLite needs none of it
+        from tasuki.store.backends.etcd import (
+            EtcdStore,  # gRPC is slow to import, and SQLite needs none of it
+        )
 
         members, _, query = place.partition("?")
         return EtcdStore(members.split(","), _named_files(query) if query else tls)

@@ -1,6 +1,6 @@
 """Turns a record of `goodput` into the tables and the plot of docs/goodput.md.
 
-python -m benchmarks.goodput_report RECORD.jsonl PLOT.png
+python -m benchmarks.goodput.report RECORD.jsonl PLOT.png
 """
 
 import statistics
@@ -14,7 +14,7 @@ import msgspec
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from benchmarks.goodput import ADDED_BYTES, MIXES, Run
+from benchmarks.goodput.measure import ADDED_BYTES, MIXES, Run
 
 Case = dict[int, list[Run]]
 """The runs of one mix at one load, by the bytes added, in the order of the repeats."""

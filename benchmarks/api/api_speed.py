@@ -1,6 +1,6 @@
 """Times the commands and the reads of the API against a cluster that is up, with its deployments.
 
-    python -m benchmarks.api_speed --state DIR
+    python -m benchmarks.api.api_speed --state DIR
 
 `poll_cpu_us` is the leader's CPU time for each of 600 GETs a second, less what it uses at rest.
 """

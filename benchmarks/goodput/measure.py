@@ -1,7 +1,7 @@
 """Goodput and completion time of RPCs over Linux's TCP, against the bytes that the fabric adds to a packet.
 
-    unshare -rn python -m benchmarks.goodput RECORD.jsonl [--repeats 5] [--mbps 1]
-    python -m benchmarks.goodput_report RECORD.jsonl docs/goodput.png
+    unshare -rn python -m benchmarks.goodput.measure RECORD.jsonl [--repeats 5] [--mbps 1]
+    python -m benchmarks.goodput.report RECORD.jsonl docs/goodput.png
 
 Each number of bytes has a lane of one cluster: two hosts, and a program that is split over two switches.
 All lanes get the same calls at the same time, so whatever else the machine does falls on all alike.
@@ -27,7 +27,7 @@ from random import Random
 
 import msgspec
 
-from benchmarks.rpc import CONNECTIONS, SIZES, Call, Timing
+from benchmarks.goodput.rpc import CONNECTIONS, SIZES, Call, Timing
 from tasuki import p4
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
@@ -181,9 +181,13 @@ def open_lane(client: Client, added_bytes: int, numbers: tuple[int, int]) -> Ite
             )
             ends[-1].shell(f"ip neighbour add 10.0.0.{peer} lladdr {hosts.mac(peer)} dev tenant")
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-        server = stack.enter_context(subprocess.Popen(ends[1].python("-m", "benchmarks.rpc"), **pipes))
+        server = stack.enter_context(
+            subprocess.Popen(ends[1].python("-m", "benchmarks.goodput.rpc"), **pipes)
+        )
         server.stdout.readline()
-        caller = subprocess.Popen(ends[0].python("-m", "benchmarks.rpc", f"10.0.0.{numbers[1]}"), **pipes)
+        caller = subprocess.Popen(
+            ends[0].python("-m", "benchmarks.goodput.rpc", f"10.0.0.{numbers[1]}"), **pipes
+        )
         yield Lane(added_bytes, ends, stack.enter_context(caller))
 
 

@@ -1,6 +1,6 @@
 """What the web page costs its reader and the leader, on a cluster that is running.
 
-python -m benchmarks.page STATE_FOLDER
+python -m benchmarks.api.page STATE_FOLDER
 """
 
 import shutil

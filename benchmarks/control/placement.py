@@ -1,6 +1,6 @@
 """Places tenants on a Clos of 1,200 switches, edits them, and routes them round a drain.
 
-    python -m benchmarks.placement [--mbps 400] [--edits 300] [--seed 1]
+    python -m benchmarks.control.placement [--mbps 400] [--edits 300] [--seed 1]
 
 Segments are drawn, not compiled, so this measures placement alone. Times are CPU time.
 """

@@ -1,6 +1,6 @@
 """Times the store: commits, loading, growth, fail-over of the leader, and faults of etcd's members.
 
-python -m benchmarks.store [sqlite] [etcd] [members]
+python -m benchmarks.control.store [sqlite] [etcd] [members]
 """
 
 import asyncio
@@ -19,7 +19,7 @@ from typing import Any
 
 from tasuki.cluster import RunningCluster
 from tasuki.store import Term, campaign, current_leader, open_store
-from tasuki.store.etcd_rpc import messages
+from tasuki.store.backends.etcd_rpc import messages
 from tests.cluster.store_members import MEMBERS, connect, members_file, once_available, running_members
 
 KEYS, VALUE_BYTES = 3000, 10_000

@@ -1,6 +1,6 @@
 """One segment on a switch process, on simple_switch and on the interpreter, by processor time a packet.
 
-python -m benchmarks.switch_speed WORKLOAD DEPLOYMENT...
+python -m benchmarks.packets.switch_speed WORKLOAD DEPLOYMENT...
 
 It takes the segment with most tables, and the packets that reach it and are not dropped. Each switch is
 pinned to one core, and its own input and output count: sockets for ours, capture files for simple_switch.

@@ -1,6 +1,6 @@
 """Times starting and stopping a cluster, and `tasuki node start`, and adds up its memory.
 
-python benchmarks/startup.py FABRIC.json [sqlite|etcd]
+python -m benchmarks.control.startup FABRIC.json [sqlite|etcd]
 """
 
 import signal

@@ -1,6 +1,6 @@
 """`line_rate` for a cluster that is already up on several machines, and began empty.
 
-On one machine:  python -m benchmarks.line_rate_machines deploy WORKLOAD --state DIR
+On one machine:  python -m benchmarks.packets.line_rate_machines deploy WORKLOAD --state DIR
 On each, at once:  ... send WORKLOAD --state DIR --host ADDRESS --at UNIX_TIME --pps 1e6 2e6 --out FILE
                    (on one of them add --edits 100 --drain random)
 Anywhere:  ... add FILE...
@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.line_rate import Meter, describe, hold, watch
+from benchmarks.packets.line_rate import Meter, describe, hold, watch
 from tasuki.cluster import RunningCluster
 from tasuki.cluster.exercise import Account, Exercise
 from tasuki.emulator.traffic import Report

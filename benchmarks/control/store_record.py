@@ -1,6 +1,6 @@
 """Commits without pause while you break the store's machines, and checks that no acknowledgement was false.
 
-python benchmarks/store_record.py STORE_URL SECONDS
+python -m benchmarks.control.store_record STORE_URL SECONDS
 
 Each commit adds a key of its own, and rewrites two large ones that must always agree. Every few seconds,
 and after every lost term, a new term reads the ledger back from the store.
