@@ -1,7 +1,7 @@
 """A real lookout that can make a frozen node pass for one that is only waiting for a core."""
 
 import contextlib
-import threading
+import os
 
 from tasuki.wire.lookout import Lookout
 
@@ -13,7 +13,7 @@ def lookout_of(directory):
     (address,) = {addresses.lookout for addresses in directory.nodes.values()}
 
     def pid_of(device_id):
-        return pids.get(names.get(device_id), threading.get_native_id())
+        return pids.get(names.get(device_id), os.getpid())
 
     with contextlib.closing(Lookout(address, directory.secret, pid_of)):
         yield pids

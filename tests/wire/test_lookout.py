@@ -3,6 +3,7 @@
 import asyncio
 import signal
 import subprocess
+import sys
 from contextlib import closing
 from dataclasses import replace
 
@@ -12,15 +13,21 @@ from tests.support.graphs import square
 from tests.support.lookouts import lookout_of
 from tests.support.waiting import until
 
+SPINS_IN_A_THREAD = (
+    "import threading; threading.Timer(0.5, exec, ['print(flush=True)\\nwhile True: pass']).start()"
+)
 
-async def test_a_process_that_wants_a_core_is_told_from_one_that_is_stopped():
+
+async def test_a_process_of_which_any_thread_wants_a_core_is_told_from_one_that_is_stopped():
     directory = directory_of(square(), one_machine=True)
+    command = [sys.executable, "-c", SPINS_IN_A_THREAD]
     with (
-        subprocess.Popen(["sh", "-c", "while :; do :; done"]) as process,  # noqa: ASYNC220
+        subprocess.Popen(command, stdout=subprocess.PIPE) as process,  # noqa: ASYNC220
         lookout_of(directory) as pids,
         closing(Sightings(directory)) as sightings,
     ):
         try:
+            process.stdout.readline()
             pids["a"] = process.pid
             await until(lambda: sightings.of("a") is Sighting.WORKING)
             process.send_signal(signal.SIGSTOP)

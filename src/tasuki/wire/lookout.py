@@ -89,13 +89,15 @@ class Sightings:
 
 
 def _look_at(pid: int | None) -> Sighting:
+    """Any thread counts, since the event loop may sleep until one that is starved gives up the GIL."""
     if pid is None:
         return Sighting.STOPPED
-    try:
-        state = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2][1:2].decode()
-    except OSError:
-        return Sighting.UNKNOWN
-    return _SIGHTINGS.get(state, Sighting.UNKNOWN)
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            state = (thread / "stat").read_bytes().rpartition(b")")[2][1:2].decode()
+            if state in _SIGHTINGS:
+                return _SIGHTINGS[state]
+    return Sighting.UNKNOWN
 
 
 def _send(sock: socket.socket, secret: bytes, role: bytes, report: bytes, to: tuple[str, int]) -> None:
