@@ -37,6 +37,7 @@ from tasuki.cluster.processes.roles import NodeRunner
 from tasuki.cluster.state import StateFolder
 
 _GRACE_S = 2.0
+_CAUGHT_SIGNALS = (signal.SIGCHLD, signal.SIGTERM)
 # A socket's path has 107 bytes at most, and the solvers' socket lies 48 bytes below.
 _LONGEST_TEMPORARY_ROOT_BYTES = 59
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
@@ -56,7 +57,9 @@ class Nursery:
         _prctl(_PR_SET_CHILD_SUBREAPER, 1)
         # Children inherit the mask, so these two wait until the child is ready for them.
         signal.pthread_sigmask(signal.SIG_BLOCK, [RELEASE_SIGNAL, GROWN_SIGNAL])
-        signal.signal(signal.SIGCHLD, lambda *_: None)
+        # A service manager sends SIGTERM to every process at once, and this one must stay to clear up.
+        for number in _CAUGHT_SIGNALS:
+            signal.signal(number, lambda *_: None)
         signal.set_wakeup_fd(self._wake, warn_on_full_buffer=False)
         try:
             self._serve_until_closed()
@@ -120,7 +123,8 @@ class Nursery:
         if os.getppid() != self._pid:
             os._exit(1)
         signal.set_wakeup_fd(-1)
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        for number in _CAUGHT_SIGNALS:
+            signal.signal(number, signal.SIG_DFL)
         nothing, log = os.open(os.devnull, os.O_RDONLY), _open_log(self._state.log_file(name))
         for source, target in ((nothing, 0), (log, 1), (log, 2)):
             os.dup2(source, target)
