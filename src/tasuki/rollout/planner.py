@@ -25,8 +25,9 @@ def step(given: Situation) -> State:
     for deployment in list(situation.state.deployments.values()):
         generations.advance(situation, deployment)
     switches.advance(situation)
-    # Routing is slow, and neither a commit nor a repair should have to wait for it to be sent.
-    if not repairs.repair(situation) and not _has_committed(given.state, situation.state):
+    # Routing is slow, and no repair, commit or count of losses should have to wait for it to be sent.
+    has_news = _has_committed(given.state, situation.state) or repairs.has_closed_one(given, situation.state)
+    if not repairs.repair(situation) and not has_news:
         situation = switches.claim(situation)
         switches.advance(situation)
         _renew_some(situation)

@@ -6,7 +6,7 @@ What they lost is counted only once they have closed, and what they have parked 
 from collections.abc import Iterator
 
 from tasuki.rollout.facts.situation import Situation
-from tasuki.rollout.facts.state import Deployment, Generation, Stage
+from tasuki.rollout.facts.state import Deployment, Generation, Stage, State
 from tasuki.rollout.steps.dead_ends import are_parked
 from tasuki.rollout.steps.generations import renew
 
@@ -23,6 +23,12 @@ def repair(situation: Situation) -> bool:
         if successor and situation.now_s < successor.created_s + RIGHT_OF_WAY_S:
             return True
     return False
+
+
+def has_closed_one(before: Situation, after: State) -> bool:
+    still_open = {number for number, g in after.generations.items() if g.stage is Stage.COMMITTED}
+    ended = (g for number, g in before.state.generations.items() if number not in still_open)
+    return any(g.stage is Stage.COMMITTED and _is_hit(before, g) for g in ended)
 
 
 def has_uncounted_losses(situation: Situation) -> bool:
