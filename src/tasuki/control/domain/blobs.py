@@ -7,7 +7,8 @@ from collections.abc import Callable, Iterable
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError
 
-_MOST_BYTES = 64 << 20
+# Content is wanted again within a rollout, and hardly ever after it.
+_MOST_BYTES = 8 << 20
 
 
 class Blobs:
