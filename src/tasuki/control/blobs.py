@@ -40,8 +40,9 @@ class Blobs:
     def needed(self, state: State) -> set[str]:
         return _named_by(state) | self._held.keys()
 
-    def forget_unneeded(self, state: State) -> None:
-        for digest in self._cache.keys() - self.needed(state):
+    def forget_all_but_releases(self, state: State) -> None:
+        """The requests of past versions are the bulk of the rest, and are seldom read again."""
+        for digest in self._cache.keys() - _named_by_releases(state):
             self._cached_bytes -= len(self._cache.pop(digest))
 
     def _remember(self, digest: str, content: bytes) -> None:
@@ -52,7 +53,11 @@ class Blobs:
 
 
 def _named_by(state: State) -> set[str]:
-    named = {version.document for version in state.versions.values()}
+    return {version.document for version in state.versions.values()} | _named_by_releases(state)
+
+
+def _named_by_releases(state: State) -> set[str]:
+    named: set[str] = set()
     for release in state.releases.values():
         named.update((release.build.split, *release.build.programs, *release.build.banks))
     return named

@@ -168,7 +168,7 @@ class Leader:
         while True:
             await asyncio.sleep(SWEEP_EVERY_S)
             await self.term.sweep_blobs(lambda: self.blobs.needed(self.state))
-            self.blobs.forget_unneeded(self.state)
+            self.blobs.forget_all_but_releases(self.state)
 
     def _hear(self, node: str, report: NodeReport | None) -> None:
         if self._observer.hear(node, report, time.time()):
