@@ -61,14 +61,45 @@ has yet been free of loss through edits and a drain.
 
 Far past what they could carry, clusters also fenced live switches, and some packets were still unexplained
 when the count was taken, seconds later. On 8 machines 9,054 were dropped as `unknown_vni`, so an endpoint was
-for a while without a live deployment's ingress. Neither has been looked into.
+for a while without a live deployment's ingress. The next section is about both.
+
+## Far too much traffic
+
+`medium` (320 nodes) as two "machines" on loopback, pinned to one core and two, with the control plane on a third
+and nine edits. They carry about 0.1 Mpps. Traffic goes on until every edit is live. One run each, on a shared machine.
+
+| | offered | fences | sent | unexplained | slowest edit |
+|---|---|---|---|---|---|
+| before | 1.5 Mpps | 263 | 87 M | 47 M | 124 s |
+| with a [lookout](slow-or-dead.md#asking-the-kernel), and a socket for each port | 1.5 Mpps | 0 | | | not live after 250 s |
+| and standing queues cut short | 0.4 Mpps | 0 | 11.7 M | 153,932 | 48 s |
+| and no train of two ports | 1.5 Mpps | 0 | 47.8 M | **0** | 53 s |
+| the same, at an ordinary user's priority | 0.4 Mpps | 0 | 12.5 M | **0** | 51 s |
+
+**The kernel counts a dropped train as one datagram.** A full socket that took trains was sent 6,400 datagrams,
+kept 64, and counted 99. With `UDP_GRO` off it kept 7 and counted 6,393. So endpoints do without, for 0.4 µs a packet.
+
+**Nobody knew whose they were.** Now a classic BPF program, which needs no privilege, picks one of several sockets by
+VNI. In the third row the total was exact but tenants' shares were not: the kernel steers a train by its first
+datagram, and our generator mixed ports in one. Exactness has a price. At 0.2 Mpps with no overload, endpoints went
+from 0.7 cores to 1.0 and the generator from 0.4 to 0.6, in one run each on a busy machine.
+
+**Fences had hidden a second fault**, by emptying queues. Without them 128 MB stood before each starved switch, and a
+rollout's messages waited behind it for minutes. A queue that has stood for 10 s is now cut to 1 MB.
 
 ## A controller's handshakes
 
 With all 17 controllers on one 8-core machine, the cluster never came up. A hundred TLS handshakes in one turn
 of its loop made a controller miss its leader's probes. Its nodes went to the others, who then did the same:
 150 controllers lost in 2.5 minutes, with 47% of the machine in libcrypto. Spread over the machines they came up
-at once. Dials are now 3 ms apart; that has not been tried on the layout that failed.
+at once. Dials are now 3 ms apart. That has been tried only in small: `medium`, with three store members, three
+orchestrators and four controllers on one core, came up in 15 s and lost no controller. With no gap it took 26 s, and
+lost none either, so the small case does not show that the gap is the cure.
+
+That trial found another fault. On 127.0.0.2 and its like the store never formed. etcd checks a peer's source address
+against its certificate, and the kernel calls from 127.0.0.1; a machine with two interfaces could meet the same. The
+test had put every machine on 127.0.0.1. That check is now off, as on our own channels: the authority signs for one
+cluster only.
 
 ## The generator
 

@@ -60,8 +60,15 @@ no logging) with its capture files, each on one core, in turn. Medians of three,
 | ONOS fabric-full, largest segment | 406 (356 to 414) | 9.96 (8.20 to 10.34) | 41 |
 
 The first version reached 44 on a generated segment and only 11 on the last row. These are loaded switches,
-with batches of 500 packets and 12 to 63 flows. A run on a segment of switch.p4 never finished: the benchmark
-waits for every packet, and some did not come. The reason was not found.
+with batches of 500 packets and 12 to 63 flows. A segment of switch.p4 with 285 tables came later, in one run
+of f1b8d5c on a shared machine: 332 µs against 2.75, or 121 times as fast.
+
+**A run on switch.p4 once never finished**, waiting for packets, and left no record of why. I suspected the engine,
+wrongly: every segment of the corpus's 32 deployments returned all of 20,000 packets, and 25 more runs of that
+segment finished. The hang came back when the benchmark ran under `nice` and busy loops shared the one core to
+which it pins the switch. The endpoint fenced the starved switch, the benchmark's line has no backup, and it waited
+for ever for the 2,000 packets that were inside. That is the only cause that I could produce, not a proof that it was
+the first. The benchmark now keeps a [lookout](slow-or-dead.md#asking-the-kernel), and prints the counts if it stalls.
 
 ## Full tables
 

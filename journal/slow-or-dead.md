@@ -48,6 +48,26 @@ With real programs at 1 Mpps on a full machine, the busiest register owner fell 
 The one place where a node did unbounded work without looking at its links was the release of a hold. That
 now goes 2 MB at a time, and what waits for one link is capped at 128 MB.
 
+## Asking the kernel
+
+The quarter rate asks about the wrong machine when there are several, and 3.6 s is too little anyway. With `medium`
+on two loopback "machines" of one and two cores, offered 1.5 Mpps and nine edits, 263 links were fenced and
+controllers gave nodes up 471 times (some at start-up). Nothing had failed. 20 million packets were dropped as
+`no_path`, and 8.6 million as `switch_failure`.
+
+- *Have each node say that its machine is full.* Not built. A switch paused on such a machine would take four times
+  as long to find, and a node that is slow on its own would still be fenced.
+- *Take TCP's acknowledgements as a sign of life.* Not built. The kernel acknowledges for a paused process too.
+- *Ask the kernel that runs it.* Chosen. `/proc` tells a runnable process from a stopped one, and the supervisor
+  answers a datagram with that. Only a silence of 150 ms asks, so a healthy cluster pays nothing. A stopped switch is
+  fenced after 0.9 s even on a full machine. An answer only sets how long to wait, so a wrong one mixes nothing.
+
+The same run then had no fence. One node was still given up by its controller, 1.3 s into a reprogramming. The
+first lookout read only the main thread's state, and that sleeps while another thread holds the GIL. Now any counts.
+
+The lookout competes for the same cores, so the supervisor raises its priority where it may. Without that, 0.4 Mpps
+on the same three cores had no fence either. It has not been tried with hundreds of nodes asking at once.
+
 ## Two races in dialling
 
 If both ends may open a session, two crossing dials can each replace the other. Only the lower name opens

@@ -169,7 +169,8 @@ class Line:
                 if sent < min(OUR_PACKETS, received + 4 * BURST_PACKETS):
                     sent += BURST_PACKETS - send_datagrams(host, vxlan_header(VNI), burst)
                 await asyncio.sleep(0)
-                received += receive_datagrams(self._sink, OUR_PACKETS)[1]
+                if arrived := receive_datagrams(self._sink, OUR_PACKETS)[1]:
+                    received, deadline = received + arrived, time.monotonic() + PATIENCE_S
         used_ns = processor_ns(statistics_file) - started_ns
         for node in nodes:
             node.close()
