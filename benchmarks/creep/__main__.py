@@ -13,12 +13,13 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
+from statistics import fmean
 
 from benchmarks.creep.cluster import Cluster
 from benchmarks.creep.splits import Turn, history
 from tasuki.emulator.traffic import read_versions
 from tasuki.fabric import Fabric, load_fabric
-from tasuki.rollout import Build, copies_of, intent
+from tasuki.rollout import Build, Release, copies_of, intent
 
 GAP_S = 3.0
 OUTAGE_S = 10.0
@@ -67,26 +68,34 @@ def disturb(cluster: Cluster, rng: random.Random, *, drain: bool) -> None:
         cluster.wait(OUTAGE_S)
 
 
+def mean_hops(release: Release) -> float:
+    pps = {(d.from_port, d.to_port): d.pps for d in release.chain.service.demand}
+    routes = release.placement.routes
+    return fmean([len(r.path) for r in routes], [r.share * pps[r.from_port, r.to_port] for r in routes])
+
+
 def describe(cluster: Cluster, fresh: Mapping[str, Build]) -> str:
     state = cluster.state
     releases = [state.target(deployment) for deployment in state.deployments.values()]
     live = {(copy.switch, segment.id) for release in releases for segment, _, copy in copies_of(release)}
     held = {(name, segment.id) for name, node in state.nodes.items() for segment in node.pipeline.segments}
     hosts, holders = {switch for switch, _ in live}, {switch for switch, _ in held}
-    hops = pps = 0.0
-    for release in releases:
-        rates = {(d.from_port, d.to_port): d.pps for d in release.chain.service.demand}
-        hops += sum(r.share * rates[r.from_port, r.to_port] * len(r.path) for r in release.placement.routes)
-        pps += sum(rates.values())
+    routings = [generation.routing for generation in state.generations.values()]
+    carrying = (holders - hosts) & {switch for routing in routings for switch in routing.carrying}
+    backups = (holders - hosts - carrying) & {switch for routing in routings for switch in routing.entries}
+    hops = [mean_hops(release) for release in releases]
+    pps = [sum(demand.pps for demand in release.chain.service.demand) for release in releases]
     chains, scratch = [r.chain for r in releases], [fresh[r.chain.name].chain for r in releases]
     return (
-        f"switches: {len(hosts)} hosts, {len(holders - hosts)} only retired,"
+        f"switches: {len(hosts)} hosts, {len(holders - hosts)} only retired"
+        f" ({len(carrying)} on routes, {len(backups)} on backups),"
         f" {len(cluster.network.switches) - len(holders)} empty;"
         f" copies: {len(live)}, {len(held - live)} retired;"
         f" segments {sum(len(c.segments) for c in chains)} ({sum(len(c.segments) for c in scratch)});"
         f" bytes {sum(c.metadata_bytes for c in chains)} ({sum(c.metadata_bytes for c in scratch)}),"
-        f" worst {max(c.metadata_bytes for c in chains)}; hops {hops / pps:.2f};"
-        f" reprogrammings {cluster.reprogrammings}"
+        f" worst {max(c.metadata_bytes for c in chains)};"
+        f" hops {fmean(hops):.2f}, by traffic {fmean(hops, pps):.2f};"
+        f" reprogrammings {cluster.reprogrammings}, detours {cluster.detours}"
     )
 
 

@@ -27,7 +27,7 @@ class Cluster:
 
     def __init__(self, fabric: Fabric) -> None:
         self.network, self.state, self.now_s = Network(fabric), State(), 100.0
-        self.reprogrammings = 0
+        self.reprogrammings = self.detours = 0
         self._observer = Observer(fabric.neighbours)
         self._serials = count(1)
         self._reports: dict[str, NodeReport] = {}
@@ -75,6 +75,7 @@ class Cluster:
 
     def publish(self, state: State) -> None:
         before, self.state = self.state, state
+        self.detours += sum(e.kind == "detoured" for n, e in state.events.items() if n > before.serial)
         nodes = sorted(changed_nodes(before, state) & self._reports.keys())
         for name, config in node_configs(self.network.fabric, state, nodes).items():
             self._obey(name, config)
