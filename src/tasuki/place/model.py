@@ -83,7 +83,8 @@ class Occupancy:
 
     `spare_load` is what their backups would add to a link in the worst single failure. `crossings`
     counts the deployments that would have to leave a switch if it were reprogrammed. A `pinned`
-    switch cannot be reprogrammed now, so it keeps its copies and takes no new one.
+    switch cannot be reprogrammed now, so it keeps its copies and takes no new one. A `littered` one
+    holds only retired segments. They take no room, since they go when the switch is next reprogrammed.
     """
 
     stages: Mapping[str, tuple[StageUse, ...]] = field(default_factory=dict)
@@ -92,6 +93,7 @@ class Occupancy:
     route_entries: Mapping[str, int] = field(default_factory=dict)
     crossings: Mapping[str, int] = field(default_factory=dict)
     pinned: frozenset[str] = frozenset()
+    littered: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True, slots=True)

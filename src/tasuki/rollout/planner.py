@@ -9,7 +9,7 @@ from itertools import islice
 from tasuki.forwarding import Pipeline
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Duty, Stage, State, link_ends, link_name
-from tasuki.rollout.steps import accounts, generations, repairs, switches
+from tasuki.rollout.steps import accounts, generations, repairs, switches, tidying
 
 SHUN_S = 5.0
 RENEWALS_IN_A_STEP = 12
@@ -31,6 +31,7 @@ def step(given: Situation) -> State:
         situation = switches.claim(situation)
         switches.advance(situation)
         _renew_some(situation)
+    tidying.tidy(situation, before=given.state)
     _forget(situation.state)
     return situation.state
 

@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tasuki.place.hosts.room import Site
 from tasuki.place.model import Chain, Placed
@@ -12,6 +13,7 @@ from tasuki.place.routes import Traffic
 
 _HUB = 0.4
 _IDLE = 0.3
+_EMPTY = 0.6
 _LAST_IDLE_IN_DOMAIN = 1.5
 _LAST_IDLE = 10.0
 _CROSSING_AT_FIRST = 0.1
@@ -64,7 +66,14 @@ def _idleness(site: Site) -> Vector:
     taken_in_all = 1 - idle.sum() / max(1, site.programmable.sum())
     return np.asarray(
         idle * (_IDLE + _LAST_IDLE_IN_DOMAIN * taken[domain] ** 2 + _LAST_IDLE * taken_in_all**4)
+        + _EMPTY * _needlessly_empty(site, idle)
     )
+
+
+def _needlessly_empty(site: Site, idle: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """A littered switch is the better choice, since loading it also clears what was retired there."""
+    littered = site.network.mask(site.occupancy.littered)
+    return np.asarray(idle & ~littered & littered.any())
 
 
 def _congestion(site: Site, chain: Chain) -> Vector:

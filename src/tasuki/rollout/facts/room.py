@@ -51,6 +51,17 @@ def _wanted_by(serving: Release | None, target: Release | None) -> tuple[tuple[s
     return tuple((c.switch, LoadedSegment(s.id, program, c.layout)) for s, program, c in staying + coming)
 
 
+def littered(state: State) -> frozenset[str]:
+    """The switches that hold retired segments and no others."""
+    hosts = frozenset[str]().union(*map(_hosts, state.releases.values()))
+    return frozenset(name for name, node in state.nodes.items() if node.pipeline.segments) - hosts
+
+
+@cached_while_alive
+def _hosts(release: Release) -> frozenset[str]:
+    return frozenset(copy.switch for _, _, copy in copies_of(release))
+
+
 def charges_of(state: State) -> Charges:
     """Each deployment is charged its largest load, old or new."""
     running: dict[str, list[Generation]] = defaultdict(list)
@@ -82,7 +93,8 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
     """All that a new placement of one deployment must leave to the others."""
     state = situation.state
     uses: dict[str, list[tuple[StageUse, ...]]] = defaultdict(list)
-    crossings: Counter[str] = Counter()
+    # A copy would have to wait for a switch that is being emptied, so that counts as crossed.
+    crossings = Counter(s for s in situation.on_duty(Duty.LOADING) if not state.node(s).pipeline.segments)
     for deployment in state.deployments.values():
         releases = releases_of(state, deployment)
         if deployment.id == besides or not releases:
@@ -98,6 +110,7 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
         route_entries=links.route_entries,
         crossings=dict(crossings),
         pinned=frozenset(_pinned(situation)),
+        littered=littered(state),
     )
 
 
@@ -115,7 +128,7 @@ def _stages_of(*uses: tuple[StageUse, ...]) -> tuple[StageUse, ...]:
 @cached_while_alive
 def _home_switches(release: Release) -> frozenset[str]:
     carrying = {switch for route in release.placement.routes if route.share for switch in route.path}
-    return frozenset(carrying | {copy.switch for _, _, copy in copies_of(release)})
+    return _hosts(release) | carrying
 
 
 def _pinned(situation: Situation) -> Iterator[str]:
