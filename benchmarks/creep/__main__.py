@@ -17,9 +17,10 @@ from statistics import fmean
 
 from benchmarks.creep.cluster import Cluster
 from benchmarks.creep.splits import Turn, history
+from tasuki.control.admission.shortening import mean_hops
 from tasuki.emulator.traffic import read_versions
 from tasuki.fabric import Fabric, load_fabric
-from tasuki.rollout import Build, Release, copies_of, intent
+from tasuki.rollout import Build, copies_of, intent
 
 GAP_S = 3.0
 OUTAGE_S = 10.0
@@ -68,12 +69,6 @@ def disturb(cluster: Cluster, rng: random.Random, *, drain: bool) -> None:
         cluster.wait(OUTAGE_S)
 
 
-def mean_hops(release: Release) -> float:
-    pps = {(d.from_port, d.to_port): d.pps for d in release.chain.service.demand}
-    routes = release.placement.routes
-    return fmean([len(r.path) for r in routes], [r.share * pps[r.from_port, r.to_port] for r in routes])
-
-
 def describe(cluster: Cluster, fresh: Mapping[str, Build]) -> str:
     state = cluster.state
     releases = [state.target(deployment) for deployment in state.deployments.values()]
@@ -83,7 +78,7 @@ def describe(cluster: Cluster, fresh: Mapping[str, Build]) -> str:
     routings = [generation.routing for generation in state.generations.values()]
     carrying = (holders - hosts) & {switch for routing in routings for switch in routing.carrying}
     backups = (holders - hosts - carrying) & {switch for routing in routings for switch in routing.entries}
-    hops = [mean_hops(release) for release in releases]
+    hops = [mean_hops(release.chain, release.placement) for release in releases]
     pps = [sum(demand.pps for demand in release.chain.service.demand) for release in releases]
     chains, scratch = [r.chain for r in releases], [fresh[r.chain.name].chain for r in releases]
     return (
@@ -95,7 +90,8 @@ def describe(cluster: Cluster, fresh: Mapping[str, Build]) -> str:
         f" bytes {sum(c.metadata_bytes for c in chains)} ({sum(c.metadata_bytes for c in scratch)}),"
         f" worst {max(c.metadata_bytes for c in chains)};"
         f" hops {fmean(hops):.2f}, by traffic {fmean(hops, pps):.2f};"
-        f" reprogrammings {cluster.reprogrammings}, detours {cluster.detours}"
+        f" reprogrammings {cluster.reprogrammings}, detours {cluster.detours},"
+        f" moves for shorter routes {cluster.shortenings}"
     )
 
 

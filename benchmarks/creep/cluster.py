@@ -1,9 +1,11 @@
 """The real placer, gate and planner, over nodes that do at once what they are told and carry no packets."""
 
 from collections.abc import Callable
+from functools import partial
 from itertools import count
 
 from tasuki.control import ledger
+from tasuki.control.admission.shortening import SHORTEN_EVERY_S, release_at_rest, shortening
 from tasuki.fabric import Fabric, Refusal
 from tasuki.forwarding import NodeConfig, NodeReport, Phase, Progress
 from tasuki.place import Network, Placement, place
@@ -27,9 +29,9 @@ class Cluster:
 
     def __init__(self, fabric: Fabric) -> None:
         self.network, self.state, self.now_s = Network(fabric), State(), 100.0
-        self.reprogrammings = self.detours = 0
+        self.reprogrammings = self.detours = self.shortenings = 0
         self._observer = Observer(fabric.neighbours)
-        self._serials = count(1)
+        self._serials, self._looks = count(1), count()
         self._reports: dict[str, NodeReport] = {}
         for name in fabric.neighbours:
             self.start(name)
@@ -49,17 +51,21 @@ class Cluster:
     def submit(self, build: Build) -> bool:
         name, known = build.chain.name, self.state.named(build.chain.name)
         edit = intent.Edit(name, name, "", "tenant", known.version + 1 if known else 1, "")
-        return self._commit(build, lambda found: intent.acknowledge(self.situation, edit, build, found))
+        return self._commit(
+            self._place(build, None), partial(intent.acknowledge, self.situation, edit, build)
+        )
 
     def rearrange(self, build: Build, avoid: frozenset[str] | None = None) -> bool:
         old = self.state.target(self.state.deployments[build.chain.name])
         return self._commit(
-            build, lambda found: intent.rearrange(self.situation, old, build, found, "It moves."), avoid
+            self._place(build, avoid), partial(intent.rearrange, self.situation, old, build, why="It moves.")
         )
 
     def wait(self, seconds: float) -> None:
         self.settle()
         self.now_s += seconds
+        if self.now_s % SHORTEN_EVERY_S < seconds:
+            self._shorten_next()
         for name, avoid in wanted_moves(self.situation).items():
             old = self.state.target(self.state.deployments[name])
             if not self.rearrange(old.build, avoid):
@@ -80,25 +86,34 @@ class Cluster:
         for name, config in node_configs(self.network.fabric, state, nodes).items():
             self._obey(name, config)
 
-    def _commit(
-        self,
-        build: Build,
-        decide: Callable[[Placement], State | Refusal],
-        avoid: frozenset[str] | None = None,
-    ) -> bool:
+    def _place(
+        self, build: Build, avoid: frozenset[str] | None, *, loosely: bool = False
+    ) -> Placement | Refusal:
         situation, known = self.situation, self.state.named(build.chain.name)
-        found = place(
+        return place(
             self.network,
             build.chain,
             occupancy(situation, besides=build.chain.name),
             previous=known and intent.placed(self.state.release(known.target)),
             serving=known and intent.placed(self.state.release(known.serving)),
             avoid=switches_to_avoid(situation) if avoid is None else avoid,
+            loosely=loosely,
         )
+
+    def _commit(self, found: Placement | Refusal, decide: Callable[[Placement], State | Refusal]) -> bool:
         outcome = found if isinstance(found, Refusal) else decide(found)
         if isinstance(outcome, State):
             self.publish(outcome)
         return isinstance(outcome, State)
+
+    def _shorten_next(self) -> None:
+        names = sorted(self.state.deployments)
+        if old := release_at_rest(self.situation, names[next(self._looks) % len(names)]):
+            found = self._place(old.build, None, loosely=True)
+            if isinstance(found, Placement) and (why := shortening(old, found)):
+                self.shortenings += self._commit(
+                    found, partial(intent.rearrange, self.situation, old, old.build, why=why)
+                )
 
     def _obey(self, name: str, config: NodeConfig) -> None:
         last, progress = self._reports[name], {}

@@ -11,6 +11,7 @@ from tasuki.place import blockers
 from tasuki.place.gate import routing_faults, transition_faults
 from tasuki.place.hosts import (
     Chooser,
+    Prices,
     Room,
     Shortage,
     Site,
@@ -42,22 +43,25 @@ def place(
     serving: Placed | None = None,
     avoid: frozenset[str] = frozenset(),
     seed: int = 0,
+    loosely: bool = False,
 ) -> Placement | Refusal:
     """Places a chain in what `occupancy` leaves, beside the `serving` version or in turns with it.
 
     Copies in `previous` or `serving` stay where they are, unless they are in `avoid` or no routes
-    within the limits exist with them. Routes cross `avoid` only if there is no other way.
+    within the limits exist with them. Placed `loosely`, they also move wherever that shortens the
+    routes. Routes cross `avoid` only if there is no other way.
     """
-    for old_chain, old in filter(None, [previous or serving]):
+    for old_chain, old in filter(None, [] if loosely else [previous or serving]):
         hosts = (copy.switch for copies in old.copies for copy in copies)
         if old_chain == chain and avoid.isdisjoint([*hosts, *old.route_entries]):
             return old
     site = Site(network, chain, occupancy, serving, avoid)
     if reasons := (*blockers.of_any_split(site, chain), *blockers.of_segments(site, chain)):
         return Refusal(reasons)
-    search = _Search(site, chain, previous, serving, seed)
+    prices = switch_prices(site, chain, serving, loosely=loosely)
+    search = _Search(site, chain, previous, serving, prices, seed)
     refusals = []
-    for keep in (True, False) if previous or serving else (True,):
+    for keep in (True, False) if (previous or serving) and not loosely else (False,):
         for view in _views(network, chain, avoid):
             if isinstance(found := search.run(view, keep=keep), Placement):
                 return found
@@ -78,14 +82,20 @@ def _views(network: Network, chain: Chain, avoid: frozenset[str]) -> Iterator[Vi
 
 class _Search:
     def __init__(
-        self, site: Site, chain: Chain, previous: Placed | None, serving: Placed | None, seed: int
+        self,
+        site: Site,
+        chain: Chain,
+        previous: Placed | None,
+        serving: Placed | None,
+        prices: Prices,
+        seed: int,
     ) -> None:
         self._site = site
         self._network = site.network
         self._chain = chain
         self._previous = previous
         self._serving = serving
-        self._prices = switch_prices(site, chain, serving)
+        self._prices = prices
         self._random = np.random.default_rng([seed, *chain.name.encode()])
         self._links_filled = math.ceil(sum(Traffic(chain).sent_mbps.values()) / site.network.typical_mbps)
 

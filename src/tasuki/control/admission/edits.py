@@ -94,7 +94,7 @@ class Admission:
     async def dry_run(self, request: Request, caller: Caller) -> Proposal | Refusal:
         async def propose(compiled: Compiled) -> Proposal | Refusal:
             async with self._solvers.placing:
-                placement = await self._place(edit.deployment, compiled.build.chain)
+                placement = await self.place(edit.deployment, compiled.build.chain)
             return placement if isinstance(placement, Refusal) else Proposal(compiled, placement)
 
         edit = self._edit(request, caller, None)
@@ -212,7 +212,7 @@ class Admission:
         """Tries again whenever the gate finds that another deployment took the room first."""
         async with self._solvers.placing:
             for attempt in range(MOST_CONFLICTS):
-                placement = await self._place(deployment, build.chain, avoid=avoid, seed=attempt)
+                placement = await self.place(deployment, build.chain, avoid=avoid, seed=attempt)
                 if isinstance(placement, Refusal):
                     return placement
                 outcome = await self._leader.change(partial(commit, placement))
@@ -223,8 +223,14 @@ class Admission:
                 )
         raise UnavailableError(f"Other changes kept taking the room for {build.chain.name}.")
 
-    async def _place(
-        self, deployment: str, chain: Chain, *, avoid: frozenset[str] | None = None, seed: int = 0
+    async def place(
+        self,
+        deployment: str,
+        chain: Chain,
+        *,
+        avoid: frozenset[str] | None = None,
+        seed: int = 0,
+        loosely: bool = False,
     ) -> Placement | Refusal:
         """Unless told what to avoid, it moves copies off absent switches only if there is room."""
         situation = self._leader.situation()
@@ -238,6 +244,7 @@ class Admission:
             serving=intent.placed(state.release(known.serving)) if known else None,
             avoid=absent if avoid is None else avoid,
             seed=seed,
+            loosely=loosely,
         )
         placement = await self._solvers.place(job)
         if isinstance(placement, Refusal):

@@ -43,6 +43,7 @@ class PlaceJob:
     serving: tuple[Chain, Placement] | None
     avoid: frozenset[str]
     seed: int = 0
+    loosely: bool = False
 
 
 class Solvers:
@@ -144,5 +145,6 @@ def _place(encoded: bytes) -> bytes | Refusal:
         serving=job.serving,
         avoid=job.avoid,
         seed=job.seed,
+        loosely=job.loosely,
     )
     return answer if isinstance(answer, Refusal) else msgspec.msgpack.encode(answer)

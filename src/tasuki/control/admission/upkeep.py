@@ -1,7 +1,8 @@
-"""Work that nobody asked for: copies moved off absent switches, and better splits of what already runs."""
+"""Work that nobody asked for: copies moved off absent switches, better splits, and shorter routes."""
 
 import asyncio
 import contextlib
+import random
 import time
 from collections.abc import Coroutine
 from dataclasses import replace
@@ -13,12 +14,22 @@ from tasuki.control.admission.builds import Compiled, compile_version
 from tasuki.control.admission.edits import Admission
 from tasuki.control.admission.request import Request, read_request
 from tasuki.control.admission.searches import Searches, gain
+from tasuki.control.admission.shortening import SHORTEN_EVERY_S, release_at_rest, shortening
 from tasuki.control.admission.solvers import PLACERS, Solvers
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Occupancy, Placement, split_limits
-from tasuki.rollout import Deployment, Release, Situation, State, intent, version_key, wanted_moves
+from tasuki.rollout import (
+    Deployment,
+    Release,
+    Situation,
+    State,
+    intent,
+    switches_to_avoid,
+    version_key,
+    wanted_moves,
+)
 
 LOOK_EVERY_S = 0.25
 REST_AFTER_FAILURE_S = 10.0
@@ -40,6 +51,7 @@ class Upkeep:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._shorten_in_turn())
             while True:
                 await asyncio.sleep(LOOK_EVERY_S)
                 if self._leader.frozen or not self._leader.has_heard_of_all:
@@ -109,8 +121,39 @@ class Upkeep:
             except ConflictError:
                 self._searches.take_back(deployment.id)
 
+    async def _shorten_in_turn(self) -> None:
+        while True:
+            # A new leader would otherwise begin with the same deployments as the last one did.
+            names = list(self._leader.state.deployments)
+            for name in random.sample(names, len(names)):
+                await asyncio.sleep(SHORTEN_EVERY_S)
+                await _attempt(name, self._shorten(name))
+            await asyncio.sleep(SHORTEN_EVERY_S)
+
+    async def _shorten(self, name: str) -> None:
+        """It tries once. If the gate turns the placement back, others are busy and come first."""
+        situation = self._leader.situation()
+        old = release_at_rest(situation, name)
+        if old is None or self._moving or not self._leader.has_heard_of_all:
+            return
+        async with self._placing, self._solvers.placing:
+            new = await self._admission.place(
+                name, old.chain, avoid=switches_to_avoid(situation), loosely=True
+            )
+        if isinstance(new, Placement) and (why := shortening(old, new)):
+            await self._leader.change(
+                partial(intent.rearrange, old=old, build=old.build, placement=new, why=why)
+            )
+
 
 async def _busy(marks: set[str], deployment: str, work: Coroutine[None, None, None]) -> None:
+    try:
+        await _attempt(deployment, work)
+    finally:
+        marks.discard(deployment)
+
+
+async def _attempt(deployment: str, work: Coroutine[None, None, None]) -> None:
     """Work that loses a race is dropped, and begun again if it is still wanted. No failure ends the term."""
     try:
         with contextlib.suppress(ConflictError, UnavailableError):
@@ -118,5 +161,3 @@ async def _busy(marks: set[str], deployment: str, work: Coroutine[None, None, No
     except Exception:
         log.exception("upkeep failed", deployment=deployment)
         await asyncio.sleep(REST_AFTER_FAILURE_S)
-    finally:
-        marks.discard(deployment)

@@ -18,6 +18,8 @@ _LAST_IDLE_IN_DOMAIN = 1.5
 _LAST_IDLE = 10.0
 _CROSSING_AT_FIRST = 0.1
 _CROSSING_IN_AN_EDIT = 1.5
+_CROSSING_IN_A_MOVE = 0.3
+_IDLENESS_IN_A_MOVE = 0.1
 _ONLY_UPLINK = 8.0
 _CONGESTED = 3.0
 _HEADROOM = 2.0
@@ -35,7 +37,8 @@ class Prices:
     busy_uplinks: tuple[tuple[str, ...], ...]
 
 
-def switch_prices(site: Site, chain: Chain, serving: Placed | None) -> Prices:
+def switch_prices(site: Site, chain: Chain, serving: Placed | None, *, loosely: bool) -> Prices:
+    """A copy that moves `loosely` frees a switch for the one that it takes, and nobody waits for it."""
     network, fabric = site.network, site.network.fabric
     crossings = network.vector(site.occupancy.crossings)
     if serving:
@@ -43,8 +46,9 @@ def switch_prices(site: Site, chain: Chain, serving: Placed | None) -> Prices:
         crossings += network.mask(carrying.union(*site.serving_hosts.values()))
     spread = max(1, np.ptp(network.degree))
     hub = _HUB * (network.degree - network.degree.min()) / spread
-    base = hub + np.sqrt(crossings) * (_CROSSING_IN_AN_EDIT if serving else _CROSSING_AT_FIRST)
-    base += _idleness(site) + _congestion(site, chain)
+    crossing = _CROSSING_IN_A_MOVE if loosely else _CROSSING_IN_AN_EDIT if serving else _CROSSING_AT_FIRST
+    base = hub + crossing * np.sqrt(crossings)
+    base += (_IDLENESS_IN_A_MOVE if loosely else 1) * _idleness(site) + _congestion(site, chain)
 
     own = {port.endpoint for port in chain.service.ports}
     uplinks = {
