@@ -1,7 +1,9 @@
 """Maintenance is a request: what can be granted is, and the rest is explained."""
 
+import pytest
+
 from tasuki.rollout import hosts_of, intent, maintenance_progress, packet_counts
-from tests.rollout.scenario import Scenario
+from tests.rollout.scenario import Scenario, small_clos
 
 
 def drain(cluster, switches, *, allow_drops=False):
@@ -59,6 +61,22 @@ def test_allowed_drops_hit_only_the_cut_off_flows_and_are_counted():
     assert {packet.deployment for packet in lost} == {"a"}
     assert packet_counts(cluster.leader.state)["a"]["no_path"] == len(lost)
     assert not cluster.leader.state.current("a").routing.stranded
+
+
+@pytest.mark.parametrize(
+    ("segment", "allow_drops", "blocked_by"),
+    [("X", False, {"no_path"}), ("x", True, set()), ("X", True, {"registers"})],
+)
+def test_a_drain_that_cuts_a_deployment_off_from_its_new_copies_still_ends(segment, allow_drops, blocked_by):
+    cluster = Scenario(small_clos(racks=4))
+    cluster.deploy("a", segment, blocks=8, racks=(0, 0))
+    pod = [name for name in cluster.fabric.switches if name.startswith("pod0")]
+    progress = drain(cluster, pod, allow_drops=allow_drops)
+    assert {reason.code for reasons in progress.blocked.values() for reason in reasons} == blocked_by
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.settle()
+    if blocked_by:
+        cluster.expect_nothing_lost()
 
 
 def test_edits_go_on_during_maintenance():

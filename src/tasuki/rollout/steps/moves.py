@@ -1,8 +1,10 @@
 """Which deployments need copies on other switches: for maintenance, after a failure, or to get unstuck."""
 
+from tasuki.fabric import Refusal
 from tasuki.rollout.facts.room import copies_of, releases_of
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment
+from tasuki.rollout.steps.routes import propose, release_to_run
 
 REBUILD_AFTER_S = 8.0
 """A switch that is back sooner is reprogrammed with what it had, which disturbs nobody."""
@@ -51,11 +53,24 @@ def awaited_by_maintenance(situation: Situation) -> set[str]:
     return {
         copy.switch
         for deployment in state.deployments.values()
-        if _can_move(deployment)
+        if _can_move(situation, deployment)
         for release in releases_of(state, deployment)
         for _, _, copy in copies_of(release)
     }
 
 
-def _can_move(deployment: Deployment) -> bool:
-    return not (deployment.stuck or deployment.paused)
+def _can_move(situation: Situation, deployment: Deployment) -> bool:
+    return not (deployment.stuck or deployment.paused or _is_cut_off_from_target(situation, deployment))
+
+
+def _is_cut_off_from_target(situation: Situation, deployment: Deployment) -> bool:
+    """Its new copies are ready, but the same maintenance may have taken the only ways to them."""
+    target = situation.state.release(deployment.target)
+    if target is None or situation.now_s < target.created_s + GIVE_UP_AFTER_S:
+        return False
+    if situation.state.pending(deployment.id) or release_to_run(situation, deployment) == deployment.serving:
+        return False
+    if situation.is_reprogramming():
+        return False
+    proposal = propose(situation.draft(), deployment)
+    return isinstance(proposal, Refusal) or proposal.release != target.serial

@@ -101,7 +101,10 @@ def harm(deployment: Deployment, old: Routing, new: Routing, *, allow_drops: boo
         return new.stranded
     before, after = (tuple(w for w in r.warnings if w.code in _HARMFUL_WARNINGS) for r in (old, new))
     if len(after) > len(before):
-        return after
+        # Leave to drop packets is no leave to lose registers, so their reason must not look like a drop.
+        return tuple(
+            replace(w, code="registers") if allow_drops and w.code == "no_path" else w for w in after
+        )
     if allow_drops and old.holders.keys() - new.holders.keys():
         message = f"It holds the last copy of registers of {deployment.name}."
         return (
