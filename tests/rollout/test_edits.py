@@ -149,5 +149,5 @@ def test_a_store_that_has_gone_back_is_noticed():
     backup = cluster.leader.state
     cluster.deploy("a", "x")
     assert not store_is_behind(cluster.situation)
-    cluster.leader.state = backup
+    cluster.leader.publisher.state = backup
     assert store_is_behind(cluster.situation)

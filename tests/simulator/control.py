@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable
 
 from tasuki.control import ledger
+from tasuki.control.publisher import Publisher
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeConfig
 from tasuki.place import Network
@@ -12,7 +13,6 @@ from tasuki.rollout import (
     Observer,
     Situation,
     State,
-    changed_nodes,
     node_configs,
     route_here,
     step,
@@ -47,17 +47,20 @@ class Leader:
     ) -> None:
         self.rng, self.network, self.store, self.wiring, self.promises = rng, network, store, wiring, promises
         self.epoch = store.epoch = store.epoch + 1
-        self.state = ledger.load_state(store.values)
+        self.publisher = Publisher(network.fabric, ledger.load_state(store.values), save_counts_every_s=0)
         promises.check_stored(self.state, network.fabric.metadata_budget_bytes)
         self.crash_rate = 0.0
         self.news = False
         self._observer = Observer(network.fabric.neighbours)
-        self._configured = False
         self._configs: dict[str, NodeConfig] = {}
         self._unsent: dict[str, None] = {}
         self._boots: dict[str, str] = {}
         self._reports = {name: deque() for name in network.fabric.neighbours}
         self._silent_since_s: dict[str, float] = {}
+
+    @property
+    def state(self) -> State:
+        return self.publisher.state
 
     def situation(self, now_s: float) -> Situation:
         return Situation(self.network, self.state, self._observer.observed(), now_s, route_here)
@@ -73,25 +76,19 @@ class Leader:
     def publish(self, state: State | Refusal, when_stored: Callable[[], None] = lambda: None) -> None:
         if isinstance(state, Refusal):
             return
-        if ledger.changed_tables(self.state, state):
-            state.next_serial()
+        if changes := self.publisher.to_save(state, now_s=0):
             self._maybe_crash()
-            self.save(state)
+            self.save(changes)
             when_stored()
             self.promises.check_stored(state, self.network.fabric.metadata_budget_bytes)
             self._maybe_crash()
-        else:
-            state.serial = self.state.serial
-        before, self.state = self.state, state
-        if self._observer.has_heard_of_all:
-            nodes = changed_nodes(before, state) if self._configured else self.network.fabric.neighbours
-            self._configured = True
-            configs = self.configs(sorted(nodes))
-            self._configs |= configs
-            self._unsent |= dict.fromkeys(configs)
+        nodes = self.publisher.adopt(state, now_s=0, has_heard_of_all=self._observer.has_heard_of_all)
+        configs = self.configs(sorted(nodes))
+        self._configs |= configs
+        self._unsent |= dict.fromkeys(configs)
 
-    def save(self, state: State) -> None:
-        self.store.commit(self.epoch, ledger.changes(self.state, state))
+    def save(self, changes: dict[str, bytes | None]) -> None:
+        self.store.commit(self.epoch, changes)
 
     def configs(self, nodes: list[str]) -> dict[str, NodeConfig]:
         return node_configs(self.network.fabric, self.state, nodes)

@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.control import ledger
 from tasuki.fabric import Refusal
 from tasuki.forwarding import Phase
 from tasuki.place import Occupancy, place
@@ -46,10 +45,10 @@ class AcknowledgesBeforeSaving(World):
     class Lazy(Leader):
         unsaved = None
 
-        def save(self, state):
-            earlier, self.unsaved = self.unsaved, (self.state, state)
+        def save(self, changes):
+            earlier, self.unsaved = self.unsaved, changes
             if earlier:
-                self.store.commit(self.epoch, ledger.changes(*earlier))
+                self.store.commit(self.epoch, earlier)
 
     leader_type = Lazy
 

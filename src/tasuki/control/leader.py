@@ -11,10 +11,10 @@ from typing import TypeVar
 
 import structlog
 
-from tasuki.control import ledger
 from tasuki.control.blobs import Blobs
 from tasuki.control.domain import Fleet
 from tasuki.control.freshness import Freshness
+from tasuki.control.publisher import Publisher
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport
@@ -24,7 +24,6 @@ from tasuki.rollout import (
     Router,
     Situation,
     State,
-    changed_nodes,
     has_uncounted_losses,
     node_configs,
     step,
@@ -57,17 +56,19 @@ class Leader:
         self.fleet = Fleet(
             network.fabric, directory, epoch=term.epoch, blob=self.blobs.get, on_report=self._hear
         )
-        self.state = self._saved = state
         self.frozen: str | None = None
         self._router = router
-        self._saved_s = 0.0
-        self._configured = False
+        self._publisher = Publisher(network.fabric, state, save_counts_every_s=SAVE_COUNTS_EVERY_S)
         self._waiting = 0
         self._observer = Observer(network.fabric.neighbours)
         self._lock = asyncio.Lock()
         self._news = asyncio.Event()
         self._freshness = Freshness(time.monotonic())
         self.informed = asyncio.Event()
+
+    @property
+    def state(self) -> State:
+        return self._publisher.state
 
     @property
     def has_heard_of_all(self) -> bool:
@@ -148,20 +149,14 @@ class Leader:
             return decision
 
     async def _publish(self, state: State) -> None:
-        changed = ledger.changed_tables(self._saved, state)
-        if changed - {"tallies"} or (changed and time.monotonic() > self._saved_s + SAVE_COUNTS_EVERY_S):
-            state.next_serial()
-            await self.term.commit(ledger.changes(self._saved, state))
-            self._saved, self._saved_s = state, time.monotonic()
-        else:
-            state.serial = self._saved.serial
-        before, self.state = self.state, state
+        if changes := self._publisher.to_save(state, time.monotonic()):
+            await self.term.commit(changes)
+        logged = self.state.serial
+        nodes = self._publisher.adopt(state, time.monotonic(), has_heard_of_all=self.has_heard_of_all)
         if self.has_heard_of_all:
-            nodes = changed_nodes(before, state) if self._configured else self.network.fabric.neighbours
             self.fleet.configure(node_configs(self.network.fabric, state, nodes))
-            self._configured = True
-        if "events" in changed:
-            for event in (event for serial, event in state.events.items() if serial > before.serial):
+        if changes:
+            for event in (event for serial, event in state.events.items() if serial > logged):
                 log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)
 
     async def _sweep(self) -> None:
