@@ -69,6 +69,7 @@ segment finished. The hang came back when the benchmark ran under `nice` and bus
 which it pins the switch. The endpoint fenced the starved switch, the benchmark's line has no backup, and it waited
 for ever for the 2,000 packets that were inside. That is the only cause that I could produce, not a proof that it was
 the first. The benchmark now keeps a [lookout](slow-or-dead.md#asking-the-kernel), and prints the counts if it stalls.
+With the switch made to spin for 6 s, it hangs in the same way without the lookout, and finishes with it.
 
 ## Full tables
 
