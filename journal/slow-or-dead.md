@@ -82,3 +82,7 @@ repeated if anything was queued for the link after it began.
 The routes of register writes are probed about twice a second even when idle, since a standby must notice a
 frozen owner. Using one timer for all of a node's links, and cancelling the check once a probe is answered,
 took idle `small` from 0.075 cores to 0.054.
+
+Packets that come one at a time are dear: 0.29 ms of CPU a hop, for 200 a second over 30 routes of 140 nodes. `perf`
+shows no hot spot. 63% is in the interpreter, spread thinly, 25% in the kernel, and under 1% in the engine. Nearly
+every link is then quiet, so a hop is three wake-ups, and only a longer trust would save two. Nothing was changed.
