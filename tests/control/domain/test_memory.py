@@ -2,6 +2,8 @@
 
 import contextlib
 import gc
+import itertools
+import statistics
 import sys
 
 import pytest
@@ -22,6 +24,8 @@ from tests.control.domain.rig import (
     line_routes,
     segment,
 )
+
+WINDOW = 10
 
 
 class ControllersOnly(Rig):
@@ -71,14 +75,15 @@ async def flip(leader: Leader, hosts: Hosts, generation: int):
 
 async def test_nodes_do_not_grow_with_their_generations_banks_and_calls(leader, hosts, no_collections):
     await leader.configure("s0", reprogram=Pipeline(1, (segment(),)))
-    runners, blocks = existing(Runner), []
-    for generations in (range(1, 131), range(131, 171)):  # The first fill the caches that have a limit.
-        for generation in generations:
+    runners, generations, blocks = existing(Runner), itertools.count(1), []
+    for count in (130, *[WINDOW] * 5):  # The first fill the caches that have a limit.
+        for generation in itertools.islice(generations, count):
             await flip(leader, hosts, generation)
         assert existing(Runner) == runners + 1
         gc.collect()  # which also empties the interpreter's free lists
         blocks.append(sys.getallocatedblocks())
-    assert blocks[1] - blocks[0] < len(generations) * len(NODES)
+    # A leak shows in every window, and a library's tidying up in one or two.
+    assert statistics.median(b - a for a, b in itertools.pairwise(blocks)) < WINDOW * len(NODES)
 
 
 async def test_a_node_forgets_the_counts_of_a_deleted_deployment(leader, hosts):
