@@ -96,6 +96,25 @@ def _never_rebuild(record: Record) -> None:
     record.notes["copies"] = [note | {"loaded": notes[0]["loaded"]} for note in notes]
 
 
+def _delay(record: Record) -> None:
+    record.received["at"][0] += 30
+
+
+def _withhold_counts(record: Record) -> None:
+    record.notes["fault"] = []
+    del record.notes["statuses"][-50:-1]
+
+
+def _leak(kind: str, measure: str) -> Lie:
+    """Draws the run out to hours, over which the measure grows by a tenth."""
+
+    def lie(record: Record) -> None:
+        for index, sample in enumerate(record.notes[kind]):
+            sample.update(at=index * 600, totals={measure: 1000 + 100 * index / len(record.notes[kind])})
+
+    return lie
+
+
 LIES: dict[str, Lie] = {
     "acknowledgements_last": lambda r: _pulse(r).update(version=_pulse(r)["version"] - 1),
     "keys_apply_once": lambda r: _first(r, "write", action="repeat")["answer"].update(version=-1),
@@ -112,8 +131,10 @@ LIES: dict[str, Lie] = {
     "drained_may_go_off": _lose("drained", 1),
     "one_failure_costs_a_second": _lose("switch", 1),
     "several_failures_cost_a_second": _lose("switch", 2),
+    "parking_ends": _delay,
     "drops_are_counted": lambda r: _pulse(r).update(drops={"no_path": 10**9}),
     "counts_keep_up": _freeze_counts,
+    "counts_are_shown": _withhold_counts,
     "endpoint_gaps_are_reported": _silence_events,
     "registers_keep_count": _repeat_count(0),
     "lost_writes_are_reported": _repeat_count(1),
@@ -121,6 +142,10 @@ LIES: dict[str, Lie] = {
     "traffic_returns": _lose("switch", 1, 0.3),
     "copies_return": _never_rebuild,
     "good_edits_pass": lambda r: r.notes["write"].append(_first(r, "write", action="edit") | {"status": 409}),
+    "memory_levels_off": _leak("footprint", "switch_mb"),
+    "tags_level_off": _leak("switches", "route_entries"),
+    "room_levels_off": _leak("switches", "stages"),
+    "store_levels_off": _leak("footprint", "store_db_mb"),
 }
 
 

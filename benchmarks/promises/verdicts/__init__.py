@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from ..record import Record
-from . import packets, requests, timing
+from . import levels, packets, requests, timing
 from .evidence import Evidence, Finding
 
 Check = Callable[[Evidence], Finding]
@@ -25,8 +25,10 @@ PROMISES: tuple[Check, ...] = (
     packets.drained_may_go_off,
     packets.one_failure_costs_a_second,
     packets.several_failures_cost_a_second,
+    packets.parking_ends,
     packets.drops_are_counted,
     packets.counts_keep_up,
+    packets.counts_are_shown,
     packets.endpoint_gaps_are_reported,
     packets.registers_keep_count,
     packets.lost_writes_are_reported,
@@ -36,6 +38,10 @@ TARGETS: tuple[Check, ...] = (
     timing.traffic_returns,
     timing.copies_return,
     timing.good_edits_pass,
+    levels.memory_levels_off,
+    levels.tags_level_off,
+    levels.room_levels_off,
+    levels.store_levels_off,
 )
 
 
@@ -61,4 +67,4 @@ def report(record: Record) -> tuple[str, bool]:
         passed &= not finding.breaches
     phases = [f"{p['name']} at {record.when(p['at'])} (load {p['load']:.0f})" for p in record.notes["phase"]]
     lines += ["", ", ".join(phases), timing.describe_faults(seen), *timing.describe_losses(seen)]
-    return "\n".join([*lines, "", *timing.describe_levels(seen), *flaws]), passed
+    return "\n".join([*lines, "", *levels.describe_levels(seen), *flaws]), passed

@@ -26,7 +26,8 @@ AFTER_SEVERAL = "over 1 s after several failures, with a path left"
 
 def _forced_silences(record: Record) -> list[tuple[float, float]]:
     """When an injected fault left no leader. A cluster that loses its leader unprovoked has no excuse."""
-    answers = sorted(reading["ended"] for reading in record.notes["statuses"])
+    # A leader that still holds its counts back already answers about copies.
+    answers = sorted(reading["ended"] for reading in record.notes["statuses"] + record.notes["copies"])
     faults = [fault for fault in record.notes["fault"] if fault["role"] in LEADERLESS_ROLES]
     silences = []
     for start, end in pairwise(answers):

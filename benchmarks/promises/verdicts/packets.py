@@ -1,6 +1,7 @@
 """Promises about packets."""
 
 from collections import Counter
+from itertools import pairwise
 
 import numpy as np
 
@@ -9,6 +10,8 @@ from . import excuses
 from .evidence import Evidence, Finding
 
 COUNTS_LAG_S = 5
+CATCH_UP_S = 15  # A new leader may hold counts back for so long.
+PARKING_S = 25  # The documents say "about 20 s".
 
 
 def one_version_each(seen: Evidence) -> Finding:
@@ -77,6 +80,13 @@ def several_failures_cost_a_second(seen: Evidence) -> Finding:
     return _none_lost(seen, excuses.AFTER_SEVERAL, len(several))
 
 
+def parking_ends(seen: Evidence) -> Finding:
+    """The cases are the packets that waited over a second, and still arrived."""
+    delays = np.where(seen.fates.copies > 0, seen.fates.arrived - seen.record.sent["at"], 0)
+    breaches = seen.bunches(np.flatnonzero(delays > PARKING_S), f"arrived over {PARKING_S} s late")
+    return Finding(int((delays > excuses.CRASH_S).sum()), breaches, f"at most {delays.max():.1f} s")
+
+
 def _must_be_counted(seen: Evidence, index: int) -> np.ndarray:
     """When the missing packets were sent, less those that a failed endpoint may never have seen."""
     missing = seen.record.sent[(seen.record.sent["stream"] == index) & (seen.fates.copies == 0)]
@@ -123,6 +133,21 @@ def counts_keep_up(seen: Evidence) -> Finding:
             first = f"{len(behind)} readings were behind, from {seen.record.when(behind[0][1])}"
             breaches.append(f"{name}: {first}, at worst by {lag_s:.1f} s at {seen.record.when(at)}")
     return Finding(len(seen.readings), breaches)
+
+
+def counts_are_shown(seen: Evidence) -> Finding:
+    """A leader must not keep its counts fresh by showing none. Only a control fault excuses it."""
+    faults = [fault for fault in seen.record.notes["fault"] if fault["role"] in excuses.LEADERLESS_ROLES]
+    breaches, longest_s = [], 0.0
+    for start, end in pairwise(reading["ended"] for reading in seen.readings):
+        due = start + COUNTS_LAG_S
+        for fault in faults:
+            if fault["at"] < end:
+                due = max(due, fault["until"] + excuses.FAIL_OVER_S + CATCH_UP_S)
+        if end > due:
+            breaches.append(f"no counts were shown for {end - start:.1f} s from {seen.record.when(start)}")
+        longest_s = max(longest_s, end - start)
+    return Finding(len(seen.readings), breaches, f"the longest wait was {longest_s:.1f} s")
 
 
 def endpoint_gaps_are_reported(seen: Evidence) -> Finding:

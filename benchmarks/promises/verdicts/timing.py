@@ -2,8 +2,6 @@
 
 from collections import Counter
 
-import numpy as np
-
 from ..record import Note
 from . import excuses
 from .evidence import Evidence, Finding, spread
@@ -100,17 +98,6 @@ def describe_losses(seen: Evidence) -> list[str]:
             )
     delays = (seen.fates.arrived - times)[seen.fates.copies > 0]
     return [*lines, f"delay of the {len(delays)} that arrived, of {len(times)}: {spread(delays.tolist())}"]
-
-
-def describe_levels(seen: Evidence) -> list[str]:
-    """The mean of each measure in each fifth of the run. One that leaks keeps rising to the last."""
-    lines = []
-    for samples in (seen.record.notes["footprint"], seen.record.notes["switches"]):
-        fifths = [part for part in np.array_split(np.array(samples), 5) if len(part)]
-        for measure in samples[0]["totals"] if samples else ():
-            means = (np.mean([sample["totals"].get(measure, 0) for sample in part]) for part in fifths)
-            lines.append(f"{measure:16}" + "".join(f"{mean:10.0f}" for mean in means))
-    return lines
 
 
 def describe_faults(seen: Evidence) -> str:
