@@ -37,6 +37,7 @@ while the machine was shared, and rank options rather than measure the system. F
 
 - [What the simulator found](what-the-simulator-found.md)
 - [Parking packets at a dead end](parking-at-a-dead-end.md)
+- [Counting a crash's losses within 5 s](repairing-in-time.md)
 - [Telling a slow neighbour from a dead one](slow-or-dead.md)
 - [Noticing a silent node without spending the machine on it](probing-idle-nodes.md)
 - [Election, fencing and timeouts from one key](one-chain-of-writes.md)

@@ -54,7 +54,7 @@ At first one step did everything that was due. When 80 switches were killed at o
 nearly every tenant, 1.7 s on a shared machine, and only then did anything reach a switch. A commit waited in
 the same way behind routing that had nothing to do with it. Now a step first repairs the deployments whose
 backups have failed too, found by walking their entries. It stops early if it has repaired or committed
-anything, and otherwise renews at most twelve.
+anything, and otherwise renews at most twelve. Repairs were widened later ([repairing-in-time.md](repairing-in-time.md)).
 
 I had also let a drain give up when a segment fitted on no other switch. On a fabric of mixed models
 `drain:busiest` then stayed blocked, because the large switches were the ones leaving. It now splits again for

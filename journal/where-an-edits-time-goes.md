@@ -38,4 +38,5 @@ I expected the search to dominate, and it never did: most edits keep all but one
 lost was the leader's own time, in sums, pickling and long steps ([planning-rollouts.md](planning-rollouts.md)).
 Little of what is left is ours to take from a single edit. Under a burst, a drain or many failures the limit is
 still that one process routes every tenant in turn, at up to 70 ms each when many switches are out. Routing in the
-solver processes, with a gate for capacity, is the next design to try.
+solver processes, with a gate for capacity, was the next design to try: see
+[repairing-in-time.md](repairing-in-time.md).
