@@ -22,6 +22,9 @@ _WORTH_MERGING, _FEWEST_BUSY_RESTS = 2, 0.4
 _AMPLE_BYTES = 256 << 10
 _CORES = os.cpu_count() or 1
 
+# Made once. A new Path interns its parts, and a forked node would come to copy the whole table of those.
+_UPTIME, _SCHEDSTAT = Path("/proc/uptime"), Path("/proc/thread-self/schedstat")
+
 
 class _Sample(NamedTuple):
     """The machine's idle time, and how long this thread has waited for a core over how many turns."""
@@ -34,11 +37,11 @@ class _Sample(NamedTuple):
 
 def _sample(now: float) -> _Sample:
     try:
-        idle_s = float(Path("/proc/uptime").read_bytes().split()[1])
+        idle_s = float(_UPTIME.read_bytes().split()[1])
     except OSError:
         idle_s = now * _CORES
     try:
-        _, waited_ns, turns = map(int, Path("/proc/thread-self/schedstat").read_bytes().split())
+        _, waited_ns, turns = map(int, _SCHEDSTAT.read_bytes().split())
     except OSError:
         waited_ns = turns = 0
     return _Sample(now, idle_s, waited_ns / 1e9, turns)
