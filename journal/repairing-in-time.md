@@ -66,7 +66,8 @@ the shorter records. I cannot say which of them it met.
 | A repair waits rather than strand a node that only the control plane cannot reach. | Nothing. [promises.md](../docs/promises.md) says so. |
 
 The check that found the fault then held at loads of 114 to 206. Its worst lag was 5.1 s from the packet's sending,
-where it allows 6 s for that.
+where it allows 6 s for that. With the soak's mix of control and node faults, for 3.4 minutes at loads of 22 to 43, it
+was 3.4 s.
 
 ## One switch, and 295 ms
 
