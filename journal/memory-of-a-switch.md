@@ -27,3 +27,85 @@ which the allocator keeps. Tried, on a single fork or on the `medium` preset:
 
 None is kept. Each ties the product to one allocator, or to a rehearsal that must mirror the real start-up, for a few
 percent of a sum that is within its target. One run each, on a shared machine.
+
+## Why it kept growing
+
+In an hour's soak on kestrel the switches went from 16.2 to 19.9 GB, and the endpoints from 4.3 to 5.3. That is about
+the same for each process, and endpoints hold no programs, so programs were not the main cause.
+
+We looked in two ways. Four nodes in one process went through hundreds of generations, banks, dead sessions, takeovers
+and reprogrammings under `tracemalloc`, with the collector off. And in a running soak each node was signalled to count
+its objects before and after a full collection. After 21 minutes **hardly any node had ever run a full collection**.
+Python's first comes after some 85,000 more objects are made than freed, and a switch has 6,000 of its own.
+
+| found | size | now |
+|---|---|---|
+| A lost gRPC connection is a cycle. Each change of leader or controller left one in every node. | about 50 kB each; most of the 1,900 to 3,200 dead objects in a node | Nodes collect early, with thresholds of (300, 0, 0). |
+| grpclib keeps up to ten lost connections alive besides. | | It keeps one. |
+| A removed generation and its entries point at each other, and kept their banks and workspaces mapped. | 11 dead for 1.6 live in a switch | `remove` breaks the cycle. |
+| h2 remembers how a connection's last 65,536 calls ended. | 100 bytes a call, at both ends | 256 calls. |
+| A direct counter kept the counts of every bank, and every match, that its segment ever had. | found by reading | Only cells that have counted outlast their bank. |
+| A node kept, and reported, the counts of deleted deployments for ever. | found by reading | Its next config names them, in `forget`. |
+
+The same soak (`--pps 500 --gap-s 5 --seed 911635`), one run each on a virtual machine of 8 cores, sampled each minute.
+"Loaded" switches are those over 12.4 MB: in practice, those that have ever held a program.
+
+| minute | 3 | 12 | 20 | 29 |
+|---|---|---|---|---|
+| all endpoints, GB: before (de0645f) | 4.03 | 4.42 | 4.62 | |
+| after (ade256c) | 4.04 | 4.10 | 4.12 | 4.18 |
+| all switches, GB: before | 15.2 | 16.4 | 17.0 | |
+| after | 15.1 | 15.7 | 16.0 | 16.5 |
+| mean loaded switch, MB: before | 14.6 | 15.3 | 15.7 | |
+| after | 14.5 | 14.7 | 14.9 | 15.3 |
+| loaded switches, after | 746 | 812 | 836 | 898 |
+
+**A first verdict of "level" would have been wrong.** From minute 22, one node after another jumped by 1.4 MB, with no
+more objects than before. Its page map showed a new block of 1,880 kB in place of a shared one of half that size: the
+interpreter's table of interned strings. `pace.py` made two `Path`s for each look at the machine's load, `pathlib`
+interns their parts, and a slot of that table is not used again until the table is rebuilt. So each node slowly copied
+the table, and then doubled it. Since e789969 the paths are made once, and generations, dead sessions, takeovers and
+reprogrammings of a test program add no slots at all. The soak above is from before that.
+
+**What still rises.** A switch's first program costs it 5 MB for good, and edits and drains keep bringing segments to
+switches that had none. Of a loaded switch's 15.5 MB, 13.2 were pages of the parent that it had written to, and no
+allocator gives those back. This ends when every switch has been loaded once, at about 18 GB.
+
+**The price** of collecting early is more pauses after a large bank is loaded. With 60,000 entries, four loads cost ten
+pauses of 23 to 83 ms, where they had cost six of 53 to 257 ms (CPU time, one run, on a crowded machine).
+
+**Wrong guesses.** The native engine leaked nothing, and the number of open descriptors stayed level. We also
+suspected the allocators, and tried them again on `small` under edits, for the median switch's private memory:
+
+| | MB |
+|---|---|
+| as it is | 12.9 |
+| a collection and `malloc_trim` after each load | 12.6 |
+| that, and one malloc arena | 12.6 |
+| the holes in the parent's pools filled | 13.1 |
+| `PYTHONMALLOC=malloc`, with the trim | 15.0 |
+
+Again none is kept. A dead session seems to leave three small objects, made inside the event loop, which we did not trace.
+
+### The control plane
+
+The soak had called it level only because it kills the leader every minute or two. With one leader throughout
+(`medium`, `--phases switches --gap-s 0.5`, a shared machine), the three orchestrators went from 573 MB in the second
+minute to 799 in the eleventh. They now go from 493 to 522.
+
+- Caches of 512 results kept as many dead releases and generations alive: the leader had 371 objects for generations,
+  and now has 22. A result now goes when its subject does (`rollout/facts/caching.py`).
+- Each view of the network was a cycle, through its own cache of distances. The leader held 245 dead ones.
+- The leader cached up to 512 MB of content, needed or not, and each controller 64 MB. They now keep what releases
+  name, and 8 MB. A deposed leader now collects its term.
+
+On kestrel with one leader for 19 minutes (0f91024, `--phases switches --gap-s 2`), by fifths, the orchestrators with their
+solvers took 2.00, 2.07, 2.10, 2.13 and 2.13 GB, and the controllers 931, 948, 958, 965 and 970 MB. The supervisor stayed at
+62 MB in every run.
+
+### What a dead orchestrator left behind
+
+Its pools' semaphores stayed in `/dev/shm`, and the fork server's folder among the temporary files. Python has a helper
+process that removes the first, but the nursery killed the whole group with SIGKILL, helper and all. It now sends SIGTERM,
+which only the helper ignores, and gives each such child a temporary folder that it removes. The first version of that
+made a socket's path too long under a long `TMPDIR`, and left the folders if the nursery got SIGTERM too.
