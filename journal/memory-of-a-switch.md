@@ -67,6 +67,9 @@ interns their parts, and a slot of that table is not used again until the table 
 the table, and then doubled it. Since e789969 the paths are made once, and generations, dead sessions, takeovers and
 reprogrammings of a test program add no slots at all. The soak above is from before that.
 
+That run, of 32 minutes at a load of 12 to 41, broke two promises. Six packets of one deployment were lost more than 1 s
+after a single failure, although they had a path. And five deployments' counts were behind for a few readings, by up to 9.7 s.
+
 **What still rises.** A switch's first program costs it 5 MB for good, and edits and drains keep bringing segments to
 switches that had none. Of a loaded switch's 15.5 MB, 13.2 were pages of the parent that it had written to, and no
 allocator gives those back. This ends when every switch has been loaded once, at about 18 GB.
