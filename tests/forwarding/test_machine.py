@@ -6,13 +6,13 @@ from collections import defaultdict
 
 import pytest
 
+from tasuki.emulator.node.core import TICK_S
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, Deliver, Forward, Ingress, Phase, Resume, Run
-from tasuki.forwarding.machine.parking import PARKING_TICKS
 from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.packets import record
-from tests.support.graphs import COUNT, VNI, Graph, square, stateful, stateless
-from tests.support.network import Network, Step, frame
+from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, square, stateful, stateless
+from tests.support.network import Network, Step, datagram, frame
 
 SEEDS = range(40)
 
@@ -202,11 +202,25 @@ def test_packets_at_a_dead_end_are_parked_and_in_the_end_dropped_as_no_path():
     scene = at_a_dead_end(4)
     assert scene.progress(1)["a"].parked == {(0, 2)}
     assert scene.counts("tenant") == {"entered": 4}
-    for _ in range(PARKING_TICKS):
+    for _ in range(round(19 / TICK_S)):
+        scene.tick("a")
+    assert scene.counts("tenant") == {"entered": 4}
+    for _ in range(round(1 / TICK_S)):
         scene.tick("a")
     assert scene.counts("tenant") == {"entered": 4, "no_path": 4}
     assert not scene.progress(1)["a"].parked
     assert not scene.nodes["a"].needs_tick
+
+
+def test_what_finds_no_room_to_park_is_counted():
+    scene, room = Scene(stateless(1)), (128 << 20) // TENANT_MTU_BYTES
+    scene.kill("a")
+    scene.kill("c")
+    packets = record(0, datagram(VNI, bytes(TENANT_MTU_BYTES))) * 1000
+    for _ in range(room // 1000 + 2):
+        scene.nodes["west"].enter(packets)
+        scene.pump("west")
+    assert scene.counts("tenant")["no_path"] == 2000
 
 
 def test_the_next_generation_resumes_parked_packets_and_takes_them_into_its_books():

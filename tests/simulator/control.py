@@ -47,9 +47,9 @@ class Leader:
     ) -> None:
         self.rng, self.network, self.store, self.wiring, self.promises = rng, network, store, wiring, promises
         self.epoch = store.epoch = store.epoch + 1
-        self.publisher = Publisher(network.fabric, ledger.load_state(store.values), save_counts_every_s=0)
+        self.publisher = Publisher(network.fabric, ledger.load_state(store.values))
         promises.check_stored(self.state, network.fabric.metadata_budget_bytes)
-        self.crash_rate = 0.0
+        self.crash_rate = self._now_s = 0.0
         self.news = False
         self._observer = Observer(network.fabric.neighbours)
         self._configs: dict[str, NodeConfig] = {}
@@ -63,6 +63,7 @@ class Leader:
         return self.publisher.state
 
     def situation(self, now_s: float) -> Situation:
+        self._now_s = now_s
         return Situation(self.network, self.state, self._observer.observed(), now_s, route_here)
 
     def plan(self, now_s: float) -> None:
@@ -76,13 +77,13 @@ class Leader:
     def publish(self, state: State | Refusal, when_stored: Callable[[], None] = lambda: None) -> None:
         if isinstance(state, Refusal):
             return
-        if changes := self.publisher.to_save(state, now_s=0):
+        if changes := self.publisher.to_save(state, self._now_s):
             self._maybe_crash()
             self.save(changes)
             when_stored()
             self.promises.check_stored(state, self.network.fabric.metadata_budget_bytes)
             self._maybe_crash()
-        nodes = self.publisher.adopt(state, now_s=0, has_heard_of_all=self._observer.has_heard_of_all)
+        nodes = self.publisher.adopt(state, self._now_s, has_heard_of_all=self._observer.has_heard_of_all)
         configs = self.configs(sorted(nodes))
         self._configs |= configs
         self._unsent |= dict.fromkeys(configs)

@@ -115,6 +115,7 @@ class Process:
             reprogramming=bool(self.loading),
             generations=content[2],
             counts=content[3],
+            once_admitted=self.machine.once_admitted(),
         )
 
     def sighting(self) -> Sighting:

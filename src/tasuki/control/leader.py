@@ -37,7 +37,6 @@ SLOW_STEP_S = 0.5
 LONGEST_PAUSE_S = 0.5
 LONGEST_READ_WAIT_S = 2.0
 READ_POLL_S = 0.02
-SAVE_COUNTS_EVERY_S = 2.0
 SWEEP_EVERY_S = 60.0
 
 Decision = TypeVar("Decision", bound=State | Refusal)
@@ -58,7 +57,7 @@ class Leader:
         )
         self.frozen: str | None = None
         self._router = router
-        self._publisher = Publisher(network.fabric, state, save_counts_every_s=SAVE_COUNTS_EVERY_S)
+        self._publisher = Publisher(network.fabric, state)
         self._waiting = 0
         self._observer = Observer(network.fabric.neighbours)
         self._lock = asyncio.Lock()

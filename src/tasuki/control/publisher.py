@@ -10,14 +10,15 @@ from tasuki.control import ledger
 from tasuki.fabric import Fabric
 from tasuki.rollout import State, changed_nodes
 
+SAVE_COUNTS_EVERY_S = 2.0
+
 
 class Publisher:
     """`state` is the one in force."""
 
-    def __init__(self, fabric: Fabric, state: State, *, save_counts_every_s: float) -> None:
+    def __init__(self, fabric: Fabric, state: State) -> None:
         self.state = self._saved = state
         self._fabric = fabric
-        self._save_counts_every_s = save_counts_every_s
         self._counts_due_s = 0.0
         self._told_all = False
 
@@ -33,7 +34,7 @@ class Publisher:
     def adopt(self, state: State, now_s: float, *, has_heard_of_all: bool) -> Collection[str]:
         """Puts the state in force, and gives the nodes to configure. A term's first time, that is all."""
         if state.serial != self._saved.serial:
-            self._saved, self._counts_due_s = state, now_s + self._save_counts_every_s
+            self._saved, self._counts_due_s = state, now_s + SAVE_COUNTS_EVERY_S
         before, self.state = self.state, state
         if not has_heard_of_all:
             return ()

@@ -109,6 +109,8 @@ class NodeReport:
     `idle_counters` has the nonzero (packets, bytes) cells of each loaded segment that no open entry
     runs, by segment and array, so that they can be saved before the switch is touched.
     `rejected` says why the switch refused the config of `rejected_revision`, until it applies a later one.
+    `once_admitted` is the final `admitted` of the last generations that a switch removed. One that was
+    frozen may be told to remove a generation before it has reported all that it took in.
     """
 
     boot: str
@@ -124,3 +126,4 @@ class NodeReport:
     idle_counters: Mapping[str, Mapping[str, Mapping[int, tuple[int, int]]]] = field(default_factory=dict)
     rejected: str | None = None
     rejected_revision: int = 0
+    once_admitted: Mapping[int, Mapping[str, int]] = field(default_factory=dict)

@@ -96,6 +96,7 @@ class Device:
             idle_counters={name: held for name, held in self._idle_counters.items() if any(held.values())},
             rejected=self._rejected,
             rejected_revision=self._rejected_revision,
+            once_admitted=self.node.once_admitted(),
         )
 
     def newest_entries(self, segment: str) -> p4.Entries:

@@ -112,6 +112,9 @@ class Node:
         self._pump()
         return progress
 
+    def once_admitted(self) -> dict[int, Mapping[str, int]]:
+        return self._machine.once_admitted()
+
     def counts(self) -> dict[str, dict[str, int]]:
         if self._hosts:
             self._hosts.count_overflow()

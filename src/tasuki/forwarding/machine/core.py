@@ -5,7 +5,7 @@ with `take`, until it is `settled`. What waits for a neighbour with no session b
 dial it, and call `end_session` if that fails.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -21,6 +21,8 @@ from tasuki.forwarding.machine.traffic import Delivery, TooBig, Traffic
 from tasuki.forwarding.messages import Bind, Close, Commit, Confirm, Message, Unbind, Writes
 from tasuki.forwarding.node import Binding, NodeRoutes, Progress
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, PacketLoop, Records, Runner
+
+_REMEMBERED_GENERATIONS = 32
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,6 +57,7 @@ class NodeMachine:
         self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes))
         self.add_links(fabric)
         self._generations: dict[int, Generation] = {}
+        self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
         self._committed: dict[str, int] = {}
         self._offered: defaultdict[str, set[int]] = defaultdict(set)
         self._closing = Closing(self._traffic, self._registers)
@@ -100,6 +103,8 @@ class NodeMachine:
                 self._traffic.send(neighbour, Unbind(number))
             elif generation.has_open_edge(neighbour):
                 self._hang_up(neighbour)
+        if generation.admitted and self._name not in self._endpoints:
+            self._once_admitted.append((number, dict(generation.admitted)))
         generation.vertices.clear()  # They point back at it, and would keep its banks until a collection.
         self._note_change()
 
@@ -256,6 +261,9 @@ class NodeMachine:
     def progress(self) -> dict[int, Progress]:
         self._closing.account()
         return {number: generation.progress() for number, generation in self._generations.items()}
+
+    def once_admitted(self) -> dict[int, Mapping[str, int]]:
+        return dict(self._once_admitted)
 
     def counts(self) -> dict[str, dict[str, int]]:
         self._closing.account()

@@ -30,7 +30,8 @@ def absorb(state: State, node: str, report: NodeReport) -> None:
     balances.update(
         (number, p.balance) for number, p in report.generations.items() if p.balance or number in balances
     )
-    admitted = {number: counts for number, counts in tally.admitted.items() if number in state.generations}
+    earlier = {**tally.admitted, **report.once_admitted}
+    admitted = {number: counts for number, counts in earlier.items() if number in state.generations}
     admitted.update((number, p.admitted) for number, p in report.generations.items() if p.admitted)
     counts_now = {name: counts for name, counts in report.counts.items() if _is_kept(state, name)}
     counters = {**tally.counters, **report.idle_counters}
@@ -87,7 +88,7 @@ def is_final(situation: Situation, endpoint: str, closed: Generation) -> bool:
     """Whether all is known of what entered at an endpoint. If it has restarted, only its switches can say."""
     uplinks = (s for s in situation.fabric.endpoints[endpoint].switches if s in closed.routing.entries)
     return situation.reached(endpoint, closed, Phase.CLOSED) and (
-        situation.holds(endpoint, closed) or all(map(situation.up, uplinks))
+        situation.holds(endpoint, closed) or all(situation.reached(s, closed, Phase.CLOSED) for s in uplinks)
     )
 
 
