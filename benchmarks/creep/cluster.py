@@ -124,8 +124,9 @@ class Cluster:
             if routes.generation not in commits:
                 progress[routes.generation] = Progress(Phase.READY)
             elif routes.generation in last.generations and pipeline == last.pipeline:
-                is_current = routes.generation == commits[-1]
-                progress[routes.generation] = Progress(Phase.AWAKE if is_current else Phase.CLOSED)
+                lasting = self.state.generations[routes.generation].routing.lasting
+                is_open = routes.generation == commits[-1] and name in lasting
+                progress[routes.generation] = Progress(Phase.AWAKE if is_open else Phase.CLOSED)
         self._report(name, NodeReport(last.boot, 0, pipeline=pipeline, generations=progress))
 
     def _report(self, name: str, report: NodeReport) -> None:
