@@ -23,6 +23,7 @@ while the machine was shared, and rank options rather than measure the system. F
 
 - [Choosing hosts](choosing-hosts.md)
 - [Backups that survive any one failure, on few switches](backup-routes.md)
+- [What creeps over a day of edits](what-creeps.md)
 - [A whole workload by the deadline](a-plan-by-the-deadline.md)
 
 ## Rollout

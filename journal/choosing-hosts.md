@@ -16,7 +16,7 @@ walked forwards, and really packed at each step. Everything else is a price on a
 | then 300 edits, crossings free | 10.90 | 576 | 1.5 others detoured by an edit |
 | **then 300 edits, crossings priced** | 11.44 | 655 | 0.1 others detoured |
 
-So edits buy quiet with hops, which creep up. Nothing moves them back yet, and only `max_hops` bounds them.
+So edits buy quiet with hops, which creep up. [Later](what-creeps.md), copies came to move back in the background.
 
 **Wrong guesses.**
 

@@ -1,0 +1,79 @@
+# What creeps over a day of edits
+
+**The problem.** In an hour's soak the empty switches fell from 367 to 232, and were still falling. Hops and
+segments seemed to creep too, and on small workloads bytes stood 9 to 19% above a split from scratch.
+
+An hour is too slow to try anything, so `python -m benchmarks.creep` runs the real splitter, placer, gate and planner
+over nodes that obey at once. Below are 1,800 edits of `kestrel`, back and forth through each program's versions, with
+6 switches killed after every 60 edits and 80 drained after every 300. All rows have the same splits and one seed.
+
+| | empty switches after 180, 360, 900, 1,800 edits | hops after 360, 1,800 | reprogrammings | detours |
+|---|---|---|---|---|
+| as it was | 286, 181, 132, 100 | 11.4, 11.8 | 3,844 | 554 |
+| unused switches are emptied | 340, 282, 258, 243 | 11.4, 11.8 | 5,301 | 555 |
+| an empty switch costs 0.6 hops more than a littered one | 379, 308, 272, 253 | 11.4, 11.9 | 3,961 | 553 |
+| both | 379, 334, 305, 289 | 11.4, 12.1 | 4,257 | 578 |
+| **both, and copies move to shorten routes** | 374, 331, 299, 294 | 11.1, 10.9 | 4,582 | 680 |
+
+At first 496 switches are empty and a deployment takes 9.4 hops. A switch is *littered* if it holds only retired
+segments. Hosts stay between 704 and 729 in every row.
+
+## Retired segments
+
+They never took room: placement counts only what is wanted, and a reprogramming drops the rest. But nothing made
+an edit prefer a littered switch to the empty one beside it, so edits wandered over the whole fabric. A small price
+ends that, and clears litter with reprogrammings that were due anyway. A price of 1.5 left a few more switches empty,
+but after 720 edits it had cost a hop and 40% more detours.
+
+What drains and deletions leave behind is emptied by the planner (`rollout/steps/tidying.py`). I had meant to do that
+in quiet moments. But then an edit of entries, or a refusal, could arrive and be seen with a reprogramming. So it
+happens only beside somebody's wave, two switches at most, and ends with it. The newest twelve are left for an undo.
+
+**Not emptied: littered switches that a route or a backup crosses.** They are nine in ten of those left. Emptying one
+would detour a tenant, and could leave a rack on one uplink, to free nothing that placement can use. Their number is
+bounded by the routes, but it still rises slowly: 129 after 360 edits, 159 after 900 and 182 after 1,800.
+On a second seed the empty switches were 325, 309, 290, 278, 279, 267 and 285, at every 360 edits. So room is level
+only after about 1,000 edits, which is later than I wanted, and an hour's soak may still show it falling.
+
+## Hops
+
+An edit keeps off the switches that carry traffic, so each one bends the chain a little. Now every 10 s one resting
+deployment is placed *loosely*, and its copies move if that saves 15% and 1.5 hops. That happened 85 times.
+
+My first try gained in 2 of 189 looks, and in 6 of 228 with cheap crossings, so I took the longer routes for the price
+of a fuller fabric. They were not. An idle switch costs 2 to 3 hops there, and a move paid that although it frees
+a switch for the one that it takes. With a tenth of that price, moves saved up to 6 hops, most with 1 to 3 copies.
+
+## Segments and bytes
+
+With the background search running, neither creeps on `kestrel`: segments stay 2 to 6% above a split from scratch, and
+bytes at or below it. So the thresholds for a rollout stay. But reading showed three ways in which the search did
+not get to run (706d3be):
+
+- It always took the deployment with the most bytes, so under steady edits the others never had a turn. Now it is bytes
+  times the wait.
+- If an edit of entries arrived during a search, the gain was thrown away and the split was marked as tried.
+- Each split got one seed. Of 14 split programs of `wan` and `mixed`, a second search saved two bytes on one and
+  two segments on another. A split now gets three, the later ones only while no other search runs.
+
+`benchmarks/main_job.py WORKLOAD --edits 60 --settle 300`, one run each, at a load above 100:
+
+| bytes in all | right after the edits | 300 s later | from scratch | |
+|---|---|---|---|---|
+| `wan` | 48 | 46 | 45 | 1.02 |
+| `mixed` | 82 | 73 | 71 | 1.03 |
+
+So the target of 1.05 is met after some minutes of rest, and not right after a burst of edits. I did not run the old
+search with as long a rest, so part of the gain may be the rest alone.
+
+## The main job
+
+`benchmarks/main_job.py kestrel --edits 200 --gap 1`, once, at a load of 27 to 124: p99 was 3.72 s for all edits and
+3.82 s for those of tables, against 4.39 s in an earlier run of 300. The worst bytes were 6. Five switches were emptied.
+On `medium`, with 48 edits and both versions running side by side once, the slowest took 2.91 s before and 3.17 s after.
+
+## A drain that never ended
+
+The test for shorter routes drained a whole pod, and hung. The copies moved out of the pod while the pod's ways out
+were granted, so the new copies could never take over, and the rack's last switch waited for them for ever. It is now
+reported as blocked (09226c5).
