@@ -196,6 +196,21 @@ def _repeats(seen: Evidence, index: int) -> np.ndarray:
     return np.delete(serials, np.unique(marks, return_index=True)[1])
 
 
+def _only_overtaken(seen: Evidence, serial: int, start: float, end: float) -> bool:
+    """The flow's counts in this span, once sorted, go on from the one before it, so no write was lost.
+
+    After one loss of writes, every later count may repeat one from before that loss.
+    """
+    sent, (_, stream, flow) = seen.record.sent, seen.record.sent[serial]
+    own = np.flatnonzero((sent["stream"] == stream) & (sent["flow"] == flow) & (sent["at"] < end))
+    arrived = own[seen.fates.copies[own] > 0]
+    before, during = np.split(arrived, [np.searchsorted(sent["at"][arrived], start)])
+    if not len(before) or serial not in during:
+        return False
+    steps = np.diff(np.sort(seen.fates.count[during]), prepend=seen.fates.count[before[-1]])
+    return bool(steps.min() > 0 and steps.sum() <= (own > before[-1]).sum())
+
+
 def lost_writes_are_reported(seen: Evidence) -> Finding:
     def losses(reading: Note, name: str) -> int:
         return reading["rows"].get(name, {}).get("register_losses") or 0
@@ -207,6 +222,8 @@ def lost_writes_are_reported(seen: Evidence) -> Finding:
             if serial in repeats and (failures := seen.excuses.failures_around(start, end)):
                 span = min(f["at"] for f in failures), max(f["until"] for f in failures) + 30
                 before, after = (seen.readings[max(0, k - 1)] for k in np.searchsorted(times, span))
-                silent += [serial] * (losses(after, name) <= losses(before, name))
+                reported = losses(after, name) > losses(before, name)
+                if not reported and not _only_overtaken(seen, serial, span[0] - excuses.CRASH_S, span[1]):
+                    silent.append(serial)
                 cases += 1
     return Finding(cases, seen.bunches(silent, "repeated a count, and no loss of writes was reported"))
