@@ -108,3 +108,37 @@ def test_all_that_a_failure_hits_are_replaced_in_one_step_and_before_an_edit():
     state = step(replace(situation, observed=down))
     assert all(state.pending(name) for name in names)
     assert all(node.duty is Duty.IN for node in state.nodes.values())
+
+
+def test_a_rack_that_dies_whole_cannot_hide_losses_behind_what_it_never_reported():
+    cluster = busy_cluster("x")
+    doomed, other = cluster.leader.state.releases[cluster.deployment("a").serving].chain.service.ports
+
+    def send(port, to_port):
+        cluster.wiring.processes[port.endpoint].datagrams.append(
+            cluster.promises.datagram("a", port, to_port)
+        )
+
+    rack = {doomed.endpoint, *cluster.fabric.endpoints[doomed.endpoint].switches}
+    cluster.out_of_reach |= rack
+    for _ in range(8):
+        cluster.tick(lambda: send(doomed, other.port))
+    fail(cluster, sorted(rack), "pause")
+    first = len(cluster.promises.packets)
+    cluster.tick(lambda: send(other, doomed.port))
+    cluster.tick(lambda: None)
+    fail(cluster, sorted(rack), "kill")
+    lost, counts = lost_since(cluster, first), packet_counts(cluster.leader.state)["a"]
+    assert sum(n for reason, n in counts.items() if reason not in NOT_DROPS) >= len(lost) > 0
+
+
+def test_a_rack_is_back_within_a_second_of_its_links():
+    cluster = busy_cluster("x")
+    rack = cluster.fabric.endpoints[max(cluster.fabric.endpoints)]
+    cluster.wiring.cut |= {frozenset((rack.name, switch)) for switch in rack.switches}
+    cluster.until(lambda: cluster.leader.state.current("a").routing.stranded)
+    cluster.wiring.cut.clear()
+    cluster.wait(ALLOWED_S)
+    first = len(cluster.promises.packets)
+    cluster.wait(5)
+    assert not lost_since(cluster, first)

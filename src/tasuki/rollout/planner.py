@@ -12,6 +12,7 @@ from tasuki.rollout.facts.state import Duty, Stage, State, link_ends, link_name
 from tasuki.rollout.steps import accounts, generations, repairs, switches, tidying
 
 SHUN_S = 5.0
+SHUN_WHEN_NEEDED_S = 0.5
 RENEWALS_IN_A_STEP = 12
 
 
@@ -21,6 +22,7 @@ def step(given: Situation) -> State:
         if report.boot != situation.state.node(node).boot:
             _admit(situation, node, report.boot)
         accounts.absorb(situation.state, node, report)
+    accounts.date_reports(situation, before=given.state)
     _shun_broken_links(situation)
     for deployment in list(situation.state.deployments.values()):
         generations.advance(situation, deployment)
@@ -85,8 +87,11 @@ def _admit(situation: Situation, name: str, boot: str) -> None:
 def _shun_broken_links(situation: Situation) -> None:
     """New routes keep off a link that broke between two live nodes, and try it again after a while."""
     state = situation.state
-    for link in [link for link, until_s in state.shunned.items() if until_s <= situation.now_s]:
-        del state.shunned[link]
+    currents = filter(None, map(state.current, state.deployments)) if state.shunned else ()
+    needed = {name for current in currents if current.routing.stranded for name in current.missing}
+    for link, until_s in list(state.shunned.items()):
+        if until_s - (SHUN_S - SHUN_WHEN_NEEDED_S) * (link in needed) <= situation.now_s:
+            del state.shunned[link]
     for deployment in state.deployments:
         for generation in filter(None, (state.current(deployment), state.pending(deployment))):
             for node in generation.routing.entries:

@@ -95,7 +95,7 @@ class Generation:
 
     `hosts` are the copies that it could choose from. It is worth replacing once one of the nodes or
     links in `missing` is back. `lost` is the packets that it seems so far to have lost to failures, and
-    `doubtful` the registers that may have lost writes.
+    `doubtful` the registers that may have lost writes. At most `unseen` packets entered it unreported.
     """
 
     number: int
@@ -109,6 +109,7 @@ class Generation:
     stage: Stage = Stage.PENDING
     lost: int = 0
     doubtful: frozenset[str] = frozenset()
+    unseen: int = 0
 
 
 class Duty(enum.Enum):
@@ -149,6 +150,17 @@ class Maintenance:
 
 
 @dataclass(frozen=True, slots=True)
+class Elsewhere:
+    """What the other nodes of a generation had reported before an endpoint's last report.
+
+    `exits` are the packets that left it there, and `received` those that the switches had from the endpoint.
+    """
+
+    exits: int = 0
+    received: int = 0
+
+
+@dataclass(frozen=True, slots=True)
 class Tally:
     """The last counts heard from a node, kept because the node may die.
 
@@ -163,6 +175,7 @@ class Tally:
     counters: Mapping[str, Mapping[str, Cells]] = field(default_factory=dict)
     admitted: Mapping[int, Mapping[str, int]] = field(default_factory=dict)
     deleted: tuple[str, ...] = ()
+    elsewhere: Mapping[int, Elsewhere] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from tasuki.forwarding import NO_DEPLOYMENT, Export, NodeReport, Phase
 from tasuki.rollout.facts.situation import Situation
-from tasuki.rollout.facts.state import Cells, Generation, State, Tally, Totals
+from tasuki.rollout.facts.state import Cells, Elsewhere, Generation, State, Tally, Totals
 
 
 def owner_of(segment: str) -> str:
@@ -33,11 +33,20 @@ def absorb(state: State, node: str, report: NodeReport) -> None:
     earlier = {**tally.admitted, **report.once_admitted}
     admitted = {number: counts for number, counts in earlier.items() if number in state.generations}
     admitted.update((number, p.admitted) for number, p in report.generations.items() if p.admitted)
+    elsewhere = {number: then for number, then in tally.elsewhere.items() if number in state.generations}
     counts_now = {name: counts for name, counts in report.counts.items() if _is_kept(state, name)}
     counters = {**tally.counters, **report.idle_counters}
     deleted = tuple(name for name in report.counts if name not in counts_now)
     state.tallies[node] = Tally(
-        report.boot, report.sequence, report.pipeline, counts_now, balances, counters, admitted, deleted
+        report.boot,
+        report.sequence,
+        report.pipeline,
+        counts_now,
+        balances,
+        counters,
+        admitted,
+        deleted,
+        elsewhere,
     )
 
 
@@ -72,16 +81,64 @@ def add_cells(arrays: Iterable[Cells]) -> Cells:
     return total
 
 
-def unaccounted(state: State, closed: Generation) -> int:
+def date_reports(situation: Situation, before: State) -> None:
+    """Notes beside each endpoint's new report what the others had said, in case it proves to be its last."""
+    state = situation.state
+    for endpoint in situation.fabric.endpoints.keys() & situation.observed.reports.keys():
+        if (tally := state.tallies[endpoint]) is not before.tallies.get(endpoint):
+            held = situation.observed.reports[endpoint].generations.keys() & state.generations.keys()
+            dates = {number: _elsewhere(before, state.generations[number], endpoint) for number in held}
+            state.tallies[endpoint] = replace(tally, elsewhere={**tally.elsewhere, **dates})
+
+
+def _elsewhere(state: State, generation: Generation, endpoint: str) -> Elsewhere:
+    exits = received = 0
+    for node in generation.routing.entries:
+        if node != endpoint and (tally := state.tallies.get(node)):
+            admitted = tally.admitted.get(generation.number, {})
+            exits += admitted.get(node, 0) - tally.balances.get(generation.number, 0)
+            received += admitted.get(endpoint, 0)
+    return Elsewhere(exits, received)
+
+
+def unseen_entries(situation: Situation, closed: Generation) -> int:
+    """A bound on what entered at endpoints that failed along with a switch of theirs, so that none can tell.
+
+    Those packets cancel real losses as they leave elsewhere, but only those that left since the last report.
+    """
+    state, nodes, endpoints = situation.state, closed.routing.entries, situation.fabric.endpoints
+    reports = (situation.progress(node, closed) for node in nodes if situation.up(node))
+    if not any(progress and progress.cut for progress in reports):
+        return 0
+    silent = {node for node in nodes if not situation.holds(node, closed)}
+    since = [
+        _elsewhere(state, closed, name).exits - _at_last_report(state, closed, name).exits
+        for name in silent & endpoints.keys()
+        if not silent.isdisjoint(endpoints[name].switches)
+    ]
+    return max([0, *since])
+
+
+def _at_last_report(state: State, generation: Generation, endpoint: str) -> Elsewhere:
+    return state.tallies[endpoint].elsewhere.get(generation.number, Elsewhere())
+
+
+def unaccounted(situation: Situation, closed: Generation) -> int:
     """Packets that entered a generation and were neither delivered nor dropped with a reason."""
-    balance, sent, received = 0, Counter[str](), Counter[str]()
-    for node in closed.routing.entries.keys() & state.tallies.keys():
-        tally = state.tallies[node]
-        balance += tally.balances.get(closed.number, 0)
-        for endpoint, packets in tally.admitted.get(closed.number, {}).items():
-            (sent if endpoint == node else received)[endpoint] += packets
-    # What switches got from an endpoint beyond its last report is missing from that endpoint's balance.
-    return balance + (received - sent).total()
+    state, nodes = situation.state, closed.routing.entries.keys()
+    balance = sum(state.tallies[node].balances.get(closed.number, 0) for node in nodes)
+    endpoints = nodes & situation.fabric.endpoints.keys()
+    return balance + closed.unseen + sum(_unreported(situation, closed, name) for name in endpoints)
+
+
+def _unreported(situation: Situation, closed: Generation, endpoint: str) -> int:
+    """What switches got from an endpoint beyond its last report is missing from that endpoint's balance."""
+    state = situation.state
+    reported = state.tallies[endpoint].admitted.get(closed.number, {}).get(endpoint, 0)
+    if situation.up(endpoint) and not situation.holds(endpoint, closed):
+        # It will never say more. Some of what it did report may have died on a link, and hide later packets.
+        reported = min(reported, _at_last_report(state, closed, endpoint).received)
+    return max(0, _elsewhere(state, closed, endpoint).received - reported)
 
 
 def is_final(situation: Situation, endpoint: str, closed: Generation) -> bool:

@@ -12,8 +12,8 @@ from tasuki.forwarding import Phase, Progress
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Stage, version_key
 from tasuki.rollout.steps import accounts
-from tasuki.rollout.steps.dead_ends import are_parked, is_dropping
-from tasuki.rollout.steps.routes import install, propose, release_to_run, route_ahead
+from tasuki.rollout.steps.dead_ends import are_parked, is_dropping, may_park
+from tasuki.rollout.steps.routes import install, propose, release_to_run, route_ahead, would_abandon_packets
 
 INSTALL_TIMEOUT_S = 30.0
 SETTLE_S = 5.0
@@ -46,6 +46,7 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
     return (
         pending.release
         not in (deployment.serving, deployment.serving if deployment.paused else deployment.target)
+        or would_abandon_packets(situation, deployment, situation.state.release(pending.release))
         or situation.now_s > pending.created_s + INSTALL_TIMEOUT_S
         or not all(map(situation.up, nodes))
         or not all(map(situation.in_service, pending.routing.lasting))
@@ -108,10 +109,12 @@ def _retire(situation: Situation, old: Generation) -> None:
         if not all(situation.reached(n, old, Phase.CLOSED) for n in old.routing.entries if situation.up(n)):
             return
         accounts.book_unheard_holders(situation, old)
-        old = state.generations[old.number] = replace(state.generations[old.number], stage=Stage.CLOSED)
+        old = state.generations[old.number] = replace(
+            state.generations[old.number], stage=Stage.CLOSED, unseen=accounts.unseen_entries(situation, old)
+        )
     if any(p.parked for node in _endpoints(situation, old) if (p := _heard(situation, node, old))):
         return
-    if (lost := max(0, accounts.unaccounted(state, old))) != old.lost:
+    if (lost := max(0, accounts.unaccounted(situation, old))) != old.lost:
         old = state.generations[old.number] = replace(old, lost=lost)
     if all(_can_let_go(situation, endpoint, old) for endpoint in _endpoints(situation, old)):
         accounts.book_lost_packets(situation, old)
@@ -203,6 +206,10 @@ def is_worse(situation: Situation, current: Generation, proposal: Generation) ->
     """New routes cannot include a node that is out of reach, but the present ones may be working well."""
     strands = len(proposal.routing.stranded) > len(current.routing.stranded)
     forgets = any(not any(map(situation.up, holders)) for holders in current.routing.holders.values())
+    # Reprogrammings alone can divide a small fabric, and the cells must then wait for a way across.
+    forgets |= any(w.code == "no_path" for w in proposal.routing.warnings) and not may_park(
+        situation, current.deployment
+    )
     return proposal.release is not None and (strands or forgets) and not is_dropping(situation, current)
 
 

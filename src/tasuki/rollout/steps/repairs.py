@@ -41,8 +41,11 @@ def _open_and_hit(situation: Situation) -> Iterator[Generation]:
 
 
 def _needs_repair(situation: Situation, deployment: Deployment) -> bool:
+    """Flows that are stranded lose packets for as long as they wait, once a way has come back."""
     current = situation.state.current(deployment.id)
-    return current is not None and (_is_hit(situation, current) or are_parked(situation, deployment.id))
+    return current is not None and (
+        bool(current.routing.stranded) or _is_hit(situation, current) or are_parked(situation, deployment.id)
+    )
 
 
 def _is_hit(situation: Situation, generation: Generation) -> bool:

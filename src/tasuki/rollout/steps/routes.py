@@ -32,22 +32,25 @@ def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
     ready = all(situation.hosts(target)) and _has_a_bank(situation.state, deployment, target)
     if deployment.paused or not ready or _awaits_a_copy(situation, target):
         return deployment.serving
-    return deployment.serving if _would_abandon_packets(situation, deployment, target) else target.serial
+    return deployment.serving if would_abandon_packets(situation, deployment, target) else target.serial
 
 
-def _would_abandon_packets(situation: Situation, deployment: Deployment, target: Release) -> bool:
+def would_abandon_packets(situation: Situation, deployment: Deployment, target: Release | None) -> bool:
     """Only the build that began on a packet can resume it, so that repairs its own routes first."""
     serving = situation.state.release(deployment.serving)
-    return serving is not None and serving.build != target.build and may_park(situation, deployment.id)
+    differs = serving is not None and target is not None and serving.build != target.build
+    return differs and may_park(situation, deployment.id)
 
 
 def _awaits_a_copy(situation: Situation, target: Release) -> bool:
-    """A release could run on one copy, but is safer on all, so it waits a little for those on their way."""
+    """A release could run on one copy, but is safer on all, so it waits a little for those on their way.
+
+    It waits too for a switch that has its only copy of another segment, which could not leave after the flip.
+    """
+    indispensable = {hosts[0] for hosts in situation.hosts(target) if len(hosts) == 1}
     for segment, _, copy in copies_of(target):
-        coming = situation.up(copy.switch) and situation.state.node(copy.switch).duty in (
-            Duty.LEAVING,
-            Duty.LOADING,
-        )
+        leaving = situation.state.node(copy.switch).duty in (Duty.LEAVING, Duty.LOADING)
+        coming = situation.up(copy.switch) and (leaving or (copy.switch in indispensable and not copy.late))
         wave_s = 1 + situation.fabric.switches[copy.switch].model.reprogram_ms / 1000
         patient = situation.now_s < target.created_s + PATIENT_WAVES * wave_s
         if coming and patient and segment.id not in situation.loaded(copy.switch):
