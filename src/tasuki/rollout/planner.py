@@ -9,7 +9,7 @@ from itertools import islice
 from tasuki.forwarding import Pipeline
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Duty, Stage, State, link_ends, link_name
-from tasuki.rollout.steps import accounts, generations, repairs, switches, tidying
+from tasuki.rollout.steps import accounts, dead_ends, generations, repairs, switches, tidying
 
 SHUN_S = 5.0
 SHUN_WHEN_NEEDED_S = 0.5
@@ -87,8 +87,7 @@ def _admit(situation: Situation, name: str, boot: str) -> None:
 def _shun_broken_links(situation: Situation) -> None:
     """New routes keep off a link that broke between two live nodes, and try it again after a while."""
     state = situation.state
-    currents = filter(None, map(state.current, state.deployments)) if state.shunned else ()
-    needed = {name for current in currents if current.routing.stranded for name in current.missing}
+    needed = _needed_links(situation) if state.shunned else ()
     for link, until_s in list(state.shunned.items()):
         if until_s - (SHUN_S - SHUN_WHEN_NEEDED_S) * (link in needed) <= situation.now_s:
             del state.shunned[link]
@@ -101,6 +100,15 @@ def _shun_broken_links(situation: Situation) -> None:
                     restarted = committed and not situation.holds(neighbour, generation)
                     if situation.up(neighbour) and not restarted:
                         state.shunned.setdefault(link_name(node, neighbour), situation.now_s + SHUN_S)
+
+
+def _needed_links(situation: Situation) -> set[str]:
+    """The shunned links that may be all that keeps a flow stranded, or packets parked."""
+    state = situation.state
+    if any(dead_ends.are_parked(situation, deployment) for deployment in state.deployments):
+        return set(state.shunned)
+    currents = filter(None, map(state.current, state.deployments))
+    return {name for current in currents if current.routing.stranded for name in current.missing}
 
 
 def _forget(state: State) -> None:
