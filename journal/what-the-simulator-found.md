@@ -44,6 +44,19 @@ what an endpoint took in after it had been killed or taken for dead. And a false
 had been let pass for every tenant once any node was silent for a second. Now a leader must have taken one of
 that tenant's own holders for dead. That gives such a report in 8 of the 250 seeds without node faults.
 
+Since then an endpoint that is left out counts its drops against the tenant, so `unknown_vni` excuses only a port that
+the endpoint had never been given.
+
+## What the stricter checks found
+
+With those excuses narrowed, and counts saved as late as the real leader saves them, 3 of 20,000 seeds failed.
+
+| seed | what happened | now |
+|---|---|---|
+| 18684 | No node failed, and register writes were lost. Reprogrammings had divided a small fabric, and the owner was moved to the other part with no route for its hand-over. The loose waiver had let such cases pass. | Without a real failure, routes with such a hand-over are not installed. |
+| 3878 | A release flipped with one copy of each of two segments, each on the switch that the other still had to be loaded on. Neither could ever leave. | The flip waits for those copies. |
+| 11855 | One packet went uncounted. | [counting-what-nobody-saw.md](counting-what-nobody-saw.md) |
+
 ## What it does not cover
 
 Sockets, clocks, P4Runtime, the election and the store are stand-ins here. They are tested with real
