@@ -202,3 +202,15 @@ def test_what_the_switch_reads_or_sets_must_be_metadata_of_its_own(target):
     aliased = replace(running(), aliases={**running().aliases, p4.MCAST_GRP: target})
     with pytest.raises(UnsupportedError, match="of its own"):
         p4.load_program(p4.dump_program(aliased))
+
+
+def test_a_masked_key_of_no_bits_can_be_written_and_read_again():
+    written = json.loads(p4.dump_program(samples.everything()))
+    written["header_types"].append({"name": "empty_t", "id": 99, "fields": [["nothing", 0, False]]})
+    written["headers"].append({"name": "empty", "id": 99, "header_type": "empty_t", "metadata": True})
+    table = next(
+        t for pipeline in written["pipelines"] for t in pipeline["tables"] if t["name"] == "by_value"
+    )
+    table["key"][0] |= {"name": "empty.nothing", "target": ["empty", "nothing"]}
+    once = p4.dump_program(p4.load_program(json.dumps(written).encode()))
+    assert p4.dump_program(p4.load_program(once)) == once

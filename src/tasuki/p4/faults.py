@@ -74,6 +74,8 @@ def by_name(items: Iterable[N], kind: str) -> dict[str, N]:
 
 
 def hexadecimal(text: object) -> int:
+    if text == "0x":  # How a value of no bits is written.
+        return 0
     try:
         if isinstance(text, str) and (value := int(text, 16)).bit_length() <= MAX_FIELD_BITS + 1:
             return value
