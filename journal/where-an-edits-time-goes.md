@@ -18,6 +18,10 @@ of 32 cores. All six runs had 0 faults. Medians, with ranges:
 | draining 80 switches | 21.6 s (19.5 to 21.6) | 7.7 s (7.6 to 7.8) | 0.36 |
 | worst bytes added | 8 | 6 | |
 
+The same comparison for the final code is in [results.md](../docs/results.md). Its burst and drain are as fast, and its
+slowest edit slower, at 4.25 to 4.95 s. The work between was on failures and on what creeps, and I did not find which part
+costs that.
+
 ## The parts of one edit
 
 Medians from the leader's log, for edits of tables on `kestrel`. The first column is 11 edits on a shared
