@@ -3,7 +3,6 @@
 import contextlib
 import gc
 import itertools
-import statistics
 import sys
 
 import pytest
@@ -82,8 +81,9 @@ async def test_nodes_do_not_grow_with_their_generations_banks_and_calls(leader, 
         assert existing(Runner) == runners + 1
         gc.collect()  # which also empties the interpreter's free lists
         blocks.append(sys.getallocatedblocks())
-    # A leak shows in every window, and a library's tidying up in one or two.
-    assert statistics.median(b - a for a, b in itertools.pairwise(blocks)) < WINDOW * len(NODES)
+    # A leak shows in every window, and a library's tidying up in one.
+    growths = sorted(b - a for a, b in itertools.pairwise(blocks))
+    assert sum(growths[:-1]) < 4 * WINDOW * len(NODES)
 
 
 async def test_a_node_forgets_the_counts_of_a_deleted_deployment(leader, hosts):
