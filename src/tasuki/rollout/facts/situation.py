@@ -38,13 +38,17 @@ class Situation:
         report = self.observed.reports.get(node)
         return report.generations.get(generation.number) if report else None
 
+    def heard(self, node: str, generation: Generation) -> Progress | None:
+        """Its progress, unless the node is out of reach and its last report may be stale."""
+        return self.progress(node, generation) if self.up(node) else None
+
     def reached(self, node: str, generation: Generation, phase: Phase) -> bool:
         """Whether a live node has come so far with a committed generation, or no longer holds it."""
         progress = self.progress(node, generation)
         return self.up(node) and (progress is None or progress.phase >= phase)
 
     def holds(self, node: str, generation: Generation) -> bool:
-        return self.up(node) and self.progress(node, generation) is not None
+        return self.heard(node, generation) is not None
 
     def loaded(self, switch: str) -> frozenset[str]:
         pipeline, report = self.state.node(switch).pipeline, self.observed.reports.get(switch)

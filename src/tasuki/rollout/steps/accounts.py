@@ -107,7 +107,7 @@ def unseen_entries(situation: Situation, closed: Generation) -> int:
     Those packets cancel real losses as they leave elsewhere, but only those that left since the last report.
     """
     state, nodes, endpoints = situation.state, closed.routing.entries, situation.fabric.endpoints
-    reports = (situation.progress(node, closed) for node in nodes if situation.up(node))
+    reports = (situation.heard(node, closed) for node in nodes)
     if not any(progress and progress.cut for progress in reports):
         return 0
     silent = {node for node in nodes if not situation.holds(node, closed)}

@@ -25,7 +25,7 @@ def are_parked(situation: Situation, deployment: str) -> bool:
 def may_park(situation: Situation, deployment: str) -> bool:
     """Whether packets are parked, or are on backups, where a second failure may not have come to light."""
     return are_parked(situation, deployment) or any(
-        situation.up(node) and (progress := situation.progress(node, generation)) and progress.cut
+        (progress := situation.heard(node, generation)) and progress.cut
         for generation in situation.state.generations_of(deployment)
         if generation.stage is Stage.COMMITTED
         for node in generation.routing.lasting

@@ -4,11 +4,11 @@ A packet is never mixed, because a generation is committed only when all its nod
 tags are freed only when it has closed on every node in reach. See docs/forwarding.md for the rest.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import replace
 
 from tasuki.fabric import Refusal
-from tasuki.forwarding import Phase, Progress
+from tasuki.forwarding import Phase
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Stage, version_key
 from tasuki.rollout.steps import accounts
@@ -112,17 +112,13 @@ def _retire(situation: Situation, old: Generation) -> None:
         old = state.generations[old.number] = replace(
             state.generations[old.number], stage=Stage.CLOSED, unseen=accounts.unseen_entries(situation, old)
         )
-    if any(p.parked for node in _endpoints(situation, old) if (p := _heard(situation, node, old))):
+    if any(p.parked for node in _endpoints(situation, old) if (p := situation.heard(node, old))):
         return
     if (lost := max(0, accounts.unaccounted(situation, old))) != old.lost:
         old = state.generations[old.number] = replace(old, lost=lost)
     if all(_can_let_go(situation, endpoint, old) for endpoint in _endpoints(situation, old)):
         accounts.book_lost_packets(situation, old)
         del state.generations[old.number]
-
-
-def _heard(situation: Situation, node: str, generation: Generation) -> Progress | None:
-    return situation.progress(node, generation) if situation.up(node) else None
 
 
 def _can_let_go(situation: Situation, endpoint: str, closed: Generation) -> bool:
@@ -146,9 +142,8 @@ def is_due(situation: Situation, deployment: Deployment) -> bool:
     return outworn or release_to_run(situation, deployment) != deployment.serving
 
 
-def renew(situation: Situation, deployments: Iterable[Deployment]) -> None:
-    """Starts a generation for each of them that is due one."""
-    due = [deployment for deployment in deployments if is_due(situation, deployment)]
+def renew(situation: Situation, due: Sequence[Deployment]) -> None:
+    """Starts a generation for each of them, unless that would make things worse."""
     prepared = route_ahead(situation, due)
     for deployment in due:
         _renew(prepared, deployment)

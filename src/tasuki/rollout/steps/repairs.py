@@ -3,12 +3,12 @@
 What they lost is counted only once they have closed, and what they have parked waits for a successor.
 """
 
-from collections.abc import Iterator
+from itertools import pairwise
 
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Generation, Stage, State
 from tasuki.rollout.steps.dead_ends import are_parked
-from tasuki.rollout.steps.generations import renew
+from tasuki.rollout.steps.generations import is_due, renew
 
 RIGHT_OF_WAY_S = 3.0
 """A claim would replace a successor with a later one, and any routing delays the steps that follow."""
@@ -16,13 +16,15 @@ RIGHT_OF_WAY_S = 3.0
 
 def repair(situation: Situation) -> bool:
     """Renews them all at once. Says whether other work should wait for them to close."""
-    state = situation.state
-    renew(situation, [d for d in state.deployments.values() if _needs_repair(situation, d)])
-    for hit in _open_and_hit(situation):
-        successor = next((g for g in state.generations_of(hit.deployment) if g.number > hit.number), None)
-        if successor and situation.now_s < successor.created_s + RIGHT_OF_WAY_S:
-            return True
-    return False
+    deployments = situation.state.deployments.values()
+    renew(situation, [d for d in deployments if _needs_repair(situation, d) and is_due(situation, d)])
+    return any(
+        old.stage is Stage.COMMITTED
+        and situation.now_s < successor.created_s + RIGHT_OF_WAY_S
+        and _is_hit(situation, old)
+        for deployment in deployments
+        for old, successor in pairwise(situation.state.generations_of(deployment.id))
+    )
 
 
 def has_closed_one(before: Situation, after: State) -> bool:
@@ -32,12 +34,8 @@ def has_closed_one(before: Situation, after: State) -> bool:
 
 
 def has_uncounted_losses(situation: Situation) -> bool:
-    return any(_open_and_hit(situation))
-
-
-def _open_and_hit(situation: Situation) -> Iterator[Generation]:
     generations = situation.state.generations.values()
-    return (g for g in generations if g.stage is Stage.COMMITTED and _is_hit(situation, g))
+    return any(g.stage is Stage.COMMITTED and _is_hit(situation, g) for g in generations)
 
 
 def _needs_repair(situation: Situation, deployment: Deployment) -> bool:
@@ -52,7 +50,7 @@ def _is_hit(situation: Situation, generation: Generation) -> bool:
     """A backup carries nothing until one of these nodes or links has failed, so its own failure can wait."""
     carrying = generation.routing.carrying
     for node in carrying:
-        progress = situation.progress(node, generation) if situation.up(node) else None
+        progress = situation.heard(node, generation)
         if progress is None or not progress.cut.isdisjoint(carrying):
             return True
     return False

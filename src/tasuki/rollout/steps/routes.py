@@ -72,9 +72,7 @@ def _holders(situation: Situation, deployment: Deployment) -> dict[str, tuple[st
         return {}
     holders = {}
     for register, nodes in current.routing.holders.items():
-        alive = {
-            n: progress for n in nodes if situation.up(n) and (progress := situation.progress(n, current))
-        }
+        alive = {n: progress for n in nodes if (progress := situation.heard(n, current))}
         holders[register] = tuple(sorted(alive, key=lambda n: register not in alive[n].took_over))
     return holders
 
