@@ -142,6 +142,12 @@ class Pathfinder:
                 self.remember(near)
         return near
 
+    def find_round(
+        self, start: str, goal: str, draining: frozenset[str], *, slack_hops: int = 0
+    ) -> Path | None:
+        """A path that crosses the draining switches only where there is no other way."""
+        return self.find(start, goal, Obstacles(draining), slack_hops=slack_hops) or self.find(start, goal)
+
     def _search(self, query: "_Query", within: set[str] | None, patience: int) -> Path | None:
         view, goal, banned = self.view, query.goal, query.obstacles.nodes
         last_steps = {node for node in view.beside(goal) if query.allows((node, goal))}

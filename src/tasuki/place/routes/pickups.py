@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 from tasuki.forwarding import Deliver
 from tasuki.place.model import PickUp
 from tasuki.place.routes.graph import Graph, Way
-from tasuki.place.routes.paths import Obstacles, Pathfinder
+from tasuki.place.routes.paths import Pathfinder
 
 
 def pick_up(
@@ -29,6 +29,6 @@ def pick_up(
 def _way(graph: Graph, finder: Pathfinder, draining: frozenset[str], start: str, goals: list[int]) -> Way:
     for goal in sorted(goals, key=lambda goal: finder.view.hops(start, graph.vertices[goal].node)):
         node = graph.vertices[goal].node
-        if path := finder.find(start, node, Obstacles(draining)) or finder.find(start, node):
+        if path := finder.find_round(start, node, draining):
             return (graph.follow(path, goal),)
     return ()

@@ -123,11 +123,10 @@ def hand_overs(
 def route_hand_overs(
     finder: Pathfinder, draining: frozenset[str], moves: Mapping[tuple[str, str], list[Register]]
 ) -> Iterator[Stream | Reason]:
-    """`finder` sees the draining nodes, which are crossed only where there is no other way."""
+    """`finder` must see the draining nodes."""
     for (holder, receiver), moved in moves.items():
         registers = tuple(moved)
-        path = finder.find(holder, receiver, Obstacles(draining), slack_hops=_SLACK_HOPS)
-        if path := path or finder.find(holder, receiver):
+        if path := finder.find_round(holder, receiver, draining, slack_hops=_SLACK_HOPS):
             yield Stream(path, Export(registers, hand_over=True), registers)
         elif holder not in finder.view.absent:
             names = tuple(register.name for register in registers)
