@@ -196,7 +196,7 @@ class Traffic:
 
     def _resend(self, vertex: Vertex, way: int, packets: list[bytes]) -> None:
         way_out = self._exit(vertex, way)
-        if way_out is None or way_out.outlet == _DEAD_END:
+        if way_out.outlet == _DEAD_END:
             if not self.parking.park(DeadEnd(vertex, way), packets):
                 self._count_out(vertex.tag, "no_path", len(packets))
             return
@@ -228,14 +228,14 @@ class Traffic:
         if vertex.admits:
             vertex.generation.admitted[self._node] += packets
 
-    def _exit(self, vertex: Vertex, way: int) -> Exit | None:
+    def _exit(self, vertex: Vertex, way: int) -> Exit:
         if (hop := vertex.next_hop(way)) is None:
-            return Exit(_DEAD_END, vertex.tag) if vertex.entry.ways.get(way) else None
+            return Exit(_DEAD_END, vertex.tag)
         tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
         return Exit(self.links[hop.node], tag, self._most_bytes[hop.node])
 
     def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
-        return {way: self._exit(vertex, way) for way in vertex.entry.ways}
+        return {way: self._exit(vertex, way) if hops else None for way, hops in vertex.entry.ways.items()}
 
     def _set_entrance(self, vertex: Vertex, ingress: Ingress) -> None:
         """A superseded entry keeps its port until another takes it, so as to count its tenant's drops."""
