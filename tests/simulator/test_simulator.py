@@ -33,6 +33,19 @@ def test_every_promise_holds(first):
             raise
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(739, id="a frozen switch removes a generation before it has reported"),
+        pytest.param(3878, id="two lone copies each wait for the other's switch"),
+        pytest.param(11855, id="a reported packet dies on a link and hides an unreported one"),
+        pytest.param(18684, id="reprogrammings leave a hand-over with no route"),
+    ],
+)
+def test_every_promise_holds_on_a_seed_that_once_broke_one(seed):
+    World(seed).run()
+
+
 def test_a_seed_replays_exactly():
     worlds = World(3), World(3)
     for world in worlds:
