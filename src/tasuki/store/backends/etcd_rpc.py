@@ -5,13 +5,12 @@ import ssl
 from typing import Any
 
 from aetcd.rpc import rpc_pb2
-from grpclib.client import Channel, UnaryUnaryMethod
-from grpclib.encoding.proto import ProtoCodec
-from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
-from h2.exceptions import H2Error
+from grpclib.client import UnaryUnaryMethod
+from grpclib.exceptions import GRPCError
 
 from tasuki.addresses import host_and_port
 from tasuki.errors import UnavailableError
+from tasuki.grpc_channel import CONNECTION_FAILURES, GrpcChannel
 from tasuki.store.backends.interface import TlsFiles
 
 messages: Any = rpc_pb2
@@ -23,8 +22,7 @@ class EtcdConnection:
     def __init__(self, address: str, tls: TlsFiles | None) -> None:
         host, port = host_and_port(address, "The etcd member")
         self._address = address
-        # Without an explicit codec, grpclib loads a status.proto that clashes with P4Runtime's.
-        self._channel = Channel(host, port, ssl=_context(tls) if tls else None, codec=ProtoCodec())
+        self._channel = GrpcChannel(host, port, _context(tls) if tls else None)
 
     async def call(self, method: str, request: Any, *, timeout_s: float) -> Any:
         """`method` is as in `KV/Range`."""
@@ -35,7 +33,7 @@ class EtcdConnection:
                 return await stub(request)
         except GRPCError as error:
             raise UnavailableError(f"etcd at {self._address} answered: {error.message}.") from error
-        except (OSError, StreamTerminatedError, ProtocolError, H2Error) as error:
+        except CONNECTION_FAILURES as error:
             self.close()
             raise UnavailableError(f"etcd at {self._address} did not answer: {error!r}.") from error
 

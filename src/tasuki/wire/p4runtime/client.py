@@ -7,12 +7,11 @@ from typing import Any
 import msgspec
 from finsy.proto import p4r
 from google.protobuf import any_pb2
-from grpclib.client import Channel, Stream
-from grpclib.encoding.proto import ProtoCodec
-from grpclib.exceptions import GRPCError, ProtocolError, StreamTerminatedError
-from h2.exceptions import H2Error
+from grpclib.client import Stream
+from grpclib.exceptions import GRPCError
 
 from tasuki.errors import UnavailableError
+from tasuki.grpc_channel import CONNECTION_FAILURES, GrpcChannel
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs, service
 from tasuki.wire.p4runtime.externs import Change, DeviceConfig, Extern, Inventory, InventoryQuery, Query
@@ -20,8 +19,6 @@ from tasuki.wire.p4runtime.service import ElectionId, Method
 from tasuki.wire.security import client_context
 
 _PROBE = p4r.StreamMessageRequest(other=any_pb2.Any(type_url=externs.PROBE_URL))
-# uvloop raises RuntimeError on a write to a connection that has just closed.
-_CONNECTION_FAILURES = (OSError, StreamTerminatedError, ProtocolError, H2Error, RuntimeError)
 
 
 class NodeClient:
@@ -33,11 +30,8 @@ class NodeClient:
         self._device_id = addresses.device_id
         self._election_id = election_id
         self._metadata = {service.AUTHORIZATION: service.credential(directory.secret, node)}
-        self._channel = Channel(
-            addresses.p4runtime.host,
-            addresses.p4runtime.port,
-            ssl=client_context(directory.tls),
-            codec=ProtoCodec(),
+        self._channel = GrpcChannel(
+            addresses.p4runtime.host, addresses.p4runtime.port, client_context(directory.tls)
         )
         self._stream = self._request(service.STREAM)
 
@@ -120,5 +114,5 @@ class NodeClient:
             yield
         except GRPCError as error:
             raise service.error_of(error.status, error.message or error.status.name) from error
-        except _CONNECTION_FAILURES as error:
+        except CONNECTION_FAILURES as error:
             raise UnavailableError(f"The connection to {self._node} failed: {error!r}.") from error
