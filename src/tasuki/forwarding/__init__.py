@@ -23,6 +23,7 @@ from tasuki.forwarding.machine import (
     Notice,
     Outbox,
     TooBig,
+    check_routes,
 )
 from tasuki.forwarding.messages import Message
 from tasuki.forwarding.node import (
@@ -68,4 +69,5 @@ __all__ = [
     "Resume",
     "Run",
     "TooBig",
+    "check_routes",
 ]

@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Layout
-from tasuki.forwarding import Entry, Forward, Hop, Phase, Pipeline
+from tasuki.forwarding import Deliver, Entry, Forward, Hop, Phase, Pipeline
 from tests.control.domain.rig import BLOBS, MODEL, NODES, SEEN, bank, keep, line_routes, segment
 from tests.support.waiting import until
 
@@ -99,6 +99,13 @@ async def test_a_write_that_breaks_a_limit_changes_nothing(leader, hosts, added,
         1: Phase.AWAKE
     }
     assert await leader.configure("s0", routes=held, commits={"marker": (1,)}) is None
+    assert await hosts.pass_through() == [11]
+
+
+async def test_a_write_whose_routes_are_refused_removes_nothing(leader, hosts):
+    await leader.deploy(1, bank(11), hosts.address)
+    successor = routes_on_s0(2, bank(11), entries=(Entry(Deliver(7), {}, ()),))
+    assert "port 7" in await leader.configure("s0", routes=(successor,))
     assert await hosts.pass_through() == [11]
 
 

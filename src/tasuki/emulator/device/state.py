@@ -18,12 +18,12 @@ import structlog
 from tasuki import p4
 from tasuki.emulator import engine
 from tasuki.emulator.device.reporter import Reporter
-from tasuki.emulator.device.routes import check_room, check_shape, new_routes
+from tasuki.emulator.device.routes import check_room, new_routes
 from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric
-from tasuki.forwarding import Binding, NodeReport, NodeRoutes
+from tasuki.forwarding import Binding, NodeReport, NodeRoutes, check_routes
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
 
@@ -155,8 +155,6 @@ class Device:
 
     def _empty(self) -> None:
         self.node.take_down()
-        for generation in self.routes:
-            self.node.remove(generation)
         self.tables, self.routes, self._idle_counters, self._rejected = Tables(), {}, {}, None
         self.reporter.state_changed()
 
@@ -195,7 +193,7 @@ class Device:
     def _check_routes(self, held: Mapping[int, NodeRoutes], tables: Tables) -> None:
         for generation, routes in held.items():
             if routes is not self.routes.get(generation):
-                check_shape(self.name, self._neighbours, routes)
+                check_routes(routes, self.name, self._neighbours, used_tags=())  # See `check_room`.
             for binding in routes.bindings.values():
                 tables.check_binding(binding)
         check_room(self.name, self._model, held.values())

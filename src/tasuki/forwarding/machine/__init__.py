@@ -1,5 +1,6 @@
 """The state machine that every node runs. It does no I/O and reads no clock."""
 
+from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.core import Changed, HangUp, NodeMachine, Notice
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.registers import Cells
@@ -16,4 +17,5 @@ __all__ = [
     "Notice",
     "Outbox",
     "TooBig",
+    "check_routes",
 ]
