@@ -4,6 +4,7 @@ import httpx
 import pytest
 
 from tasuki.control.http.access import LARGEST_BODY_BYTES
+from tasuki.rollout.intent import KEPT_VERSIONS
 from tests.support.cluster import FABRIC, RACKS, body
 from tests.support.programs import samples
 from tests.support.waiting import eventually
@@ -45,6 +46,16 @@ def test_the_same_key_finds_out_the_same_acknowledgement(rig):
     assert answers[0] == answers[1]
     assert_problem(http.put("/v1/deployments/keyed", content=body(vni, mark=9), headers=key), 422)
     assert rig.client.deployment("keyed").version == 1
+
+
+def test_the_same_key_finds_out_a_restore_that_pushed_its_own_version_out(rig):
+    http, vni, key = rig.http(), rig.vni(), {"Idempotency-Key": "k"}
+    for _ in range(KEPT_VERSIONS):
+        rig.client.apply("old", body(vni))
+    answers = [http.post("/v1/deployments/old/versions/1/restore", headers=key) for _ in range(2)]
+    assert [answer.json().get("version") for answer in answers] == [KEPT_VERSIONS + 1] * 2
+    assert_problem(http.post("/v1/deployments/old/versions/1/restore"), 404)
+    assert_problem(http.post("/v1/deployments/old/versions/99/restore", headers=key), 404)
 
 
 def test_a_vni_can_be_taken_as_soon_as_it_is_given_up_but_not_from_a_paused_rollout(rig):

@@ -13,7 +13,7 @@ from tasuki.control.http.access import SubmissionRoute, Visit, Visiting
 from tasuki.control.http.openapi import DEPLOYMENT_BODY
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Refusal
-from tasuki.rollout import tenancy, version_key
+from tasuki.rollout import intent, tenancy, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=SubmissionRoute)
 
@@ -56,10 +56,15 @@ async def restore_version(
     """Submit an earlier version again, under a new number."""
     deployment = visit.find(name)
     version = visit.state.versions.get(version_key(deployment.id, number))
-    if version is None:
+    if version is not None:
+        body = await visit.office.leader.blobs.get(version.document)
+        return await _submit(visit, name, body, idempotency_key, base_version)
+    # To restore the oldest version that is kept pushes it out, and the request must still be safe to repeat.
+    key = _own_key(visit, idempotency_key)
+    receipt = None if key is None else visit.state.receipts.get(intent.receipt_key(deployment.name, key))
+    if receipt is None or number not in range(1, receipt.version)[-intent.KEPT_VERSIONS :]:
         raise NotFoundError(f"{deployment.name} has no version {number}, or no longer keeps it.")
-    body = await visit.office.leader.blobs.get(version.document)
-    return await _submit(visit, name, body, idempotency_key, base_version)
+    return api.Acknowledgement(version=receipt.version, metadata_bytes=receipt.metadata_bytes)
 
 
 @router.post("/{name}/plan", openapi_extra=DEPLOYMENT_BODY)
@@ -79,6 +84,11 @@ async def _read(visit: Visit, name: str, body: bytes) -> admission.Request:
     return wanted
 
 
+def _own_key(visit: Visit, key: str | None) -> str | None:
+    """Receipts outlive a tenant, and its name may be given to another."""
+    return f"{visit.state.tenants[visit.tenant].created_s}/{key}" if key and visit.tenant else key
+
+
 async def _submit(
     visit: Visit, name: str, body: bytes, key: str | None, base_version: int | None
 ) -> api.Acknowledgement:
@@ -89,10 +99,8 @@ async def _submit(
             stack.enter_context(
                 visit.desk.submitting(state, caller.tenant, wanted.name, rights.most_deployments)
             )
-            # Receipts outlive a tenant, and its name may be given to another.
-            key = key and f"{rights.created_s}/{key}"
         outcome = await office.admission.submit(
-            wanted, caller, idempotency_key=key, base_version=base_version
+            wanted, caller, idempotency_key=_own_key(visit, key), base_version=base_version
         )
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)
