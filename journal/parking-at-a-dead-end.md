@@ -38,7 +38,7 @@ The runs on real clusters are in [promise-check.md](../docs/promise-check.md).
 pending was committed over them, and lost 19 to 41 packets in three layouts. And parking does nothing for a flow that
 the new routes leave stranded. In a soak, 80 switches died while a tenant's other copy was being reprogrammed. The copy
 was back after 1.4 s, but its routes waited 4 s more behind the other repairs, and 110 packets were lost. Stranded flows
-are now repaired with the rest (both 5d7d6e9). Better still would be to leave them parked until the copy is back.
+are now repaired with the rest (both 5d7d6e9). That only shortened the loss: the last section ends it.
 
 **What it costs.**
 
@@ -47,3 +47,28 @@ are now repaired with the rest (both 5d7d6e9). Better still would be to leave th
 - Half-processed packets can be finished only by their own version. So a deployment whose routes are damaged is
   repaired before it flips, which adds one generation to an edit that meets a failure.
 - A node parks for about 20 s and up to 128 MB. With the control plane away for longer, the old fault is back.
+
+## Waiting for a switch that is being reprogrammed
+
+**The problem.** Those 110 packets had a path: a switch that we take out for a moment has not failed. I had thought the
+case rare. In the simulator, with three tenants editing all the time on a small Clos fabric and 2 s to reprogram, *one*
+killed switch was enough to drop packets as `no_path` in 102 of 264 runs, 1,790 in all. With waiting it is none of 264.
+`tests/rollout/test_waits.py` has a few of those runs.
+
+| option | why not, or what it costs |
+|---|---|
+| Put off the repair until the switch is back | No new state. But a crash's losses are counted only when its generation closes, and a reprogramming may take 10 s where counts have 5. Not built. |
+| Repair, but leave the parked packets in the old generation | That keeps it open just the same, and new packets of the stranded flow are still dropped. Not built. |
+| Park at every way that has no route | A dead rack's packets would fill the parking and be counted 20 s late. Not built. |
+| **Mark the ways that will have a route, and move the packets there** | The planner has to foresee which those are. It asks only whether the nodes that they need will be in reach, and lays no routes. |
+
+**What went wrong on the way.** The first version lost nothing, and made a new generation every 0.2 s for as long as the
+packets waited. A waiting `Resume` was reported as parked only after its successor had been proposed, so each generation
+left something for the next. The planner now picks up at those too while an older generation can still fill them.
+
+A test with a frozen switch lost packets just after the allowed second, as `switch_failure`. A backup had led them to
+another neighbour of that switch, and the simulator lets a first batch through to any silent node. A real link does so
+only within 0.17 s of hearing from it. The test now tells the simulator when the switch has been silent for a second.
+
+**What it costs.** An edit of that tenant flips only after the wait. Up to 10 s of a flow leave in one burst, for which no
+capacity is reserved, and share the node's 128 MB with other tenants' parked packets.

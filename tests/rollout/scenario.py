@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from tasuki.fabric import ArrayNeed, Demand, Fabric, Needs, Port, Refusal, Service, TableNeed
 from tasuki.forwarding import Register
-from tasuki.place import Chain, ChainSegment
+from tasuki.place import Chain, ChainSegment, Placement
 from tasuki.rollout import Build, Deployment, Situation, State, intent, switches_to_avoid
 from tasuki.workload import clos
 from tests.simulator.tenants import MODEL
@@ -42,15 +42,19 @@ class Scenario(World):
         return Build(Chain(name, service, 4, tuple(chain)), "", "", ids, tuple(i + entries for i in ids))
 
     def submit(self, name: str, segments: str, **options) -> Refusal | None:
-        build, known = self.build(name, segments, **options), self.leader.state.named(name)
+        build = self.build(name, segments, **options)
         self.promises.propose(build)
         placement = self.propose(self.situation, name, build, switches_to_avoid(self.situation))
         if isinstance(placement, Refusal):
             return placement
+        self.acknowledge(name, build, placement)
+        return None
+
+    def acknowledge(self, name: str, build: Build, placement: Placement) -> None:
+        known = self.leader.state.named(name)
         edit = intent.Edit(name, name, "", "tenant", known.version + 1 if known else 1, "")
         self._acknowledge(edit, build, placement)
         assert self.deployment(name).version == edit.version
-        return None
 
     def deploy(self, name: str, segments: str, **options) -> None:
         assert self.submit(name, segments, **options) is None

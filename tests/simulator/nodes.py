@@ -129,12 +129,16 @@ class Process:
 
 
 class Wiring:
-    """Moves what nodes send, late and in any order between links. `cut` links lose everything."""
+    """Moves what nodes send, late and in any order between links. `cut` links lose everything.
+
+    A silent neighbour is sent a first batch, as if it had been heard lately, unless it is `long_silent`.
+    """
 
     def __init__(self, rng: random.Random, fabric: Fabric, promises: Promises) -> None:
         self.rng, self.fabric, self.promises = rng, fabric, promises
         self.processes: dict[str, Process] = {}
         self.cut: set[frozenset[str]] = set()
+        self.long_silent: set[str] = set()
         for name in fabric.neighbours:
             self.start(name)
 
@@ -203,7 +207,7 @@ class Wiring:
     def _send(self, process: Process, now_s: float) -> None:
         for neighbour in list(process.machine.waiting):
             if not self._answers(process, neighbour):
-                first_silence = neighbour not in process.silent_since_s
+                first_silence = neighbour not in process.silent_since_s and neighbour not in self.long_silent
                 process.silent_since_s.setdefault(neighbour, now_s)
                 if not first_silence or neighbour not in process.sessions:
                     continue

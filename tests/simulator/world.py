@@ -73,7 +73,7 @@ class World:
     def run(self) -> None:
         end_s = self.now_s + self.weather.storm_s
         while self.now_s < end_s:
-            self.tick(self._storm)
+            self.tick(self.storm)
         self.settle()
         sent = len(self.promises.packets)
         self.tick(self.send_packets)
@@ -142,7 +142,7 @@ class World:
     def after(self, seconds: float, action: Callable[[], None]) -> None:
         self._later.append((self.now_s + seconds, action))
 
-    def _storm(self) -> None:
+    def storm(self) -> None:
         self.send_packets()
         if self.leader:
             self.leader.crash_rate = self.weather.control_faults / 8

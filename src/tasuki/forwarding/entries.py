@@ -85,9 +85,10 @@ Action = Ingress | Forward | Run | Deliver | Resume | Export | Import
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     """A way lists its next hop and then its backups: the first whose link is not dead is taken.
 
-    A way whose hops are all dead parks its packets. One with no hops drops them as `no_path`, and a
-    port with no way as `no_such_port`. `sources` names each neighbour once for each of its entries that
-    can send here. `watched` marks the routes of register writes, whose links are probed even when idle.
+    A way whose hops are all dead parks its packets. One with no hops drops them as `no_path`, unless it
+    is among `NodeRoutes.waits`, and a port with no way as `no_such_port`. `sources` names each neighbour
+    once for each of its entries that can send here. `watched` marks the routes of register writes, whose
+    links are probed even when idle.
     """
 
     action: Action

@@ -41,7 +41,8 @@ class Binding:
 class NodeRoutes:
     """One node's share of one generation. The tag of its entry i is `first_tags[node] + i`.
 
-    `first_tags` holds this node and those it sends to. `ports` are those of this endpoint.
+    `first_tags` holds this node and those it sends to. `ports` are those of this endpoint. `waits` has the
+    entry and the way of each way with no hops that parks its packets for a later generation.
     """
 
     deployment: str
@@ -51,6 +52,7 @@ class NodeRoutes:
     bindings: Mapping[int, Binding]
     ports: tuple[Port, ...]
     tenant_mtu_bytes: int
+    waits: tuple[tuple[int, int], ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,11 +16,12 @@ from tasuki.place.model import (
     Route,
     Routing,
 )
-from tasuki.place.network import Network
+from tasuki.place.network import FAR, Network
 from tasuki.place.placing import place
 from tasuki.place.routes import route
 
 __all__ = [
+    "FAR",
     "Bookings",
     "Chain",
     "ChainSegment",

@@ -64,4 +64,5 @@ def _share(fabric: Fabric, release: Release, generation: Generation, node: str) 
         },
         ports=tuple(port for port in chain.service.ports if port.endpoint == node),
         tenant_mtu_bytes=fabric.mtu_bytes - chain.metadata_bytes,
+        waits=tuple((wait.entry, wait.way) for wait in generation.waits if wait.node == node),
     )

@@ -64,6 +64,10 @@ class Vertex:
                 return registers
         return ()
 
+    def waits(self, way: int) -> bool:
+        """Whether a way with no hops parks its packets."""
+        return (self.index, way) in self.generation.routes.waits
+
     def next_hop(self, way: int) -> Hop | None:
         return next(
             (hop for hop in self.entry.ways.get(way, ()) if hop.node not in self.generation.dead), None

@@ -1,4 +1,4 @@
-"""Packets at a dead end, where every hop of their way is dead, until a later generation resumes them."""
+"""Packets at a dead end, where their way has no live hop, until a later generation resumes them."""
 
 from collections import deque
 from collections.abc import Iterator
@@ -41,22 +41,24 @@ class Parking:
         size_bytes = sum(map(len, packets))
         if self._bytes + size_bytes > MOST_PARKED_BYTES:
             return False
-        if end not in self._lots:
-            self._lots[end] = deque()
-            end.vertex.generation.parked.add((end.vertex.index, end.way))
-            self.news = True
         self._bytes += size_bytes
-        self._lots[end].append(_Lot(self._ticks + PARKING_TICKS, packets))
+        self._open(end).append(_Lot(self._ticks + PARKING_TICKS, packets))
         return True
+
+    def move(self, end: DeadEnd, to: DeadEnd) -> int:
+        """Says how many packets there were. They gain no time by it."""
+        if end not in self._lots:
+            return 0
+        lots = self._close(end)
+        self._open(to).extend(lots)
+        return sum(len(lot.packets) for lot in lots)
 
     def take(self, end: DeadEnd) -> list[bytes]:
         """Some of the packets that have waited longest."""
         packets = self._lots[end].popleft().packets
         self._bytes -= sum(map(len, packets))
         if not self._lots[end]:
-            del self._lots[end]
-            end.vertex.generation.parked.remove((end.vertex.index, end.way))
-            self.news = True
+            self._close(end)
         return packets
 
     def tick(self) -> Iterator[tuple[DeadEnd, list[bytes]]]:
@@ -70,3 +72,15 @@ class Parking:
         for way in vertex.entry.ways:
             while (end := DeadEnd(vertex, way)) in self._lots:
                 self.take(end)
+
+    def _open(self, end: DeadEnd) -> deque[_Lot]:
+        if end not in self._lots:
+            self._lots[end] = deque()
+            end.vertex.generation.parked.add((end.vertex.index, end.way))
+            self.news = True
+        return self._lots[end]
+
+    def _close(self, end: DeadEnd) -> deque[_Lot]:
+        end.vertex.generation.parked.remove((end.vertex.index, end.way))
+        self.news = True
+        return self._lots.pop(end)

@@ -116,6 +116,10 @@ class Traffic:
 
     def resume(self, vertex: Vertex, end: DeadEnd) -> None:
         """Moves one turn's worth of parked packets out of their generation's books, and into this entry."""
+        if vertex.waits(0):
+            moved = self.parking.move(end, DeadEnd(vertex, 0))
+            self._book(end.vertex, -moved)
+            self._book(vertex, moved)
         turn_bytes = 0
         while end in self.parking and turn_bytes < TURN_BYTES:
             packets = self.parking.take(end)
@@ -235,7 +239,10 @@ class Traffic:
         return Exit(self.links[hop.node], tag, self._most_bytes[hop.node])
 
     def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
-        return {way: self._exit(vertex, way) if hops else None for way, hops in vertex.entry.ways.items()}
+        return {
+            way: self._exit(vertex, way) if hops or vertex.waits(way) else None
+            for way, hops in vertex.entry.ways.items()
+        }
 
     def _set_entrance(self, vertex: Vertex, ingress: Ingress) -> None:
         """A superseded entry keeps its port until another takes it, so as to count its tenant's drops."""

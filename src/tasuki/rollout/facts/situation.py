@@ -71,10 +71,13 @@ class Situation:
     def on_duty(self, *duties: Duty) -> list[str]:
         return sorted(name for name, node in self.state.nodes.items() if node.duty in duties)
 
-    def is_reprogramming(self) -> bool:
-        """Whether some switch is out of service only for the moment."""
+    def reprogramming(self) -> frozenset[str]:
+        """The switches that are out of service only for the moment."""
         away = set(self.on_duty(Duty.LEAVING, Duty.LOADING)) - self.state.under_maintenance()
-        return any(map(self.up, away))
+        return frozenset(filter(self.up, away))
+
+    def is_reprogramming(self) -> bool:
+        return bool(self.reprogramming())
 
     def outage(self) -> Outage:
         gone = frozenset(self.observed.down).union(self.on_duty(Duty.LOADING, Duty.OUT))

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, fields, replace
 
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
-from tasuki.forwarding import Pipeline
+from tasuki.forwarding import Deliver, Pipeline, Run
 from tasuki.place import Chain, Placement, Routing
 
 KEPT_EVENTS = 4096
@@ -89,6 +89,16 @@ class Stage(enum.Enum):
     CLOSED = "closed"
 
 
+@dataclass(frozen=True, slots=True)
+class Wait:
+    """A way with no hops that parks its packets, and what is to happen to them next."""
+
+    node: str
+    entry: int
+    way: int
+    goal: Run | Deliver
+
+
 @dataclass(frozen=True, eq=False)
 class Generation:
     """One release on one set of routes. With no release it has no routes, and ends a deployment.
@@ -96,6 +106,7 @@ class Generation:
     `hosts` are the copies that it could choose from. It is worth replacing once one of the nodes or
     links in `missing` is back. `lost` is the packets that it seems so far to have lost to failures, and
     `doubtful` the registers that may have lost writes. At most `unseen` packets entered it unreported.
+    `waits` are the ways that lack a route only while a switch is being reprogrammed.
     """
 
     number: int
@@ -110,6 +121,7 @@ class Generation:
     lost: int = 0
     doubtful: frozenset[str] = frozenset()
     unseen: int = 0
+    waits: tuple[Wait, ...] = ()
 
 
 class Duty(enum.Enum):
@@ -120,6 +132,7 @@ class Duty(enum.Enum):
     LEAVING -> IN        a failure made it needed again, or it is no longer wanted
     LEAVING -> LOADING   it is proved empty, and lacks a segment
     LEAVING -> OUT       it is proved empty, and is under maintenance
+    LOADING -> IN        it has its new pipeline, and stranded flows are waiting
     LOADING -> LEAVING   it has its new pipeline, refused it, or failed
     OUT -> IN            its maintenance has ended
     """

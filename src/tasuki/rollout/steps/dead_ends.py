@@ -2,10 +2,11 @@
 
 from collections.abc import Iterable, Iterator
 
-from tasuki.forwarding import Deliver, Hop, Ingress, Resume, Run
+from tasuki.forwarding import Deliver, Hop, Ingress, Phase, Resume, Run
 from tasuki.place import PickUp
 from tasuki.rollout.facts.situation import Situation
-from tasuki.rollout.facts.state import Generation, Release, Stage
+from tasuki.rollout.facts.state import Generation, Release, Stage, Wait
+from tasuki.rollout.steps.waits import Outlook
 
 _Way = tuple[Hop, int]
 """An entry, and the number of one of its ways."""
@@ -17,16 +18,37 @@ def is_dropping(situation: Situation, current: Generation) -> bool:
 
 
 def are_parked(situation: Situation, deployment: str) -> bool:
-    """Whether some packets wait at a dead end that no generation picks up."""
-    generations = situation.state.generations_of(deployment)
-    return any(any(_unattended(situation, g, _parked(situation, g))) for g in generations)
+    """Whether some packets are at a dead end that no generation picks up, and need a new one."""
+    return any(
+        (ways := list(_unattended(situation, generation, _parked(situation, generation))))
+        and not _must_all_wait(situation, generation, ways)
+        for generation in situation.state.generations_of(deployment)
+    )
+
+
+def _must_all_wait(situation: Situation, generation: Generation, ways: Iterable[_Way]) -> bool:
+    """Only in the current generation, since an older one has to close."""
+    release = situation.state.release(generation.release)
+    if (
+        not generation.waits
+        or not release
+        or generation is not situation.state.current(generation.deployment)
+    ):
+        return False
+    outlook = Outlook(situation, release, generation.routing)
+    return all((wait := _wait_at(generation, at, way)) and outlook.must_wait(wait) for at, way in ways)
+
+
+def _wait_at(generation: Generation, at: Hop, way: int) -> Wait | None:
+    return next((w for w in generation.waits if (w.node, w.entry, w.way) == (at.node, at.entry, way)), None)
 
 
 def may_park(situation: Situation, deployment: str) -> bool:
     """Whether packets are parked, or are on backups, where a second failure may not have come to light."""
-    return are_parked(situation, deployment) or any(
+    generations = situation.state.generations_of(deployment)
+    return any(any(_unattended(situation, g, _parked(situation, g))) for g in generations) or any(
         (progress := situation.heard(node, generation)) and progress.cut
-        for generation in situation.state.generations_of(deployment)
+        for generation in generations
         if generation.stage is Stage.COMMITTED
         for node in generation.routing.lasting
     )
@@ -38,7 +60,7 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
     for generation in state.generations_of(deployment):
         ways = list(_parked(situation, generation))
         if generation is state.current(deployment):
-            ways += _dead_ends(situation, generation)
+            ways += [*_dead_ends(situation, generation), *_filling(situation, generation)]
         begun = state.release(generation.release)
         for at, way in _unattended(situation, generation, dict.fromkeys(ways)):
             goal = _goal(generation, at, way)
@@ -62,7 +84,7 @@ def _parked(situation: Situation, generation: Generation) -> Iterator[_Way]:
 
 
 def _dead_ends(situation: Situation, current: Generation) -> Iterator[_Way]:
-    """Follows the packets from every ingress, as the nodes would, to the ways whose hops are all dead."""
+    """Follows the packets from every ingress, as the nodes would, to the ways that would park them."""
     entries = current.routing.entries
     ahead = [
         Hop(node, index)
@@ -76,11 +98,20 @@ def _dead_ends(situation: Situation, current: Generation) -> Iterator[_Way]:
         at = ahead.pop()
         for way, hops in entries[at.node][at.entry].ways.items():
             hop = next((hop for hop in hops if not _is_dead(situation, current, at.node, hop.node)), None)
-            if hop is None and hops:
+            if hop is None and (hops or _wait_at(current, at, way)):
                 yield at, way
             elif hop is not None and hop not in seen:
                 seen.add(hop)
                 ahead.append(hop)
+
+
+def _filling(situation: Situation, current: Generation) -> Iterator[_Way]:
+    """The `Resume` entries that wait, and to which an older generation may yet pass packets."""
+    for wait in current.waits:
+        action = current.routing.entries[wait.node][wait.entry].action
+        older = situation.state.generations.get(action.generation) if isinstance(action, Resume) else None
+        if older and not situation.reached(wait.node, older, Phase.CLOSED):
+            yield Hop(wait.node, wait.entry), wait.way
 
 
 def _is_dead(situation: Situation, current: Generation, *ends: str) -> bool:
@@ -108,6 +139,8 @@ def _unattended(situation: Situation, generation: Generation, ways: Iterable[_Wa
 
 def _goal(generation: Generation, at: Hop, way: int) -> Run | Deliver:
     """What was to happen next to the packets on a way."""
+    if wait := _wait_at(generation, at, way):
+        return wait.goal
     entries = generation.routing.entries
     hop = entries[at.node][at.entry].ways[way][0]
     while not isinstance(action := (entry := entries[hop.node][hop.entry]).action, Run | Deliver):

@@ -10,6 +10,7 @@ from tasuki.rollout.facts.room import charges_of, copies_of
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Release, Stage, State, link_ends
 from tasuki.rollout.steps.dead_ends import may_park, pickups
+from tasuki.rollout.steps.waits import find_waits
 
 TAGS = 1 << 8 * TAG_BYTES
 BANKS = 2
@@ -140,6 +141,7 @@ def _generation(situation: Situation, deployment: Deployment, serial: int | None
         job.hosts,
         missing,
         situation.now_s,
+        waits=find_waits(situation, release, routing, job.pickups),
     )
 
 

@@ -77,12 +77,18 @@ def _finish_loading(situation: Situation, switch: str) -> None:
         return
     report, ordered = situation.observed.reports[switch], situation.state.node(switch).pipeline
     if report.pipeline == ordered.number and not report.reprogramming:
-        situation.update_node(switch, duty=Duty.LEAVING)
+        situation.update_node(switch, duty=Duty.IN if _may_be_awaited(situation, switch) else Duty.LEAVING)
         situation.record("reprogrammed", f"{switch} is reprogrammed.", switches=(switch,))
     elif report.rejected and not report.reprogramming and report.rejected_revision >= ordered.number:
         situation.update_node(switch, duty=Duty.LEAVING)
         _block(situation, switch, (Reason("rejected", report.rejected, subjects=(switch,)),))
         situation.record("rejected", f"{switch} rejected its pipeline: {report.rejected}", switches=(switch,))
+
+
+def _may_be_awaited(situation: Situation, switch: str) -> bool:
+    """If it lacks yet another segment it must be claimed anew, since parked packets cannot wait for ever."""
+    generations = situation.state.generations.values()
+    return switch in situation.reprogramming() and any(g.waits and g.routing.stranded for g in generations)
 
 
 def claim(situation: Situation) -> Situation:
