@@ -3,6 +3,7 @@
 import json
 import signal
 import socket
+from dataclasses import replace
 from itertools import pairwise
 
 import pytest
@@ -14,6 +15,7 @@ from tasuki.client import Client
 from tasuki.cluster import Role, running_cluster
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import TAG_BYTES
+from tasuki.workload import RMT, clos
 from tests.api.test_inspection import FRAME, captured, settle, trace
 from tests.support.cluster import FABRIC, Rig, body
 from tests.support.waiting import eventually
@@ -83,6 +85,25 @@ def test_an_acknowledged_edit_survives_kill_9_and_goes_live(rig, host):
     assert rig.client.wait_until_live("durable", version).version == version == 2
     rig.send(vni, FRAME)
     assert host.recv(2048) != before
+
+
+def test_packets_wait_for_the_last_copy_while_it_is_reprogrammed(tmp_path, host):
+    fabric = clos(pods=1, racks=3, planes=2, spines=2, model=replace(RMT, stages=5, reprogram_ms=3000))
+    with running_cluster(fabric, tmp_path) as cluster, Client.from_state(tmp_path) as client:
+        rig = Rig(cluster, client)
+        rig.deploy("patient", vni := rig.vni(), deliver_to=address(host))
+        busy, doomed = (copy.switch for copy in client.explain("patient").segments[0].hosts)
+        cluster.stop(busy)
+        cluster.start(busy)
+        eventually(lambda: any(e.kind == "restarted" for e in client.events()))
+        eventually(lambda: (shown := client.switch(busy)).state == "reprogramming" or shown.reprogram_count)
+        cluster.stop(doomed)
+        eventually(
+            lambda: client.deployment("patient").stranded or client.switch(busy).state != "reprogramming"
+        )
+        rig.send(vni, FRAME, count=50)
+        assert all(host.recv(2048) for _ in range(50))
+        assert not client.deployment("patient").drops
 
 
 def test_a_program_that_no_switch_could_run_is_refused_and_not_acknowledged(rig):
