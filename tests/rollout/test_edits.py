@@ -2,8 +2,20 @@
 
 import random
 
+import pytest
+
+from tasuki.errors import ConflictError
 from tasuki.forwarding import Batch
-from tasuki.rollout import Duty, hosts_of, intent, packet_counts, store_is_behind, waiting_for
+from tasuki.rollout import (
+    Duty,
+    Tenant,
+    hosts_of,
+    intent,
+    packet_counts,
+    store_is_behind,
+    tenancy,
+    waiting_for,
+)
 from tests.rollout.scenario import Scenario, small_clos
 
 
@@ -14,6 +26,16 @@ def test_an_edit_of_entries_reprograms_nothing():
     cluster.deploy("a", "xY", entries="new")
     assert cluster.pipelines() == before
     cluster.expect_nothing_lost()
+
+
+def test_the_operator_cannot_keep_a_name_that_a_tenant_came_to_own_while_it_was_placed():
+    cluster = Scenario()
+    build = cluster.build("a", "x")
+    placement = cluster.propose(cluster.situation, "a", build, frozenset())
+    cluster.change(tenancy.put_tenant, "acme", Tenant("", None, (), 1, 0.0), "operator")
+    edit = intent.Edit("a", "acme.app", "", "operator", 1, "")
+    with pytest.raises(ConflictError, match="acme was added"):
+        intent.acknowledge(cluster.situation, edit, build, placement)
 
 
 def test_an_edit_that_changes_nothing_touches_nothing():

@@ -18,6 +18,7 @@ from tasuki.rollout.facts.state import (
     Version,
     version_key,
 )
+from tasuki.rollout.tenancy import tenant_of
 
 KEPT_VERSIONS = 10
 KEPT_RECEIPTS = 4096
@@ -74,6 +75,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         raise ConflictError(f"{edit.name} changed while this edit was being placed.")
     if edit.tenant and edit.tenant not in state.tenants:
         raise ConflictError(f"Tenant {edit.tenant} was removed while this edit was being placed.")
+    if not edit.tenant and (owner := tenant_of(state, edit.name)):
+        raise ConflictError(f"Tenant {owner} was added while this edit was being placed.")
     check_vnis(state, edit.deployment, build.chain.service)
     deployment = known or Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
     state.deployments[deployment.id] = deployment
