@@ -4,11 +4,12 @@ It keeps nothing between calls, so recovering from a crash is the same as carryi
 store the result before it tells any node of it.
 """
 
+from collections.abc import Iterator
 from itertools import islice
 
 from tasuki.forwarding import Pipeline
 from tasuki.rollout.facts.situation import Situation
-from tasuki.rollout.facts.state import Duty, Stage, State, link_ends, link_name
+from tasuki.rollout.facts.state import Duty, Generation, Stage, State, link_ends, link_name
 from tasuki.rollout.steps import accounts, dead_ends, generations, repairs, switches, tidying
 
 SHUN_S = 5.0
@@ -91,15 +92,19 @@ def _shun_broken_links(situation: Situation) -> None:
     for link, until_s in list(state.shunned.items()):
         if until_s - (SHUN_S - SHUN_WHEN_NEEDED_S) * (link in needed) <= situation.now_s:
             del state.shunned[link]
-    for deployment in state.deployments:
+    for deployment in state.deployments if situation.observed.troubled else ():
         for generation in filter(None, (state.current(deployment), state.pending(deployment))):
-            for node in generation.routing.entries:
-                progress = situation.progress(node, generation)
-                for neighbour in sorted(progress.cut) if progress and progress.cut else ():
-                    committed = generation.stage is Stage.COMMITTED
-                    restarted = committed and not situation.holds(neighbour, generation)
-                    if situation.up(neighbour) and not restarted:
-                        state.shunned.setdefault(link_name(node, neighbour), situation.now_s + SHUN_S)
+            for link in _broken_links(situation, generation):
+                state.shunned.setdefault(link, situation.now_s + SHUN_S)
+
+
+def _broken_links(situation: Situation, generation: Generation) -> Iterator[str]:
+    for node in generation.routing.entries:
+        progress = situation.progress(node, generation)
+        for neighbour in sorted(progress.cut) if progress and progress.cut else ():
+            restarted = generation.stage is Stage.COMMITTED and not situation.holds(neighbour, generation)
+            if situation.up(neighbour) and not restarted:
+                yield link_name(node, neighbour)
 
 
 def _needed_links(situation: Situation) -> set[str]:

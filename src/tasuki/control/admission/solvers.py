@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import multiprocessing
 import os
 import resource
@@ -29,6 +30,8 @@ MOST_MEMORY_BYTES = 8 << 30
 NICENESS = 5
 PLACERS = 4
 """Placements made side by side may want the same room, so more of them would mostly be thrown away."""
+_COLLECTION_THRESHOLDS = (50_000, 1, 1)
+"""With Python's own, a quarter of an edit's split goes on walking a program that is still in use."""
 
 Result = TypeVar("Result")
 _network: Network
@@ -114,6 +117,7 @@ class Solvers:
 def _begin(fabric: Any) -> None:
     global _network
     os.nice(NICENESS)
+    gc.set_threshold(*_COLLECTION_THRESHOLDS)
     resource.setrlimit(resource.RLIMIT_DATA, (MOST_MEMORY_BYTES, resource.getrlimit(resource.RLIMIT_DATA)[1]))
     signal.signal(signal.SIGPROF, _give_up)
     follow_parent()

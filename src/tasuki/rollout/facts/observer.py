@@ -2,11 +2,12 @@
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from tasuki.forwarding import NodeReport
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Observed:
     """Each node's latest report, and since when those in `down` have been out of reach.
 
@@ -17,6 +18,12 @@ class Observed:
     reports: Mapping[str, NodeReport] = field(default_factory=dict)
     down: Mapping[str, float] = field(default_factory=dict)
     back: Mapping[str, float] = field(default_factory=dict)
+
+    @cached_property
+    def troubled(self) -> frozenset[int]:
+        """The generations with a cut link or parked packets on any node. Most often there are none."""
+        held = (each for report in self.reports.values() for each in report.generations.items())
+        return frozenset(number for number, progress in held if progress.cut or progress.parked)
 
 
 class Observer:

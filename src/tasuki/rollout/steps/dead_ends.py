@@ -78,6 +78,8 @@ def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
 
 
 def _parked(situation: Situation, generation: Generation) -> Iterator[_Way]:
+    if generation.number not in situation.observed.troubled:
+        return
     for node in generation.routing.entries:
         if (progress := situation.progress(node, generation)) and progress.parked:
             yield from ((Hop(node, entry), way) for entry, way in sorted(progress.parked))
