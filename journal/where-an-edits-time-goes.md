@@ -85,4 +85,6 @@ The same command with `burst` and `--pps 1000`, in turn, two runs each, all with
 | with the three | 5.05, 5.46 | 3.30, 3.35 | 0.82, 0.76 | 21.1, 19.4 |
 
 So about 0.3 s is back. The slowest edit varies by more than that between runs, and I did not time the three apart.
-Nor do I know why 2c0f83d was slower here than c04ba0e had been twenty minutes before. The machine's other work differed.
+A last pair, without the burst, had means of 3.26 s for 3d17f9a and 3.63 s for c04ba0e, and slowest edits of 4.41 and 5.75 s.
+Half an hour earlier c04ba0e had a mean of 2.96 s. So the shared machine drifts by more than the gain, and only runs made
+in turn can be compared.
