@@ -70,5 +70,10 @@ A test with a frozen switch lost packets just after the allowed second, as `swit
 another neighbour of that switch, and the simulator lets a first batch through to any silent node. A real link does so
 only within 0.17 s of hearing from it. The test now tells the simulator when the switch has been silent for a second.
 
-**What it costs.** An edit of that tenant flips only after the wait. Up to 10 s of a flow leave in one burst, for which no
-capacity is reserved, and share the node's 128 MB with other tenants' parked packets.
+A flow that needed both a switch being reprogrammed and one being drained was still dropped, and for the whole of the
+maintenance: recalling the drained switch did not help yet, so its drain ended. It now counts as one that will be back,
+and is not handed over while flows wait.
+
+**What it costs.** A drain may end one reprogramming later. An edit of that tenant flips only after the wait.
+Up to 10 s of a flow leave in one burst, for which no capacity is reserved, and share the node's 128 MB with other
+tenants' parked packets.

@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.forwarding import NOT_DROPS
 from tasuki.forwarding.machine import parking
-from tasuki.rollout import Duty, packet_counts
+from tasuki.rollout import Duty, intent, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_failures import ALLOWED_S, fail, lost_since
 from tests.simulator.tenants import MODEL
@@ -142,6 +142,35 @@ def test_a_switch_that_is_waited_for_returns_before_it_is_reprogrammed_again():
     for _ in range(10):
         cluster.tick(lambda: None)
     assert all(packet.delivered for packet in sent)
+
+
+@pytest.mark.parametrize("reprogram_ms", [2000, 10_000])
+@pytest.mark.parametrize("segments", ["xy", "xY"])
+def test_a_drain_does_not_take_a_switch_that_waiting_packets_need_too(segments, reprogram_ms):
+    cluster = slow_cluster(segments, reprogram_ms)
+    busy, doomed = last_uplinks(cluster)
+    drained, also_doomed = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches
+    reprogram(cluster, busy)
+    cluster.change(intent.request_maintenance, "m", (drained,), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.leader.state.node(drained).duty is Duty.LEAVING)
+    fail(cluster, [doomed, also_doomed], "kill")
+    cluster.wait(ALLOWED_S)
+    first = len(cluster.promises.packets)
+    cluster.wait(reprogram_ms / 1000 + 3)
+    assert not [packet for packet in lost_since(cluster, first) if packet.deployment == "a"]
+    assert cluster.leader.state.node(drained).blocked
+
+
+def test_a_drain_that_waiting_packets_do_not_need_ends_after_their_wait():
+    cluster = slow_cluster(reprogram_ms=2000)
+    busy, doomed = last_uplinks(cluster)
+    drained = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches[0]
+    reprogram(cluster, busy)
+    cluster.change(intent.request_maintenance, "m", (drained,), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.leader.state.node(drained).duty is Duty.LEAVING)
+    fail(cluster, [doomed], "kill")
+    cluster.until(lambda: cluster.leader.state.node(drained).duty is Duty.OUT, within_s=5)
+    assert "no_path" not in drops(cluster)
 
 
 def test_new_routes_do_not_lengthen_the_time_for_which_a_packet_is_parked(monkeypatch):

@@ -79,6 +79,12 @@ class Situation:
     def is_reprogramming(self) -> bool:
         return bool(self.reprogramming())
 
+    def recallable(self) -> frozenset[str]:
+        """The leaving switches that stay after all, if a failure makes flows need them."""
+        requests = self.state.maintenance.values()
+        sacrificed = {switch for request in requests if request.allow_drops for switch in request.switches}
+        return frozenset(self.on_duty(Duty.LEAVING)) - sacrificed
+
     def outage(self) -> Outage:
         gone = frozenset(self.observed.down).union(self.on_duty(Duty.LOADING, Duty.OUT))
         return Outage(

@@ -212,11 +212,7 @@ def _recall_switches(
     situation: Situation, deployment: Deployment, stranded: Generation
 ) -> Generation | Refusal:
     """A failure may have made a switch that was about to leave the last way through. It then stays."""
-    state = situation.state
-    sacrificed = {
-        s for request in state.maintenance.values() if request.allow_drops for s in request.switches
-    }
-    leaving = [switch for switch in situation.on_duty(Duty.LEAVING) if switch not in sacrificed]
+    leaving = sorted(situation.recallable())
     if not leaving:
         return stranded
     trial = situation.draft()

@@ -23,6 +23,7 @@ Wanted = Mapping[str, Mapping[str, LoadedSegment]]
 def advance(situation: Situation) -> None:
     """Moves on the switches that have already begun to leave."""
     wanted, maintained = wanted_segments(situation.state), situation.state.under_maintenance()
+    kept = situation.recallable() if _are_flows_waiting(situation) else frozenset()
     for switch in situation.on_duty(Duty.LOADING):
         _finish_loading(situation, switch)
     for switch in situation.on_duty(Duty.OUT):
@@ -30,7 +31,7 @@ def advance(situation: Situation) -> None:
             situation.update_node(switch, duty=Duty.IN)
     for switch in situation.on_duty(Duty.LEAVING):
         if switch in maintained:
-            if _is_empty(situation, switch):
+            if switch not in kept and _is_empty(situation, switch):
                 situation.update_node(switch, duty=Duty.OUT)
                 situation.record("drained", f"{switch} is drained.", switches=(switch,))
         elif not _lacks_a_segment(situation, switch, wanted) or situation.state.node(switch).blocked:
@@ -87,8 +88,12 @@ def _finish_loading(situation: Situation, switch: str) -> None:
 
 def _may_be_awaited(situation: Situation, switch: str) -> bool:
     """If it lacks yet another segment it must be claimed anew, since parked packets cannot wait for ever."""
+    return switch in situation.reprogramming() and _are_flows_waiting(situation)
+
+
+def _are_flows_waiting(situation: Situation) -> bool:
     generations = situation.state.generations.values()
-    return switch in situation.reprogramming() and any(g.waits and g.routing.stranded for g in generations)
+    return any(g.waits and g.routing.stranded for g in generations) and situation.is_reprogramming()
 
 
 def claim(situation: Situation) -> Situation:

@@ -54,7 +54,8 @@ class Outlook:
     def __init__(self, situation: Situation, release: Release, routing: Routing) -> None:
         self._situation, self._release, self._routing = situation, release, routing
         self._outage, self._hosts = situation.outage(), situation.hosts(release)
-        self._returning = situation.reprogramming()
+        # A switch that is being drained is recalled only once the others are back, and it completes a way.
+        self._returning = situation.reprogramming().union(filter(situation.up, situation.recallable()))
         self._wanted = wanted_segments(situation.state)
 
     def must_wait(self, wait: Wait) -> bool:
