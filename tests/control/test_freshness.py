@@ -1,36 +1,68 @@
-"""A leader shows no counts that it knows to have missed the last few seconds."""
+"""A leader shows no counts that it knows to have missed the last few seconds, and withholds no others."""
 
 from tasuki.control.freshness import LONGEST_CATCH_UP_S, Freshness
 
 
-def step(freshness, at_s, *, uncounted=False):
-    freshness.note_step(at_s, at_s + 0.1, has_uncounted_losses=uncounted)
-    return freshness.is_behind(at_s + 0.1)
+class Term:
+    """It begins at second 100, and its event loop wakes once a second."""
+
+    def __init__(self) -> None:
+        self.now_s, self.uncounted = 100, False
+        self.freshness = Freshness(self.now_s, lambda: self.uncounted)
+
+    def step(self, *, takes_s=1, uncounted=False) -> list[bool]:
+        """Whether counts are withheld, each second. The last is after the step has ended."""
+        began_s, self.uncounted, withheld = self.now_s, uncounted, []
+        for self.now_s in range(began_s + 1, began_s + takes_s + 1):
+            if self.now_s == began_s + takes_s:
+                self.freshness.note_step(began_s, self.now_s)
+            withheld.append(self.freshness.is_behind(self.now_s))
+        return withheld
+
+
+def settled() -> Term:
+    term = Term()
+    assert term.step() == [False]
+    return term
 
 
 def test_a_new_leader_first_counts_what_was_lost_while_nobody_led():
-    freshness = Freshness(100)
-    assert freshness.is_behind(100)
-    assert step(freshness, 101, uncounted=True)
-    assert step(freshness, 102, uncounted=True)
-    assert not step(freshness, 103)
+    term = Term()
+    assert term.freshness.is_behind(term.now_s)
+    assert term.step(uncounted=True) == term.step(uncounted=True) == [True]
+    assert term.step() == [False]
 
 
 def test_an_ordinary_repair_withholds_nothing():
-    freshness = Freshness(100)
-    step(freshness, 101)
-    assert not any(step(freshness, at_s, uncounted=True) for at_s in range(102, 110))
+    term = settled()
+    assert not any(term.step(uncounted=True)[0] for _ in range(8))
 
 
-def test_a_step_that_waited_for_the_store_does_not_end_a_stall():
-    freshness = Freshness(100)
-    step(freshness, 101)
-    freshness.note_step(102, 108, has_uncounted_losses=False)
-    assert freshness.is_behind(108)
-    assert not step(freshness, 108)
+def test_slow_steps_withhold_nothing_while_no_loss_waits_for_them():
+    term = settled()
+    assert not any(any(term.step(takes_s=6)) for _ in range(8))
 
 
-def test_it_answers_in_the_end_with_no_controller_or_no_way_to_repair():
-    assert not Freshness(100).is_behind(100 + LONGEST_CATCH_UP_S)
-    freshness = Freshness(100)
-    assert not [step(freshness, at_s, uncounted=True) for at_s in range(101, 130)][-1]
+def test_a_stalled_repair_withholds_counts_until_it_has_counted():
+    term = settled()
+    assert term.step(takes_s=6, uncounted=True)[-4:] == [True] * 4
+    assert term.step(uncounted=True) == [True]
+    assert term.step() == [False]
+
+
+def test_a_step_from_before_a_pause_does_not_end_the_wait():
+    term = settled()
+    began_s, term.now_s = term.now_s, term.now_s + 6
+    assert term.freshness.is_behind(term.now_s)
+    term.freshness.note_step(began_s, term.now_s)
+    assert term.freshness.is_behind(term.now_s)
+    assert term.step() == [False]
+
+
+def test_it_answers_in_the_end_with_no_controller():
+    assert sum(Term().step(takes_s=60)) <= LONGEST_CATCH_UP_S
+
+
+def test_further_stalls_do_not_prolong_the_wait():
+    term = settled()
+    assert sum(sum(term.step(takes_s=6, uncounted=True)) for _ in range(8)) == LONGEST_CATCH_UP_S

@@ -62,7 +62,7 @@ class Leader:
         self._observer = Observer(network.fabric.neighbours)
         self._lock = asyncio.Lock()
         self._news = asyncio.Event()
-        self._freshness = Freshness(time.monotonic())
+        self._freshness = Freshness(time.monotonic(), self._has_uncounted_losses)
         self.informed = asyncio.Event()
 
     @property
@@ -98,7 +98,13 @@ class Leader:
     async def run(self) -> None:
         async with self.fleet, asyncio.TaskGroup() as tasks:
             tasks.create_task(self._plan())
+            tasks.create_task(self._tick())
             tasks.create_task(self._sweep())
+
+    async def _tick(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_S)
+            self._freshness.note_awake(time.monotonic())
 
     async def _plan(self) -> None:
         timer = asyncio.get_running_loop().call_later
@@ -113,15 +119,17 @@ class Leader:
     async def _step(self) -> None:
         began_s = time.monotonic()
         await self._to_the_end(step)
-        now_s, uncounted = time.monotonic(), has_uncounted_losses(self.situation())
-        self._freshness.note_step(began_s, now_s, has_uncounted_losses=uncounted)
+        self._freshness.note_step(began_s, now_s := time.monotonic())
         self.informed.set()
         if (took_s := now_s - began_s) > SLOW_STEP_S:
             log.warning("slow step", took_s=round(took_s, 2))
         # While requests queue up they get as long as the planner took, and then share its next wave.
-        # A lone request is next in line anyway, and a repair does not wait for any.
-        if self._waiting > 1 and not uncounted:
+        # A repair does not wait for them.
+        if self._waiting > 1 and not self._has_uncounted_losses():
             await asyncio.sleep(min(took_s, LONGEST_PAUSE_S))
+
+    def _has_uncounted_losses(self) -> bool:
+        return has_uncounted_losses(self.situation())
 
     async def _is_frozen(self) -> bool:
         ahead = store_is_behind(self.situation()) or (self.fleet.ahead and "A node")

@@ -210,18 +210,20 @@ def _book_registers(situation: Situation, generation: Generation, registers: set
         situation.record("register_writes_lost", message, deployment=generation.deployment)
 
 
-def packet_counts(state: State) -> dict[str, Counter[str]]:
+def packet_counts(state: State, reports: Mapping[str, NodeReport] | None = None) -> dict[str, Counter[str]]:
     """Each deployment's packets since its first version: entered, delivered, and dropped by reason.
 
     Packets that no deployment claimed, such as those of a VNI unknown to their endpoint, are under
-    NO_DEPLOYMENT.
+    NO_DEPLOYMENT. The latest `reports` count too, whether or not the planner has absorbed them yet.
     """
     counts = {
         name: Counter(state.totals.get(name, Totals()).counts) for name in (*state.deployments, NO_DEPLOYMENT)
     }
-    for tally in state.tallies.values():
-        for name in tally.counts.keys() & counts.keys():
-            counts[name].update(tally.counts[name])
+    boots = {(node, tally.boot): tally.counts for node, tally in state.tallies.items()}
+    boots.update(((node, report.boot), report.counts) for node, report in (reports or {}).items())
+    for counted in boots.values():
+        for name in counted.keys() & counts.keys():
+            counts[name].update(counted[name])
     for generation in state.generations.values():
         if generation.lost:
             counts[generation.deployment]["switch_failure"] += generation.lost
