@@ -37,6 +37,8 @@ from tasuki.cluster.processes.roles import NodeRunner
 from tasuki.cluster.state import StateFolder
 
 _GRACE_S = 2.0
+_NODE_NICENESS = 5
+"""Real switches take no processor time from their control plane. A thousand emulated ones can take it all."""
 _CAUGHT_SIGNALS = (signal.SIGCHLD, signal.SIGTERM)
 # A socket's path has 107 bytes at most, and the solvers' socket lies 48 bytes below.
 _LONGEST_TEMPORARY_ROOT_BYTES = 59
@@ -55,6 +57,10 @@ class Nursery:
 
     def serve(self) -> None:
         _prctl(_PR_SET_CHILD_SUBREAPER, 1)
+        with suppress(
+            PermissionError
+        ):  # where it may, so that nodes give way to nothing but the control plane
+            os.nice(-_NODE_NICENESS)
         # Children inherit the mask, so these two wait until the child is ready for them.
         signal.pthread_sigmask(signal.SIG_BLOCK, [RELEASE_SIGNAL, GROWN_SIGNAL])
         # A service manager sends SIGTERM to every process at once, and this one must stay to clear up.
@@ -108,6 +114,7 @@ class Nursery:
                 if folder := self._temporary_folders.get(request.name):
                     os.environ["TMPDIR"] = folder
                 os.execv(request.command[0], request.command)
+            os.nice(_NODE_NICENESS)
             gc.enable()
             self._nodes.run(request.name)
             code = 0

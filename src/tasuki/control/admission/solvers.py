@@ -27,7 +27,8 @@ from tasuki.place import Chain, Network, Occupancy, Placement, place
 
 LONGEST_JOB_S = 60
 MOST_MEMORY_BYTES = 8 << 30
-NICENESS = 5
+NICENESS = 10
+"""Behind any emulated nodes on the machine: a search must cost no packets."""
 PLACERS = 4
 """Placements made side by side may want the same room, so more of them would mostly be thrown away."""
 _COLLECTION_THRESHOLDS = (50_000, 1, 1)
