@@ -1,14 +1,16 @@
 """A leader shows no counts that it knows to have missed the last few seconds, and withholds no others."""
 
+import math
+
 from tasuki.control.freshness import LONGEST_CATCH_UP_S, Freshness
 
 
 class Term:
-    """It begins at second 100, and its event loop wakes once a second."""
+    """It begins at second 100, and is asked for counts once a second."""
 
     def __init__(self) -> None:
-        self.now_s, self.uncounted = 100, False
-        self.freshness = Freshness(self.now_s, lambda: self.uncounted)
+        self.now_s, self.silent_since_s, self.uncounted = 100, math.inf, False
+        self.freshness = Freshness(100, lambda: min(self.now_s, self.silent_since_s), lambda: self.uncounted)
 
     def step(self, *, takes_s=1, uncounted=False) -> list[bool]:
         """Whether counts are withheld, each second. The last is after the step has ended."""
@@ -50,10 +52,13 @@ def test_a_stalled_repair_withholds_counts_until_it_has_counted():
     assert term.step() == [False]
 
 
-def test_a_step_from_before_a_pause_does_not_end_the_wait():
+def test_a_silent_controller_withholds_counts_until_a_step_has_begun_with_its_nodes_heard():
     term = settled()
-    began_s, term.now_s = term.now_s, term.now_s + 6
+    term.silent_since_s = term.now_s
+    assert [term.step()[0] for _ in range(4)] == [False, False, True, True]
+    began_s, term.now_s = term.now_s, term.now_s + 1
     assert term.freshness.is_behind(term.now_s)
+    term.silent_since_s = math.inf
     term.freshness.note_step(began_s, term.now_s)
     assert term.freshness.is_behind(term.now_s)
     assert term.step() == [False]

@@ -62,7 +62,7 @@ class Leader:
         self._observer = Observer(network.fabric.neighbours)
         self._lock = asyncio.Lock()
         self._news = asyncio.Event()
-        self._freshness = Freshness(time.monotonic(), self._has_uncounted_losses)
+        self._freshness = Freshness(time.monotonic(), self.fleet.heard_until_s, self._has_uncounted_losses)
         self.informed = asyncio.Event()
 
     @property
@@ -77,7 +77,7 @@ class Leader:
         return Situation(self.network, self.state, self._observer.observed(), time.time(), self._router)
 
     async def catch_up(self) -> None:
-        """Waits until its counts may be shown, as they always may but after a takeover or a stall."""
+        """Waits until its counts may be shown, as they may unless `Freshness` knows them to be old."""
         deadline_s = time.monotonic() + LONGEST_READ_WAIT_S
         while self._freshness.is_behind(now_s := time.monotonic()):
             if now_s > deadline_s:
@@ -98,13 +98,7 @@ class Leader:
     async def run(self) -> None:
         async with self.fleet, asyncio.TaskGroup() as tasks:
             tasks.create_task(self._plan())
-            tasks.create_task(self._tick())
             tasks.create_task(self._sweep())
-
-    async def _tick(self) -> None:
-        while True:
-            await asyncio.sleep(TICK_S)
-            self._freshness.note_awake(time.monotonic())
 
     async def _plan(self) -> None:
         timer = asyncio.get_running_loop().call_later

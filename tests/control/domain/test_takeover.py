@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+import time
 
 import pytest
 
@@ -77,6 +78,21 @@ async def test_a_controller_that_was_paused_blames_none_of_its_nodes(rig, leader
     await leader.outcome("s0")
     await leader.settled()
     assert all(None not in reports for reports in leader.history.values())
+
+
+async def test_the_leader_knows_since_when_it_has_not_heard_of_some_node(rig, leader):
+    for name in CONTROLLERS:
+        rig.pause(name)
+    await until(lambda: not shares(leader))
+    lost_s = time.monotonic()
+    for name in NODES:
+        rig.pause(name)
+    rig.resume("c0")
+    await until(lambda: shares(leader) or leader["s0"] is None)
+    assert leader.fleet.heard_until_s() < lost_s or all(leader[node] is None for node in NODES)
+    for name in NODES:
+        rig.resume(name)
+    await until(lambda: leader.fleet.heard_until_s() > lost_s)
 
 
 async def test_a_reprogramming_cut_off_by_its_controllers_death_happens_once(rig, leader):

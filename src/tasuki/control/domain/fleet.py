@@ -9,10 +9,12 @@ that it heeded before, which keeps a node's reports in order across takeovers.
 import asyncio
 import contextlib
 import itertools
+import math
 import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Self
 
 import msgspec
@@ -36,6 +38,7 @@ _REDIAL_S = 0.2
 _START_GRACE_S = 1.0
 _ANSWER_TIMEOUT_S = 10.0
 _STORM_S = 15.0
+_PATIENCE_WHEN_DIALLING = 4
 
 _ControllerChannel = Channel[FromController, FromLeader]
 _decode_report = msgspec.msgpack.Decoder(NodeReport).decode
@@ -62,6 +65,7 @@ class _Posting:
 @dataclass(slots=True)
 class _Connection:
     channel: _ControllerChannel
+    heard_s: float = -math.inf
     answers: dict[int, asyncio.Future[messages.Answer | None]] = field(default_factory=dict)
 
     def settle(self, number: int, answer: messages.Answer | None) -> None:
@@ -78,7 +82,7 @@ class Fleet:
     """An async context manager, for one leader's one epoch.
 
     `blob` fetches a program or bank by digest. `on_report` gets None when a live controller cannot reach
-    the node; the loss of a controller says nothing about its nodes. `on_ahead` gets the epoch of any
+    the node; the loss of a controller says nothing about its nodes. `ahead` is the epoch of any
     later leader that a node or controller has seen: this one is deposed, or the store has gone back.
     """
 
@@ -90,17 +94,16 @@ class Fleet:
         epoch: int,
         blob: Callable[[str], Awaitable[bytes]],
         on_report: Callable[[str, NodeReport | None], None],
-        on_ahead: Callable[[int], None] | None = None,
     ) -> None:
         self.ahead: int | None = None
         self._directory = directory
         self._epoch = epoch
         self._blob = blob
         self._on_report = on_report
-        self._on_ahead = on_ahead
         self._homes = homes(fabric, directory.controllers)
         self._configs: dict[str, NodeConfig] = {}
         self._postings: dict[str, _Posting] = {}
+        self._unreported_since_s = dict.fromkeys(self._homes, -math.inf)
         self._connections: dict[str, _Connection] = {}
         self._starting = set(directory.controllers)
         self._assignment = 0
@@ -129,6 +132,11 @@ class Fleet:
             if config != self._configs.get(node):
                 self._configs[node] = config
                 self._send_config(node)
+
+    def heard_until_s(self) -> float:
+        """On the monotonic clock. Later news may be stuck in a silent controller, or between two."""
+        heard_s = (connection.heard_s for connection in self._connections.values())
+        return min(itertools.chain(heard_s, self._unreported_since_s.values()), default=-math.inf)
 
     def controllers(self) -> list[ControllerStatus]:
         shares = Counter(posting.controller for posting in self._postings.values())
@@ -194,23 +202,27 @@ class Fleet:
             self._lose(controller)
             await asyncio.sleep(_REDIAL_S)
 
-    def _patience(self) -> int:
+    def _patience(self, controller: str) -> int:
         """A takeover is work for another controller, which on a full machine then seems dead in its turn.
 
-        So each loss that follows close upon another doubles the silence that the next one takes.
+        So one that is still dialling its nodes gets longer, and each loss that follows close upon another
+        doubles the silence that the next one takes.
         """
         recent = sum(at_s > time.monotonic() - _STORM_S for at_s in self._losses_s)
-        return 1 << max(0, recent - 1)
+        postings = filter(None, map(self._postings.get, self._unreported_since_s))
+        is_dialling = any(posting.controller == controller for posting in postings)
+        return max(1 << max(0, recent - 1), _PATIENCE_WHEN_DIALLING * is_dialling)
 
     async def _converse(self, controller: str) -> None:
-        address = self._directory.controllers[controller]
-        async with self._watchdog.watching(self._patience) as watch, asyncio.TaskGroup() as fetches:
+        address, patience = self._directory.controllers[controller], partial(self._patience, controller)
+        async with self._watchdog.watching(patience) as watch, asyncio.TaskGroup() as fetches:
             connection = _Connection(await dial(controller, address, self._directory, FromController))
             with contextlib.closing(connection.channel) as channel:
                 channel.send(messages.Lead(self._epoch))
                 while True:
                     message = await channel.receive()
                     watch.heard()
+                    connection.heard_s = time.monotonic()
                     match message:
                         case messages.Report():
                             self._heed(message)
@@ -228,13 +240,12 @@ class Fleet:
     def _heed(self, report: messages.Report) -> None:
         posting = self._postings.get(report.node)
         if posting is not None and posting.assignment == report.assignment:
+            self._unreported_since_s.pop(report.node, None)
             self._on_report(report.node, None if report.encoded is None else _decode_report(report.encoded))
 
     def _note_rank(self, seen: ElectionId) -> None:
         if seen > (self._epoch, self._assignment) and (self.ahead is None or seen.epoch > self.ahead):
             self.ahead = seen.epoch
-            if self._on_ahead is not None:
-                self._on_ahead(seen.epoch)
 
     async def _send_blob(self, channel: _ControllerChannel, digest: str) -> None:
         try:
@@ -249,7 +260,9 @@ class Fleet:
         if connection is None:
             return
         connection.give_up()
-        self._postings = {node: at for node, at in self._postings.items() if at.controller != controller}
+        for node in [node for node, at in self._postings.items() if at.controller == controller]:
+            del self._postings[node]
+            self._unreported_since_s.setdefault(node, connection.heard_s)
         self._share_out()
 
     def _share_out(self) -> None:
@@ -264,6 +277,7 @@ class Fleet:
             elif posting is not None and posting.controller != home and home in self._connections:
                 releases[posting.controller].append(node)
                 moves[home].append(node)
+                self._unreported_since_s.setdefault(node, self._connections[posting.controller].heard_s)
         for controller, nodes in releases.items():
             self._connections[controller].channel.send(messages.Release(tuple(nodes)))
         for controller, nodes in moves.items():
