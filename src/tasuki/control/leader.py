@@ -118,7 +118,7 @@ class Leader:
         if (took_s := now_s - began_s) > SLOW_STEP_S:
             log.warning("slow step", took_s=round(took_s, 2))
         # While requests queue up they get as long as the planner took, and then share its next wave.
-        # A repair does not wait for them.
+        # A lone request is next in line anyway, and a repair does not wait for any.
         if self._waiting > 1 and not self._has_uncounted_losses():
             await asyncio.sleep(min(took_s, LONGEST_PAUSE_S))
 
