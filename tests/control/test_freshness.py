@@ -66,6 +66,9 @@ def test_a_silent_controller_withholds_counts_until_a_step_has_begun_with_its_no
 
 def test_it_answers_in_the_end_with_no_controller():
     assert sum(Term().step(takes_s=60)) <= LONGEST_CATCH_UP_S
+    term = settled()
+    term.silent_since_s = term.now_s
+    assert sum(term.step()[0] for _ in range(60)) == LONGEST_CATCH_UP_S
 
 
 def test_further_stalls_do_not_prolong_the_wait():

@@ -152,9 +152,25 @@ def test_counts_do_not_wait_for_the_planner_and_lose_nothing_to_a_restart():
     cluster.settle()
     cluster.wait(2)
     cluster.settle()
-    counts = packet_counts(stalled, cluster.situation.observed.reports)
+    counts = packet_counts(stalled, cluster.situation.observed)
     assert counts == packet_counts(cluster.leader.state)
     assert counts["a"]["entered"] == len(cluster.promises.packets) > entered
+
+
+def test_counts_once_shown_do_not_go_back_when_a_node_restarts_before_the_planners_next_step(monkeypatch):
+    cluster = Scenario()
+    cluster.deploy("a", "xy")
+    with monkeypatch.context() as stalled:
+        stalled.setattr(cluster.leader, "plan", lambda now_s: None)
+        cluster.wait(2)
+        shown = packet_counts(cluster.leader.state, cluster.situation.observed)["a"]
+        for port in cluster.build("a", "xy").chain.service.ports:
+            cluster.wiring.kill(port.endpoint)
+            cluster.wiring.start(port.endpoint)
+        cluster.wait(1)
+        assert packet_counts(cluster.leader.state, cluster.situation.observed)["a"] >= shown
+    cluster.settle()
+    assert packet_counts(cluster.leader.state)["a"] >= shown
 
 
 def test_a_killed_endpoint_does_not_hide_what_a_switch_lost():

@@ -22,7 +22,7 @@ def step(given: Situation) -> State:
     for node, report in situation.observed.reports.items():
         if report.boot != situation.state.node(node).boot:
             _admit(situation, node, report.boot)
-        accounts.absorb(situation.state, node, report)
+        accounts.absorb(situation.state, node, report, situation.observed.before_restart.get(node))
     accounts.date_reports(situation, before=given.state)
     _shun_broken_links(situation)
     for deployment in list(situation.state.deployments.values()):

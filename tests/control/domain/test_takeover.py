@@ -80,6 +80,14 @@ async def test_a_controller_that_was_paused_blames_none_of_its_nodes(rig, leader
     assert all(None not in reports for reports in leader.history.values())
 
 
+async def test_a_silent_controllers_nodes_count_as_unheard_before_it_is_given_up(rig, leader):
+    rig.pause("c0")
+    await asyncio.sleep(0.5)
+    silent_s = time.monotonic()
+    await leader.configure("right")  # on the other controller
+    assert leader.fleet.heard_until_s() < silent_s or "c0" not in shares(leader)
+
+
 async def test_the_leader_knows_since_when_it_has_not_heard_of_some_node(rig, leader):
     for name in CONTROLLERS:
         rig.pause(name)

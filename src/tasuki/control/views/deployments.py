@@ -32,7 +32,7 @@ class PacketCounts:
 
     def of(self, situation: Situation) -> Counts:
         if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
-            self._counts = packet_counts(situation.state, situation.observed.reports)
+            self._counts = packet_counts(situation.state, situation.observed)
             self._summed_s = situation.now_s
         return self._counts
 

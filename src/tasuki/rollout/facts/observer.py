@@ -12,12 +12,14 @@ class Observed:
     """Each node's latest report, and since when those in `down` have been out of reach.
 
     `back` has how long each node was out of reach the last time. A report may be stale, and a node
-    that is down may be alive. Neither may cost a right answer.
+    that is down may be alive. Neither may cost a right answer. `before_restart` has the last report of
+    each node's previous boot, which may have been replaced before the planner saw it.
     """
 
     reports: Mapping[str, NodeReport] = field(default_factory=dict)
     down: Mapping[str, float] = field(default_factory=dict)
     back: Mapping[str, float] = field(default_factory=dict)
+    before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
 
     @cached_property
     def troubled(self) -> frozenset[int]:
@@ -32,6 +34,7 @@ class Observer:
         self._reports: dict[str, NodeReport] = {}
         self._down: dict[str, float] = {}
         self._back: dict[str, float] = {}
+        self._before_restart: dict[str, NodeReport] = {}
 
     @property
     def has_heard_of_all(self) -> bool:
@@ -39,7 +42,7 @@ class Observer:
         return not self._unheard
 
     def observed(self) -> Observed:
-        return Observed(dict(self._reports), dict(self._down), dict(self._back))
+        return Observed(dict(self._reports), dict(self._down), dict(self._back), dict(self._before_restart))
 
     def hear(self, node: str, report: NodeReport | None, now_s: float) -> bool:
         """None means out of reach. Says whether the planner should look at once."""
@@ -48,6 +51,8 @@ class Observer:
             self._down.setdefault(node, now_s)
             return True
         earlier, self._reports[node] = self._reports.get(node), report
+        if earlier and earlier.boot != report.boot:
+            self._before_restart[node] = earlier
         if node in self._down:
             self._back[node] = now_s - self._down.pop(node)
             return True

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from tasuki.forwarding import NO_DEPLOYMENT, Export, NodeReport, Phase
+from tasuki.rollout.facts.observer import Observed
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Cells, Elsewhere, Generation, State, Tally, Totals
 
@@ -14,7 +15,7 @@ def owner_of(segment: str) -> str:
     return segment.split(":", 1)[0]
 
 
-def absorb(state: State, node: str, report: NodeReport) -> None:
+def absorb(state: State, node: str, report: NodeReport, before_restart: NodeReport | None) -> None:
     """Takes in a node's counts. What it has forgotten since the last report moves to the totals."""
     tally = state.tallies.get(node) or Tally()
     if (report.boot, report.sequence) == (tally.boot, tally.sequence):
@@ -24,7 +25,7 @@ def absorb(state: State, node: str, report: NodeReport) -> None:
             _add(state, owner_of(segment), counters=arrays)
         tally = replace(tally, counters={})
     if report.boot != tally.boot:
-        for deployment, counts in tally.counts.items():
+        for deployment, counts in _last_counts(tally, before_restart).items():
             _add(state, deployment, counts=counts)
     balances = {number: balance for number, balance in tally.balances.items() if number in state.generations}
     balances.update(
@@ -48,6 +49,11 @@ def absorb(state: State, node: str, report: NodeReport) -> None:
         deleted,
         elsewhere,
     )
+
+
+def _last_counts(tally: Tally, before_restart: NodeReport | None) -> Mapping[str, Mapping[str, int]]:
+    """Of the tally's boot. Later counts than its own may have been shown, and must not go back."""
+    return before_restart.counts if before_restart and before_restart.boot == tally.boot else tally.counts
 
 
 def _is_kept(state: State, deployment: str) -> bool:
@@ -210,17 +216,21 @@ def _book_registers(situation: Situation, generation: Generation, registers: set
         situation.record("register_writes_lost", message, deployment=generation.deployment)
 
 
-def packet_counts(state: State, reports: Mapping[str, NodeReport] | None = None) -> dict[str, Counter[str]]:
+def packet_counts(state: State, observed: Observed | None = None) -> dict[str, Counter[str]]:
     """Each deployment's packets since its first version: entered, delivered, and dropped by reason.
 
     Packets that no deployment claimed, such as those of a VNI unknown to their endpoint, are under
-    NO_DEPLOYMENT. The latest `reports` count too, whether or not the planner has absorbed them yet.
+    NO_DEPLOYMENT. What is `observed` counts too, whether or not the planner has absorbed it yet.
     """
     counts = {
         name: Counter(state.totals.get(name, Totals()).counts) for name in (*state.deployments, NO_DEPLOYMENT)
     }
-    boots = {(node, tally.boot): tally.counts for node, tally in state.tallies.items()}
-    boots.update(((node, report.boot), report.counts) for node, report in (reports or {}).items())
+    observed = observed or Observed()
+    boots = {
+        (node, tally.boot): _last_counts(tally, observed.before_restart.get(node))
+        for node, tally in state.tallies.items()
+    }
+    boots.update(((node, report.boot), report.counts) for node, report in observed.reports.items())
     for counted in boots.values():
         for name in counted.keys() & counts.keys():
             counts[name].update(counted[name])
