@@ -47,9 +47,16 @@ def test_slow_steps_withhold_nothing_while_no_loss_waits_for_them():
 
 def test_a_stalled_repair_withholds_counts_until_it_has_counted():
     term = settled()
-    assert term.step(takes_s=6, uncounted=True)[-4:] == [True] * 4
+    assert term.step(takes_s=6, uncounted=True)== [False] * 3 + [True] * 3
     assert term.step(uncounted=True) == [True]
     assert term.step() == [False]
+
+
+def test_a_failure_during_a_slow_step_withholds_nothing_while_it_is_fresh():
+    term = settled()
+    term.step(takes_s=6)
+    assert term.step(uncounted=True) == term.step(uncounted=True) == [False]
+    assert term.step(takes_s=3, uncounted=True) == [False, True, True]
 
 
 def test_a_silent_controller_withholds_counts_until_a_step_has_begun_with_its_nodes_heard():

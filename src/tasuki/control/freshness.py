@@ -5,9 +5,12 @@ may not be hearing the nodes: it is new or was paused, or a controller is silent
 during a repair, and what a failed node took with it is counted only once that is done.
 """
 
+import math
 from collections.abc import Callable
 
 STALL_S = 3.0
+UNCOUNTED_FOR_S = 3.5
+"""Counts may be 5 s behind, and it can take 1.5 s of those to notice that a node has frozen."""
 LONGEST_CATCH_UP_S = 15.0
 """With no controller left, or no way to repair, old counts are better than no status at all."""
 
@@ -20,24 +23,24 @@ class Freshness:
     ) -> None:
         self._heard_until_s = heard_until_s
         self._has_uncounted_losses = has_uncounted_losses
-        self._last_deaf_s = self._step_began_s = now_s
-        self._behind_since_s: float | None = now_s
+        self._last_deaf_s = self._step_began_s = self._all_counted_s = now_s
+        self._behind_from_s = now_s
 
     def note_step(self, began_s: float, now_s: float) -> None:
         self._look(now_s)
         self._step_began_s = began_s
-        has_heard_since = began_s >= self._last_deaf_s
-        if self._behind_since_s is not None and has_heard_since and not self._has_uncounted_losses():
-            self._behind_since_s = None
+        if began_s >= self._last_deaf_s and not self._has_uncounted_losses():
+            self._all_counted_s, self._behind_from_s = now_s, math.inf
 
     def is_behind(self, now_s: float) -> bool:
         self._look(now_s)
-        return self._behind_since_s is not None and now_s < self._behind_since_s + LONGEST_CATCH_UP_S
+        return self._behind_from_s <= now_s < self._behind_from_s + LONGEST_CATCH_UP_S
 
     def _look(self, now_s: float) -> None:
-        is_deaf = now_s >= self._heard_until_s() + STALL_S
-        is_stalled = now_s >= self._step_began_s + STALL_S
-        if is_deaf:
-            self._last_deaf_s = now_s
-        if self._behind_since_s is None and (is_deaf or (is_stalled and self._has_uncounted_losses())):
-            self._behind_since_s = now_s
+        if now_s >= self._heard_until_s() + STALL_S:
+            self._last_deaf_s, self._behind_from_s = now_s, min(now_s, self._behind_from_s)
+        elif now_s >= self._step_began_s + STALL_S and self._behind_from_s == math.inf:
+            if self._has_uncounted_losses():
+                self._behind_from_s = max(now_s, self._all_counted_s + UNCOUNTED_FOR_S)
+            else:
+                self._all_counted_s = now_s

@@ -27,8 +27,8 @@ from tasuki.place import Chain, Network, Occupancy, Placement, place
 
 LONGEST_JOB_S = 60
 MOST_MEMORY_BYTES = 8 << 30
-NICENESS = 10
-"""Behind any emulated nodes on the machine: a search must cost no packets."""
+NICER_BY, LEAST_NICENESS = 10, 5
+"""Behind any emulated nodes on the machine, however far ahead of them the orchestrator is."""
 PLACERS = 4
 """Placements made side by side may want the same room, so more of them would mostly be thrown away."""
 _COLLECTION_THRESHOLDS = (50_000, 1, 1)
@@ -117,7 +117,7 @@ class Solvers:
 
 def _begin(fabric: Any) -> None:
     global _network
-    os.nice(NICENESS)
+    os.nice(max(NICER_BY, LEAST_NICENESS - os.nice(0)))
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
     resource.setrlimit(resource.RLIMIT_DATA, (MOST_MEMORY_BYTES, resource.getrlimit(resource.RLIMIT_DATA)[1]))
     signal.signal(signal.SIGPROF, _give_up)
