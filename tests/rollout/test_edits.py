@@ -9,6 +9,7 @@ from tasuki.forwarding import Batch
 from tasuki.rollout import (
     Duty,
     Tenant,
+    has_uncounted_losses,
     hosts_of,
     intent,
     packet_counts,
@@ -125,6 +126,16 @@ def test_two_hundred_edits_on_a_fabric_with_hardly_an_idle_switch():
         cluster.deploy(name, "".join(chains[name]), blocks=8, racks=(rack, rack + 1))
     cluster.expect_nothing_lost()
     assert len(cluster.leader.state.releases) == len(cluster.leader.state.generations) == 3
+
+
+def test_a_switch_that_was_emptied_on_purpose_is_not_taken_for_a_failure():
+    cluster = Scenario()
+    for segments in ("xy", "xz", "wz", "vu", "tu", "sr"):
+        for name in "abc":
+            assert cluster.submit(name, segments, blocks=2) is None
+        for _ in range(600):
+            cluster.tick(cluster.send_packets)
+            assert not has_uncounted_losses(cluster.situation)
 
 
 def test_a_killed_host_is_rebuilt_and_its_losses_are_counted():

@@ -6,11 +6,11 @@ What they lost is counted only once they have closed, and what they have parked 
 from itertools import pairwise
 
 from tasuki.rollout.facts.situation import Situation
-from tasuki.rollout.facts.state import Deployment, Generation, Stage, State
+from tasuki.rollout.facts.state import Deployment, Duty, Generation, Stage, State
 from tasuki.rollout.steps.dead_ends import are_parked
 from tasuki.rollout.steps.generations import is_due, renew
 
-RIGHT_OF_WAY_S = 3.0
+RIGHT_OF_WAY_S = 5.0
 """A claim would replace a successor with a later one, and any routing delays the steps that follow."""
 
 
@@ -51,6 +51,15 @@ def _is_hit(situation: Situation, generation: Generation) -> bool:
     carrying = generation.routing.carrying
     for node in carrying:
         progress = situation.heard(node, generation)
-        if progress is None or not progress.cut.isdisjoint(carrying):
+        if progress is None and not _was_emptied(situation, node, generation):
+            return True
+        if progress is not None and not progress.cut.isdisjoint(carrying):
             return True
     return False
+
+
+def _was_emptied(situation: Situation, switch: str, generation: Generation) -> bool:
+    """A switch is reprogrammed or handed over once it has closed, and others may still be closing."""
+    node = situation.state.node(switch)
+    superseded = generation is not situation.state.current(generation.deployment)
+    return superseded and (node.duty is Duty.OUT or node.pipeline.number > generation.number)
