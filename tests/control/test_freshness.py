@@ -47,7 +47,7 @@ def test_slow_steps_withhold_nothing_while_no_loss_waits_for_them():
 
 def test_a_stalled_repair_withholds_counts_until_it_has_counted():
     term = settled()
-    assert term.step(takes_s=6, uncounted=True)== [False] * 3 + [True] * 3
+    assert term.step(takes_s=6, uncounted=True) == [False] * 3 + [True] * 3
     assert term.step(uncounted=True) == [True]
     assert term.step() == [False]
 
@@ -81,3 +81,10 @@ def test_it_answers_in_the_end_with_no_controller():
 def test_further_stalls_do_not_prolong_the_wait():
     term = settled()
     assert sum(sum(term.step(takes_s=6, uncounted=True)) for _ in range(8)) == LONGEST_CATCH_UP_S
+
+
+def test_a_loss_that_cannot_be_counted_does_not_use_up_the_wait_for_a_silent_controller():
+    term = settled()
+    assert not term.step(takes_s=30, uncounted=True)[-1]
+    term.silent_since_s = term.now_s
+    assert sum(term.step(uncounted=True)[0] for _ in range(30)) == LONGEST_CATCH_UP_S

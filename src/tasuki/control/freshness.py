@@ -9,8 +9,8 @@ import math
 from collections.abc import Callable
 
 STALL_S = 3.0
-UNCOUNTED_FOR_S = 3.5
-"""Counts may be 5 s behind, and it can take 1.5 s of those to notice that a node has frozen."""
+UNCOUNTED_FOR_S = 3.25
+"""Counts may be 5 s behind. Noticing that a node has frozen takes 1.5 s, and their sum is kept for 0.25 s."""
 LONGEST_CATCH_UP_S = 15.0
 """With no controller left, or no way to repair, old counts are better than no status at all."""
 
@@ -23,8 +23,8 @@ class Freshness:
     ) -> None:
         self._heard_until_s = heard_until_s
         self._has_uncounted_losses = has_uncounted_losses
-        self._last_deaf_s = self._step_began_s = self._all_counted_s = now_s
-        self._behind_from_s = now_s
+        self._last_deaf_s = self._step_began_s = -math.inf
+        self._all_counted_s = self._behind_from_s = now_s
 
     def note_step(self, began_s: float, now_s: float) -> None:
         self._look(now_s)
@@ -34,11 +34,17 @@ class Freshness:
 
     def is_behind(self, now_s: float) -> bool:
         self._look(now_s)
+        return self._is_waiting(now_s)
+
+    def _is_waiting(self, now_s: float) -> bool:
         return self._behind_from_s <= now_s < self._behind_from_s + LONGEST_CATCH_UP_S
 
     def _look(self, now_s: float) -> None:
         if now_s >= self._heard_until_s() + STALL_S:
-            self._last_deaf_s, self._behind_from_s = now_s, min(now_s, self._behind_from_s)
+            is_news = self._last_deaf_s < self._step_began_s
+            if is_news and not self._is_waiting(now_s):
+                self._behind_from_s = now_s
+            self._last_deaf_s = now_s
         elif now_s >= self._step_began_s + STALL_S and self._behind_from_s == math.inf:
             if self._has_uncounted_losses():
                 self._behind_from_s = max(now_s, self._all_counted_s + UNCOUNTED_FOR_S)
