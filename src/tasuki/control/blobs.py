@@ -1,8 +1,10 @@
 """Programs, banks, splits and requests by digest: cached in memory, and swept when nothing names them."""
 
 import contextlib
-from collections import Counter, OrderedDict
+from collections import Counter
 from collections.abc import AsyncIterator, Mapping
+
+from cachetools import LRUCache
 
 from tasuki.rollout import State
 from tasuki.store import Term
@@ -13,8 +15,7 @@ CACHE_BYTES = 512 << 20
 class Blobs:
     def __init__(self, term: Term) -> None:
         self._term = term
-        self._cache: OrderedDict[str, bytes] = OrderedDict()
-        self._cached_bytes = 0
+        self._cache: LRUCache[str, bytes] = LRUCache(CACHE_BYTES, getsizeof=len)
         self._held: Counter[str] = Counter()
 
     async def get(self, digest: str) -> bytes:
@@ -43,13 +44,11 @@ class Blobs:
     def forget_all_but_releases(self, state: State) -> None:
         """The requests of past versions are the bulk of the rest, and are seldom read again."""
         for digest in self._cache.keys() - _named_by_releases(state):
-            self._cached_bytes -= len(self._cache.pop(digest))
+            del self._cache[digest]
 
     def _remember(self, digest: str, content: bytes) -> None:
-        self._cached_bytes += len(content) - len(self._cache.pop(digest, b""))
-        self._cache[digest] = content
-        while self._cached_bytes > CACHE_BYTES:
-            self._cached_bytes -= len(self._cache.popitem(last=False)[1])
+        if len(content) <= CACHE_BYTES:
+            self._cache[digest] = content
 
 
 def _named_by(state: State) -> set[str]:

@@ -1,8 +1,9 @@
 """A controller's cache of programs and banks."""
 
 import asyncio
-from collections import OrderedDict
 from collections.abc import Callable, Iterable
+
+from cachetools import LRUCache
 
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError
@@ -16,8 +17,7 @@ class Blobs:
 
     def __init__(self, ask: Callable[[str], None]) -> None:
         self._ask = ask
-        self._held: OrderedDict[str, bytes] = OrderedDict()
-        self._held_bytes = 0
+        self._held: LRUCache[str, bytes] = LRUCache(_MOST_BYTES, getsizeof=len)
         self._awaited: dict[str, asyncio.Future[bytes | None]] = {}
 
     async def get(self, digests: Iterable[str]) -> dict[str, bytes]:
@@ -34,19 +34,14 @@ class Blobs:
         if content is not None and digest(content) != name:
             content = None
         self._awaited.pop(name).set_result(content)
-        if content is None:
-            return
-        self._held[name] = content
-        self._held_bytes += len(content)
-        while self._held_bytes > _MOST_BYTES:
-            self._held_bytes -= len(self._held.popitem(last=False)[1])
+        if content is not None and len(content) <= _MOST_BYTES:
+            self._held[name] = content
 
     def _future(self, name: str) -> asyncio.Future[bytes | None]:
         if name in self._awaited:
             return self._awaited[name]
         future: asyncio.Future[bytes | None] = asyncio.get_running_loop().create_future()
         if name in self._held:
-            self._held.move_to_end(name)
             future.set_result(self._held[name])
         else:
             self._awaited[name] = future
