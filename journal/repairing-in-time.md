@@ -49,7 +49,8 @@ use the same processes. One run each; an earlier pair had loads too unequal to c
 | a burst of 60 edits | 22.7 s | 11.9 s |
 | draining 80 switches | 11.2 s | 7.8 s |
 
-The price is eight more processes for the leader, and that edits wait for a repair, for 3 s at most.
+The price is eight more processes for the leader, and that edits wait for a repair: for 3 s at most then, and
+5 s [now](a-starved-control-plane.md).
 
 ## The other ways to be late
 
