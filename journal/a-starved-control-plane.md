@@ -1,0 +1,68 @@
+# A control plane that shares its cores with 1,600 nodes
+
+## The problem
+
+On a machine of 8 cores, while 80 switches restarted, the leader showed no counts for 31 s. It had promised 15 at most.
+Its log had steps of 3 to 7 s in a row. Counts came from the planner's last step, a step over 3 s was a stall, and each
+stall began the wait anew.
+
+To cap the wait would have shown old counts instead, so I looked for why they were old, and why steps were slow.
+
+## What was wrong
+
+1. **Counts waited for the planner, and need not.** All but `switch_failure` are sums of what nodes report. They are now
+   read from the latest reports (4bd3dd4). Requests are held only while some nodes go unheard, or while a stalled repair has
+   left a loss uncounted for over 3.25 s.
+2. **The leader got a third of a core.** It competed on equal terms with a hundred runnable nodes, which real switches
+   never make it do.
+3. **Each new leader gave up on its controllers.** Two seconds into a term, up to 16 of the 17 were "silent", because each
+   was dialling a hundred nodes. Their nodes were then dialled by the others, and again on the way home. A controller that
+   is still dialling now gets 6 s (e159ce1). In the next 12 runs, 9 lost none this way, and no run more than 6.
+4. **Reprogramming looked like failure.** A switch that has closed is emptied at once, while its generation may still be
+   closing elsewhere. The missing report was read as a crash, in 110 of 4,398 simulated steps with no fault. That held
+   counts back, and gave a "repair" right of way over edits. It is now 0 (574142a).
+5. **Right of way ran out.** After 3 s other work resumed, just when a repair was slow. It now lasts 5 s.
+
+## Who goes first
+
+`benchmarks.promises kestrel --seed 2 --minutes 3.6 --phases leader switches switches mass`, each run on a virtual machine
+of 8 cores, at load averages of 50 to 390. Those machines differ in speed by a factor of two, from minute to minute, so
+only large differences mean anything. Numbers are niceness; solvers are always 5 behind the nodes.
+
+| with fixes | control plane, nodes | runs in which every promise held | slowest step | submit to live, median |
+|---|---|---|---|---|
+| none | 0, 0 | 0 of 2 | 4.8 to 8.8 s | 14 to 36 s |
+| 1 | 0, 0 | 0 of 2 | 10.2 to 10.7 s | 46 s |
+| 1 | -10 but controllers 0, 0 | 0 of 2 | 2.2 s | 17 to 18 s |
+| 1 | 0, 5 | 0 of 2 | 3.6 to 13.1 s | 9.5 s; one not noted |
+| 1 | -5, 0 | 2 of 2 | 1.1 to 1.4 s | 6.1 to 7.5 s |
+| 1 | -10, 0 | 2 of 2 | 1.8 to 1.9 s | 12 s |
+| 1, 3 | -5, 0 | 3 of 9 | 1.8 to 10.3 s | 6.4 to 40 s |
+| 1, 3 | 0, 5 | 2 of 3 | 3.7 to 12.5 s | 11 to 48 s |
+| 1, 3 | -5, 0, or 0, 5, in a session of their own | 0 of 5, and one not judged | 2.3 to 20 s | 7 to 35 s |
+| 1, 3 | -10, 0 | 2 of 4 | 1.9 to 2.4 s | 8.8 to 14 s |
+| 1, 3 | -5 or -10, 0, and nodes rest up to 75 ms | 1 of 4 | 2.1 to 3.6 s | 7.4 to 18 s |
+| 1, 3 | -20, 0 | 1 of 2 | 1.3 to 1.4 s | 6.5 to 11 s |
+| 1, 3 | -15, 0 | 3 of 4 | 1.4 to 1.9 s | 7.6 to 11 s |
+| **all (2ee41b2)** | **-15, 0** | **6 of 8** | 1.1 to 2.2 s | 5.2 to 11 s |
+
+The design with -5 is 84923b3. The other variants were a constant or a line apart, and were not kept.
+
+- **My wrong guess** was that counts from reports would be enough. Alone they were no better: repairs were still slow, and
+  packets were lost for over 10 s after their switches had come back. The first two runs at -5 then misled me, since they had fast machines.
+- **Controllers must go with the leader.** Left behind, they were given up 62 to 84 times in a run, and counts were up to 18 s late.
+- **Longer rests** for the nodes saved half a core, and took a packet's median delay from 70 ms to 180 to 340 ms.
+- **A session of their own** gives the cluster one share of the machine, against other sessions. It was the worst of all.
+- **At -20** the nodes starve instead: a packet's p99 was 1.4 to 2.1 s, against 0.5 to 1.0 s at -15 and 0.3 s at 0.
+
+## What it costs, and what is left
+
+The checker runs at the nodes' priority, so it starves too: it sent about 340,000 packets in these runs, where it had sent
+480,000. So the later rows had less traffic, though by their load averages no less work.
+
+The two last runs that failed did so narrowly: 5.3 and 5.6 s between readings, against 5, and one reading 6.0 s
+behind. In the first, the checker itself asked nothing for 3.1 s of that. A repair takes three steps and two round trips,
+and on such a machine that is 6 to 7 s. Counting at the dead links ([repairing-in-time.md](repairing-in-time.md)) would take the repair off
+that path for packets that died, though not for those that are parked.
+
+A user who may not raise priorities gets only the 5 steps. More would let any other program starve the nodes.
