@@ -50,6 +50,17 @@ def _lose(role: str, count: int, before_s: float = 2) -> Lie:
     return lie
 
 
+def _lose_while_reprogramming(record: Record) -> Record:
+    """All switches but one are being reprogrammed, and that one has failed."""
+    doctored = _lose("switch", 1)(record)
+    at, names = record.notes["fault"][0]["at"], [s["name"] for s in record.setup["fabric"]["switches"][1:]]
+    record.notes["event"] = [
+        {"what": "reprogramming", "at_s": at, "switches": names},
+        {"what": "reprogrammed", "at_s": at + 5, "switches": names},
+    ]
+    return doctored
+
+
 def _repeat_count(count: int) -> Lie:
     def lie(record: Record) -> None:
         _fail(record, "switch", [s["name"] for s in record.setup["fabric"]["switches"][:count]], 0.5)
@@ -131,6 +142,7 @@ LIES: dict[str, Lie] = {
     "drained_may_go_off": _lose("drained", 1),
     "one_failure_costs_a_second": _lose("switch", 1),
     "several_failures_cost_a_second": _lose("switch", 2),
+    "reprogramming_is_waited_for": _lose_while_reprogramming,
     "parking_ends": _delay,
     "drops_are_counted": lambda r: _pulse(r).update(drops={"no_path": 10**9}),
     "counts_keep_up": _freeze_counts,

@@ -25,6 +25,7 @@ PROMISES: tuple[Check, ...] = (
     packets.drained_may_go_off,
     packets.one_failure_costs_a_second,
     packets.several_failures_cost_a_second,
+    packets.reprogramming_is_waited_for,
     packets.parking_ends,
     packets.drops_are_counted,
     packets.counts_keep_up,

@@ -129,11 +129,11 @@ class Evidence:
         lost = np.flatnonzero((self.fates.copies == 0) & ~self.fates.droppable & self.lasting)
         losses = defaultdict(list)
         for serial, (at, stream, flow) in zip(lost.tolist(), self.record.sent[lost].tolist(), strict=True):
-            files = self._files_met(self.streams[stream]["name"], at)
+            files = self.files_met(self.streams[stream]["name"], at)
             losses[self.excuses.circumstance(at, stream, flow, files)].append(serial)
         return losses
 
-    def _files_met(self, name: str, at: float) -> list[str]:
+    def files_met(self, name: str, at: float) -> list[str]:
         """The versions that a packet sent at this time, which never arrived, may have met."""
         oldest = max(0, np.searchsorted(self.live_at(name), at) - 1)
         return [write["file"] for write in self.versions(name)[oldest:] if write["began"] < at + FLIGHT_S]

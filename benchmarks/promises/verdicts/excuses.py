@@ -1,5 +1,6 @@
 """When the promises allow a packet to be lost. Control faults, edits and drains allow nothing."""
 
+import math
 from collections import defaultdict
 from functools import cache
 from itertools import pairwise
@@ -10,6 +11,7 @@ CRASH_S = 1  # The contract's allowance after a failure. Packets sent this long 
 RETURN_S = 10  # The contract's allowance for a node to carry traffic again.
 SILENCE_S = 2  # So long without an answer, and there is no leader.
 FAIL_OVER_S = 10  # The target for a leader to be back.
+WAIT_S = 20  # A parked packet waits so long for a switch that is being reprogrammed.
 RECALL_S = 15  # Hosts seen this long before a failure may still have been the ones in use.
 
 LEADERLESS_ROLES = ("leader", "store", "control")
@@ -105,13 +107,16 @@ class Excuses:
         """Switches in maintenance, or being reprogrammed. They matter only beside a failure."""
         notes = self._record.notes
         out = {name for d in notes["drain"] if d["at"] < at < d["until"] + RETURN_S for name in d["names"]}
+        return out | self._loading(at)
+
+    def _loading(self, at: float) -> set[str]:
         loading = set()
         for event in self._loadings:
             if event["what"] == "reprogramming" and event["at_s"] < at + CRASH_S:
                 loading.update(event["switches"])
             elif event["what"] != "reprogramming" and event["at_s"] < at - CRASH_S:
                 loading.difference_update(event["switches"])
-        return out | loading
+        return loading
 
     def _find_islands(self, out: frozenset[str]) -> dict[str, int]:
         island: dict[str, int] = {}
@@ -122,3 +127,15 @@ class Excuses:
                     island[switch] = number
                     frontier += self._neighbours[switch]
         return island
+
+
+class ExcusesAfterWaiting(Excuses):
+    """Stricter: a switch that is being reprogrammed gives a path, if it is back in time and unharmed."""
+
+    def _loading(self, at: float) -> set[str]:
+        return {switch for switch in super()._loading(at) if not self._comes_back(switch, at)}
+
+    def _comes_back(self, switch: str, at: float) -> bool:
+        ends = (e for e in self._loadings if e["what"] == "reprogrammed" and e["at_s"] > at - CRASH_S)
+        back = next((event["at_s"] for event in ends if switch in event["switches"]), math.inf)
+        return back < at + WAIT_S and not any(switch in f["names"] for f in self.failures_around(at, back))

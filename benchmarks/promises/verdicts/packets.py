@@ -80,6 +80,21 @@ def several_failures_cost_a_second(seen: Evidence) -> Finding:
     return _none_lost(seen, excuses.AFTER_SEVERAL, len(several))
 
 
+def reprogramming_is_waited_for(seen: Evidence) -> Finding:
+    """The cases are the packets, lost or late, whose only path was through a switch being reprogrammed."""
+    patient, sent = excuses.ExcusesAfterWaiting(seen.record), seen.record.sent
+    late = (seen.fates.copies > 0) & seen.lasting & (seen.fates.arrived - sent["at"] > excuses.CRASH_S)
+    cases = []
+    for serial in seen.losses[excuses.NO_PATH] + np.flatnonzero(late).tolist():
+        at, stream, flow = sent[serial].tolist()
+        packet = at, stream, flow, seen.files_met(seen.streams[stream]["name"], at)
+        has_path = patient.circumstance(*packet) in (excuses.AFTER_ONE, excuses.AFTER_SEVERAL)
+        if has_path and seen.excuses.circumstance(*packet) == excuses.NO_PATH:
+            cases.append(serial)
+    lost = [serial for serial in cases if not late[serial]]
+    return Finding(len(cases), seen.bunches(lost, "lost while their last switch was being reprogrammed"))
+
+
 def parking_ends(seen: Evidence) -> Finding:
     """The cases are the packets that waited over a second, and still arrived."""
     delays = np.where(seen.fates.copies > 0, seen.fates.arrived - seen.record.sent["at"], 0)
