@@ -13,7 +13,7 @@ To cap the wait would have shown old counts instead, so I looked for why they we
 1. **Counts waited for the planner, and need not.** All but `switch_failure` are sums of what nodes report. They are now
    read from the latest reports (4bd3dd4). Requests are held only while some nodes go unheard, or while a stalled repair has
    left a loss uncounted for over 3.25 s.
-2. **The leader got a third of a core.** It competed on equal terms with a hundred runnable nodes, which real switches
+2. **The leader was starved.** It competed on equal terms with a hundred runnable nodes, which real switches
    never make it do.
 3. **Each new leader gave up on its controllers.** Two seconds into a term, up to 16 of the 17 were "silent", because each
    was dialling a hundred nodes. Their nodes were then dialled by the others, and again on the way home. A controller that
@@ -50,7 +50,7 @@ The design with -5 is 84923b3. The other variants were a constant or a line apar
 
 - **My wrong guess** was that counts from reports would be enough. Alone they were no better: repairs were still slow, and
   packets were lost for over 10 s after their switches had come back. The first two runs at -5 then misled me, since they had fast machines.
-- **Controllers must go with the leader.** Left behind, they were given up 62 to 84 times in a run, and counts were up to 18 s late.
+- **Controllers must go with the leader.** Left behind, they were given up about 70 times in one run, and counts were up to 18 s late.
 - **Longer rests** for the nodes saved half a core, and took a packet's median delay from 70 ms to 180 to 340 ms.
 - **A session of their own** gives the cluster one share of the machine, against other sessions. It was the worst of all.
 - **At -20** the nodes starve instead: a packet's p99 was 1.4 to 2.1 s, against 0.5 to 1.0 s at -15 and 0.3 s at 0.
