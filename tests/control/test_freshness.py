@@ -12,12 +12,12 @@ class Term:
         self.now_s, self.silent_since_s, self.uncounted = 100, math.inf, False
         self.freshness = Freshness(100, lambda: min(self.now_s, self.silent_since_s), lambda: self.uncounted)
 
-    def step(self, *, takes_s=1, uncounted=False) -> list[bool]:
+    def step(self, *, takes_s=1, uncounted=False, repair_ages_s=()) -> list[bool]:
         """Whether counts are withheld, each second. The last is after the step has ended."""
         began_s, self.uncounted, withheld = self.now_s, uncounted, []
         for self.now_s in range(began_s + 1, began_s + takes_s + 1):
             if self.now_s == began_s + takes_s:
-                self.freshness.note_step(began_s, self.now_s)
+                self.freshness.note_step(began_s, self.now_s, repair_ages_s)
             withheld.append(self.freshness.is_behind(self.now_s))
         return withheld
 
@@ -88,3 +88,11 @@ def test_a_loss_that_cannot_be_counted_does_not_use_up_the_wait_for_a_silent_con
     assert not term.step(takes_s=30, uncounted=True)[-1]
     term.silent_since_s = term.now_s
     assert sum(term.step(uncounted=True)[0] for _ in range(30)) == LONGEST_CATCH_UP_S
+
+
+def test_a_slow_repair_withholds_counts_however_short_its_steps():
+    term = settled()
+    withheld = [term.step(uncounted=True, repair_ages_s=[age_s])[0] for age_s in range(30)]
+    assert withheld == [False] * 4 + [True] * 15 + [False] * 11
+    assert term.step(uncounted=True, repair_ages_s=[1, 5]) == [True]
+    assert term.step(uncounted=True, repair_ages_s=[2]) == [False]

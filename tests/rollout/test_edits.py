@@ -13,6 +13,7 @@ from tasuki.rollout import (
     hosts_of,
     intent,
     packet_counts,
+    repair_ages_s,
     store_is_behind,
     tenancy,
     waiting_for,
@@ -136,6 +137,17 @@ def test_a_switch_that_was_emptied_on_purpose_is_not_taken_for_a_failure():
         for _ in range(600):
             cluster.tick(cluster.send_packets)
             assert not has_uncounted_losses(cluster.situation)
+
+
+def test_a_repair_is_as_old_as_the_news_of_its_failure_and_ends_when_its_losses_are_counted():
+    cluster = Scenario()
+    cluster.deploy("a", "Xy")
+    owner = cluster.leader.state.current("a").routing.holders["a:r0"][0]
+    cluster.wiring.kill(owner)
+    cluster.until(lambda: owner in cluster.situation.observed.down and repair_ages_s(cluster.situation))
+    assert repair_ages_s(cluster.situation)[0] >= cluster.now_s - cluster.situation.observed.down[owner]
+    cluster.until(lambda: not has_uncounted_losses(cluster.situation))
+    assert not repair_ages_s(cluster.situation)
 
 
 def test_a_killed_host_is_rebuilt_and_its_losses_are_counted():

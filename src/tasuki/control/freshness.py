@@ -1,12 +1,12 @@
 """Whether a leader's counts may be shown.
 
 They are read from the nodes' latest reports, so a slow planner does not age them. Two things do. The leader
-may not be hearing the nodes: it is new or was paused, or a controller is silent. Or the planner may stall
-during a repair, and what a failed node took with it is counted only once that is done.
+may not be hearing the nodes: it is new or was paused, or a controller is silent. Or a repair may be slow, or
+the planner stalled, and what a failed node took with it is counted only once the repair is done.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 STALL_S = 3.0
 UNCOUNTED_FOR_S = 3.25
@@ -25,24 +25,23 @@ class Freshness:
         self._has_uncounted_losses = has_uncounted_losses
         self._last_deaf_s = self._step_began_s = -math.inf
         self._all_counted_s = self._behind_from_s = now_s
+        self._repairs_due_s: list[float] = []
 
-    def note_step(self, began_s: float, now_s: float) -> None:
+    def note_step(self, began_s: float, now_s: float, repair_ages_s: Iterable[float] = ()) -> None:
         self._look(now_s)
+        self._repairs_due_s = [now_s - age_s + UNCOUNTED_FOR_S for age_s in repair_ages_s]
         self._step_began_s = began_s
         if began_s >= self._last_deaf_s and not self._has_uncounted_losses():
             self._all_counted_s, self._behind_from_s = now_s, math.inf
 
     def is_behind(self, now_s: float) -> bool:
         self._look(now_s)
-        return self._is_waiting(now_s)
-
-    def _is_waiting(self, now_s: float) -> bool:
-        return self._behind_from_s <= now_s < self._behind_from_s + LONGEST_CATCH_UP_S
+        return any(_is_waiting(from_s, now_s) for from_s in (self._behind_from_s, *self._repairs_due_s))
 
     def _look(self, now_s: float) -> None:
         if now_s >= self._heard_until_s() + STALL_S:
             is_news = self._last_deaf_s < self._step_began_s
-            if is_news and not self._is_waiting(now_s):
+            if is_news and not _is_waiting(self._behind_from_s, now_s):
                 self._behind_from_s = now_s
             self._last_deaf_s = now_s
         elif now_s >= self._step_began_s + STALL_S and self._behind_from_s == math.inf:
@@ -50,3 +49,7 @@ class Freshness:
                 self._behind_from_s = max(now_s, self._all_counted_s + UNCOUNTED_FOR_S)
             else:
                 self._all_counted_s = now_s
+
+
+def _is_waiting(from_s: float, now_s: float) -> bool:
+    return from_s <= now_s < from_s + LONGEST_CATCH_UP_S

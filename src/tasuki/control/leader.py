@@ -26,6 +26,7 @@ from tasuki.rollout import (
     State,
     has_uncounted_losses,
     node_configs,
+    repair_ages_s,
     step,
     store_is_behind,
 )
@@ -113,7 +114,7 @@ class Leader:
     async def _step(self) -> None:
         began_s = time.monotonic()
         await self._to_the_end(step)
-        self._freshness.note_step(began_s, now_s := time.monotonic())
+        self._freshness.note_step(began_s, now_s := time.monotonic(), repair_ages_s(self.situation()))
         self.informed.set()
         if (took_s := now_s - began_s) > SLOW_STEP_S:
             log.warning("slow step", took_s=round(took_s, 2))

@@ -28,7 +28,7 @@ from tasuki.rollout.planner import step, store_is_behind
 from tasuki.rollout.status import MaintenanceProgress, hosts_of, maintenance_progress, waiting_for
 from tasuki.rollout.steps.accounts import add_cells, owner_of, packet_counts
 from tasuki.rollout.steps.moves import switches_to_avoid, wanted_moves
-from tasuki.rollout.steps.repairs import has_uncounted_losses
+from tasuki.rollout.steps.repairs import has_uncounted_losses, repair_ages_s
 
 __all__ = [
     "KEPT_EVENTS",
@@ -66,6 +66,7 @@ __all__ = [
     "owner_of",
     "packet_counts",
     "releases_of",
+    "repair_ages_s",
     "route_here",
     "step",
     "store_is_behind",

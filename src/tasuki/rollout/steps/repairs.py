@@ -3,6 +3,7 @@
 What they lost is counted only once they have closed, and what they have parked waits for a successor.
 """
 
+from collections.abc import Iterator
 from itertools import pairwise
 
 from tasuki.rollout.facts.situation import Situation
@@ -19,12 +20,25 @@ def repair(situation: Situation) -> bool:
     deployments = situation.state.deployments.values()
     renew(situation, [d for d in deployments if _needs_repair(situation, d) and is_due(situation, d)])
     return any(
-        old.stage is Stage.COMMITTED
-        and situation.now_s < successor.created_s + RIGHT_OF_WAY_S
-        and _is_hit(situation, old)
-        for deployment in deployments
-        for old, successor in pairwise(situation.state.generations_of(deployment.id))
+        situation.now_s < successor.created_s + RIGHT_OF_WAY_S for _, successor in _under_way(situation)
     )
+
+
+def repair_ages_s(situation: Situation) -> list[float]:
+    """For each repair under way, how long its failure has been known."""
+    down, ages_s = situation.observed.down, []
+    for hit, successor in _under_way(situation):
+        known_s = [successor.created_s, *(down[node] for node in hit.routing.carrying if node in down)]
+        ages_s.append(situation.now_s - min(known_s))
+    return ages_s
+
+
+def _under_way(situation: Situation) -> Iterator[tuple[Generation, Generation]]:
+    """Each generation that is hit and still open, with its successor."""
+    for deployment in situation.state.deployments:
+        for old, successor in pairwise(situation.state.generations_of(deployment)):
+            if old.stage is Stage.COMMITTED and _is_hit(situation, old):
+                yield old, successor
 
 
 def has_closed_one(before: Situation, after: State) -> bool:
