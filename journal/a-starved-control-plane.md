@@ -11,7 +11,7 @@ To cap the wait would have shown old counts instead, so I looked for why they we
 ## What was wrong
 
 1. **Counts waited for the planner, and need not.** All but `switch_failure` are sums of what nodes report. They are now
-   read from the latest reports (4bd3dd4). Requests are held only while some nodes go unheard, or while a stalled repair has
+   read from the latest reports (4bd3dd4). Requests are held only while some nodes go unheard, or while a repair has
    left a loss uncounted for over 3.25 s.
 2. **The leader was starved.** It competed on equal terms with a hundred runnable nodes, which real switches
    never make it do.
@@ -22,6 +22,8 @@ To cap the wait would have shown old counts instead, so I looked for why they we
    closing elsewhere. The missing report was read as a crash, in 110 of 4,398 simulated steps with no fault. That held
    counts back, and gave a "repair" right of way over edits. It is now 0 (574142a).
 5. **Right of way ran out.** After 3 s other work resumed, just when a repair was slow. It now lasts 5 s.
+6. **Only a stalled planner held counts back.** Once steps were short, a repair of many of them could take over 6 s and hold
+   nothing. The age of each repair now decides (00be710).
 
 ## Who goes first
 
@@ -44,7 +46,8 @@ only large differences mean anything. Numbers are niceness; solvers are always 5
 | 1, 3 | -5 or -10, 0, and nodes rest up to 75 ms | 1 of 4 | 2.1 to 3.6 s | 7.4 to 18 s |
 | 1, 3 | -20, 0 | 1 of 2 | 1.3 to 1.4 s | 6.5 to 11 s |
 | 1, 3 | -15, 0 | 3 of 4 | 1.4 to 1.9 s | 7.6 to 11 s |
-| **all (2ee41b2)** | **-15, 0** | **6 of 8** | 1.1 to 2.2 s | 5.2 to 11 s |
+| 1 to 5 (2ee41b2) | -15, 0 | 6 of 8 | 1.1 to 2.2 s | 5.2 to 11 s |
+| **all (00be710)** | **-15, 0** | **8 of 8**, on faster machines | 0.6 to 1.2 s | not noted |
 
 The design with -5 is 84923b3. The other variants were a constant or a line apart, and were not kept.
 
@@ -57,12 +60,20 @@ The design with -5 is 84923b3. The other variants were a constant or a line apar
 
 ## What it costs, and what is left
 
-The checker runs at the nodes' priority, so it starves too: it sent about 340,000 packets in these runs, where it had sent
-480,000. So the later rows had less traffic, though by their load averages no less work.
+The checker runs at the nodes' priority, so it starves too: it sent 300,000 to 440,000 packets in the last 16 runs, where it had
+sent 480,000. So those rows had less traffic.
 
-The two last runs that failed did so narrowly: 5.3 and 5.6 s between readings, against 5, and one reading 6.0 s
-behind. In the first, the checker itself asked nothing for 3.1 s of that. A repair takes three steps and two round trips,
-and on such a machine that is 6 to 7 s. Counting at the dead links ([repairing-in-time.md](repairing-in-time.md)) would take the repair off
-that path for packets that died, though not for those that are parked.
+The two runs of 2ee41b2 that failed had the slowest machines. One reading was 6.0 s behind, which is what fix 6 is for. There
+were also four gaps of 5.3 to 7.1 s between readings, where the check allows 5. In three the checker itself asked nothing
+for over 3 s, and no request waited over 4.8 s. Fix 6 does nothing for such gaps and can lengthen them, so **the last row
+does not show that they are gone**: its machines were faster. I chose a late answer over a stale one.
+
+A repair takes three steps and two round trips, and on the slowest machines that is 6 to 7 s. Counting at the dead links
+([repairing-in-time.md](repairing-in-time.md)) would take the repair off that path for packets that died, though not for
+those that are parked.
+
+The gain is not only in counts. On 8 cores, `check_live.py control-chaos` had a p99 of 80 to 146 s at 6c3813d, and has 10 to
+21 s now. On 32 idle cores the slowest of 30 edits fell from 4.25 to 4.95 s to 3.56 to 3.70 s at 2ee41b2, which undoes the
+[regression](where-an-edits-time-goes.md#the-second-that-later-work-cost). I did not time the fixes apart.
 
 A user who may not raise priorities gets only the 5 steps. More would let any other program starve the nodes.

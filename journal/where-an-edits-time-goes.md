@@ -88,3 +88,5 @@ So about 0.3 s is back. The slowest edit varies by more than that between runs, 
 A last pair, without the burst, had means of 3.26 s for 3d17f9a and 3.63 s for c04ba0e, and slowest edits of 4.41 and 5.75 s.
 Half an hour earlier c04ba0e had a mean of 2.96 s. So the shared machine drifts by more than the gain, and only runs made
 in turn can be compared.
+
+The rest came back with [the control plane's priority](a-starved-control-plane.md), or with the mended false repairs there.
