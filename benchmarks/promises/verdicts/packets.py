@@ -103,13 +103,40 @@ def parking_ends(seen: Evidence) -> Finding:
 
 
 def _must_be_counted(seen: Evidence, index: int) -> np.ndarray:
-    """When the missing packets were sent, less those that a failed endpoint may never have seen."""
-    missing = seen.record.sent[(seen.record.sent["stream"] == index) & (seen.fates.copies == 0)]
+    """The missing packets' serials, less those that a failed endpoint may never have seen."""
+    serials = np.flatnonzero((seen.record.sent["stream"] == index) & (seen.fates.copies == 0))
     for failure in seen.excuses.failures:
+        missing = seen.record.sent[serials]
         flows = [f for f in np.unique(missing["flow"]) if seen.excuses.entrance(index, f) in failure["names"]]
         during = (missing["at"] > failure["at"] - excuses.CRASH_S) & (missing["at"] < failure["back"])
-        missing = missing[~(during & np.isin(missing["flow"], flows))]
-    return missing["at"]
+        serials = serials[~(during & np.isin(missing["flow"], flows))]
+    return serials
+
+
+def _set_out(seen: Evidence, index: int, serials: np.ndarray) -> np.ndarray:
+    """When they were sent, in order. But a program cannot drop a packet that is parked before it.
+
+    If a host had failed, and all the packets around it were held up, it set out a second before one arrived.
+    """
+    sent_at, fates = seen.record.sent["at"], seen.fates
+    delivered = np.flatnonzero((seen.record.sent["stream"] == index) & (fates.copies > 0))
+    times, delivered_sent_at = sent_at[serials], sent_at[delivered]
+    for row in np.flatnonzero(fates.droppable[serials]):
+        at, after = times[row], np.searchsorted(delivered, serials[row])
+        beside = delivered[max(0, after - 1) : after + 1]
+        if len(beside) < 2 or fates.arrived[beside].min() - excuses.CRASH_S <= at:
+            continue
+        if np.ptp(sent_at[beside]) < excuses.CRASH_S and _has_a_failed_host(seen, index, at):
+            following = delivered[(delivered_sent_at >= at) & (delivered_sent_at < at + COUNTS_LAG_S)]
+            times[row] = max(at, fates.arrived[np.union1d(beside, following)].min() - excuses.CRASH_S)
+    return np.sort(times)
+
+
+def _has_a_failed_host(seen: Evidence, index: int, at: float) -> bool:
+    failed = {name for failure in seen.excuses.failures_around(at, at) for name in failure["names"]}
+    notes = seen.excuses.copies[seen.streams[index]["name"]]
+    whole = [note["loaded"] for note in notes if note["ended"] < at and all(note["loaded"])]
+    return bool(whole) and any(map(failed.intersection, whole[-1]))
 
 
 def _lasting(seen: Evidence) -> list[tuple[int, str]]:
@@ -138,7 +165,7 @@ def counts_keep_up(seen: Evidence) -> Finding:
     """One more second is allowed, for the packet to reach the place where it is dropped."""
     breaches = []
     for index, name in _lasting(seen):
-        due, behind = _must_be_counted(seen, index), []
+        due, behind = _set_out(seen, index, _must_be_counted(seen, index)), []
         for reading in seen.readings:
             counted = sum(reading["rows"].get(name, {}).get("drops", {}).values())
             if counted < len(due) and reading["asked"] - due[counted] > COUNTS_LAG_S + excuses.CRASH_S:
