@@ -73,7 +73,8 @@ A repair takes three steps and two round trips, and on the slowest machines that
 those that are parked.
 
 The gain is not only in counts. On 8 cores, `check_live.py control-chaos` had a p99 of 80 to 146 s at 6c3813d, and has 10 to
-21 s now. On 32 idle cores the slowest of 30 edits fell from 4.25 to 4.95 s to 3.56 to 3.70 s at 2ee41b2, which undoes the
-[regression](where-an-edits-time-goes.md#the-second-that-later-work-cost). I did not time the fixes apart.
+21 s now. On 32 idle cores the p99 of 100 edits fell from 3.40 to 4.51 s to 3.05 to 3.35 s. I did not time the fixes apart.
+I thought the [slowest of 30](where-an-edits-time-goes.md#the-second-that-later-work-cost) mended too, at 3.56 to 3.70 s in three runs of 2ee41b2. Three of 00be710 then
+gave 3.14, 5.19 and 5.79 s. Fix 6 acts only after a failure, so I take that for scatter, but have not shown it.
 
 A user who may not raise priorities gets only the 5 steps. More would let any other program starve the nodes.

@@ -89,4 +89,4 @@ A last pair, without the burst, had means of 3.26 s for 3d17f9a and 3.63 s for c
 Half an hour earlier c04ba0e had a mean of 2.96 s. So the shared machine drifts by more than the gain, and only runs made
 in turn can be compared.
 
-The rest came back with [the control plane's priority](a-starved-control-plane.md), or with the mended false repairs there.
+[Later fixes](a-starved-control-plane.md) lowered the p99 of 100 edits further. The slowest of 30 still varies, from 3.1 to 5.8 s.
