@@ -1,7 +1,6 @@
 """The supervisor's process: it starts a machine's share, answers the operator, and stops when told."""
 
 import asyncio
-import os
 import signal
 import ssl
 import sys
@@ -13,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 import httpx
 import msgspec
 
+from tasuki import priorities
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.processes.children import open_nursery
 from tasuki.cluster.processes.supervisor import Supervisor
@@ -29,7 +29,6 @@ _POLL_S = 0.1
 _GROWTH_TIMEOUT_S = 120.0
 _TRIM_LOGS_EVERY_S = 60.0
 _LOG_TAIL_LINES = 12
-_LOOKOUT_NICENESS = -15
 
 Fit = Callable[[Blueprint, Fabric], Blueprint]
 """Extends a blueprint to a larger fabric."""
@@ -87,7 +86,8 @@ class Service:
             await self._supervisor.start_all()
             if address := blueprint.lookout(self._machine):
                 stack.callback(Lookout(address, blueprint.secret, self._supervisor.pid_of).close)
-                _go_before_nodes()
+                # It is asked most when cores are short. The nursery has started, and inherits nothing.
+                priorities.go_before_nodes()
             with self._state.socket_path() as path:
                 stack.callback((await asyncio.start_unix_server(self._answer, path)).close)
             await self._announce(blueprint, tasks.create_task(_wait_until_ready(blueprint, self._state)))
@@ -150,12 +150,6 @@ def _members(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[str
     from tasuki.cluster.etcd import Member
 
     return {name: Member(name, blueprint, state) for name in names}
-
-
-def _go_before_nodes() -> None:
-    """The lookout is asked most when cores are short. The nursery has started, and inherits nothing."""
-    with suppress(PermissionError):
-        os.nice(_LOOKOUT_NICENESS)
 
 
 def _stop_when_told(conduct: Conduct) -> None:

@@ -24,6 +24,7 @@ from typing import NoReturn
 
 import msgspec
 
+from tasuki import priorities
 from tasuki.cluster.processes.messages import (
     GROWN_SIGNAL,
     RELEASE_SIGNAL,
@@ -37,9 +38,6 @@ from tasuki.cluster.processes.roles import NodeRunner
 from tasuki.cluster.state import StateFolder
 
 _GRACE_S = 2.0
-# Real switches take no processor time from their control plane, but a thousand emulated ones can take it all.
-# So it goes far ahead where it may. Otherwise nodes fall back, and only a little, as other programs gain too.
-_CONTROL_NICENESS, _NODE_NICENESS = -15, 5
 _CAUGHT_SIGNALS = (signal.SIGCHLD, signal.SIGTERM)
 # A socket's path has 107 bytes at most, and the solvers' socket lies 48 bytes below.
 _LONGEST_TEMPORARY_ROOT_BYTES = 59
@@ -54,7 +52,7 @@ class Nursery:
         self._names: dict[int, str] = {}
         self._temporary_folders: dict[str, str] = {}
         self._pid = os.getpid()
-        self._node_niceness = _go_before_nodes()
+        self._nodes_behind_by = priorities.go_before_nodes()
         self._signalled, self._wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
     def serve(self) -> None:
@@ -112,7 +110,7 @@ class Nursery:
                 if folder := self._temporary_folders.get(request.name):
                     os.environ["TMPDIR"] = folder
                 os.execv(request.command[0], request.command)
-            os.nice(self._node_niceness)
+            priorities.become_node(self._nodes_behind_by)
             gc.enable()
             self._nodes.run(request.name)
             code = 0
@@ -169,14 +167,6 @@ class Nursery:
         deadline = time.monotonic() + _GRACE_S
         while self._reap() and time.monotonic() < deadline:
             select.select([self._signalled], [], [], 0.1)
-
-
-def _go_before_nodes() -> int:
-    """Gives what a node must add to the niceness that every child inherits."""
-    try:
-        return os.nice(0) - os.nice(_CONTROL_NICENESS)
-    except PermissionError:
-        return _NODE_NICENESS
 
 
 def _tell(event: Event) -> None:

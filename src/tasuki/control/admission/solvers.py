@@ -19,6 +19,7 @@ from typing import Any, TypeVar
 import msgspec
 import structlog
 
+from tasuki import priorities
 from tasuki.control.admission.builds import TargetCompiler
 from tasuki.control.workers import follow_parent
 from tasuki.errors import InputError, UnavailableError
@@ -27,8 +28,6 @@ from tasuki.place import Chain, Network, Occupancy, Placement, place
 
 LONGEST_JOB_S = 60
 MOST_MEMORY_BYTES = 8 << 30
-NICER_BY, LEAST_NICENESS = 10, 5
-"""Behind any emulated nodes on the machine, however far ahead of them the orchestrator is."""
 PLACERS = 4
 """Placements made side by side may want the same room, so more of them would mostly be thrown away."""
 _COLLECTION_THRESHOLDS = (50_000, 1, 1)
@@ -117,7 +116,7 @@ class Solvers:
 
 def _begin(fabric: Any) -> None:
     global _network
-    os.nice(max(NICER_BY, LEAST_NICENESS - os.nice(0)))
+    priorities.become_solver()
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
     resource.setrlimit(resource.RLIMIT_DATA, (MOST_MEMORY_BYTES, resource.getrlimit(resource.RLIMIT_DATA)[1]))
     signal.signal(signal.SIGPROF, _give_up)

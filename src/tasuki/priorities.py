@@ -1,0 +1,29 @@
+"""Who goes first when a machine's cores are short: the control plane, then emulated nodes, then solvers.
+
+Real switches take no processor time from their control plane, but a thousand emulated ones can take it all.
+So it goes far ahead where it may. Otherwise nodes fall back, and only a little, as other programs gain too.
+The numbers are steps of niceness, and journal/a-starved-control-plane.md has the others that were tried.
+"""
+
+import os
+
+_CONTROL_AHEAD_BY = 15
+_NODES_BEHIND_BY = 5
+_SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
+
+
+def go_before_nodes() -> int:
+    """For a process of the control plane. Gives what a node that it starts must pass to `become_node`."""
+    try:
+        return os.nice(0) - os.nice(-_CONTROL_AHEAD_BY)
+    except PermissionError:
+        return _NODES_BEHIND_BY
+
+
+def become_node(behind_by: int) -> None:
+    os.nice(behind_by)
+
+
+def become_solver() -> None:
+    """Behind the nodes, however far ahead of them its orchestrator is."""
+    os.nice(max(_SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS - os.nice(0)))
