@@ -3,6 +3,8 @@
 import contextlib
 import multiprocessing
 
+from structlog.testing import capture_logs
+
 from tasuki.control.routers import Routers
 from tasuki.place import Network, Occupancy, Outage, Route
 from tasuki.rollout import RouteJob, route_here
@@ -51,3 +53,10 @@ async def test_workers_give_the_planners_own_routes_even_when_they_are_killed():
         assert routers(network, charges, jobs) == expected
         await until(lambda: routers.are_ready)
         assert routers(network, charges, jobs) == expected
+
+
+async def test_workers_that_cannot_start_are_logged_and_the_planner_routes_by_itself():
+    network, jobs = detours(30)
+    with capture_logs() as logs, contextlib.closing(Routers(network.fabric, 0)) as routers:
+        await until(lambda: any(line["event"] == "routers did not start" for line in logs))
+        assert routers(network, {}, jobs) == route_here(network, {}, jobs)

@@ -54,8 +54,12 @@ class Routers:
 
     def _start(self) -> ProcessPoolExecutor:
         context, fabric = multiprocessing.get_context("forkserver"), dump_fabric(self._fabric)
-        pool = ProcessPoolExecutor(self._size, context, initializer=_begin, initargs=(fabric,))
-        wait([pool.submit(os.getpid) for _ in range(self._size)])
+        try:
+            pool = ProcessPoolExecutor(self._size, context, initializer=_begin, initargs=(fabric,))
+            wait([pool.submit(os.getpid) for _ in range(self._size)])
+        except Exception as error:
+            log.warning("routers did not start", why=repr(error))
+            raise
         return pool
 
     def __call__(self, network: Network, charges: Charges, jobs: Sequence[RouteJob]) -> Sequence[Routing]:
