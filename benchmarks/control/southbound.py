@@ -114,12 +114,14 @@ async def measure_faults(leader: Leader, processes: Mapping[str, BaseProcess], d
 
 async def measure(fabric: Fabric, directory: Directory, processes: Mapping[str, BaseProcess]) -> None:
     leader, nodes = Leader(fabric, directory), list(directory.nodes)
-    async with leader.fleet:
+    async with asyncio.TaskGroup() as tasks:
+        fleet = tasks.create_task(leader.fleet.run())
         heard_s = await until(lambda: all(leader.reports.get(node) for node in nodes))
         print(f"all {len(nodes)} nodes heard after {heard_s:.2f} s")
         await measure_writes(leader, nodes)
         await measure_idle(processes, directory)
         await measure_faults(leader, processes, directory)
+        fleet.cancel()
 
 
 def directory_for(fabric: Fabric) -> Directory:

@@ -17,7 +17,9 @@ class Term:
         began_s, self.uncounted, withheld = self.now_s, uncounted, []
         for self.now_s in range(began_s + 1, began_s + takes_s + 1):
             if self.now_s == began_s + takes_s:
-                self.freshness.note_step(began_s, self.now_s, repair_ages_s)
+                self.freshness.note_step(
+                    began_s, self.now_s, has_uncounted_losses=uncounted, repair_ages_s=repair_ages_s
+                )
             withheld.append(self.freshness.is_behind(self.now_s))
         return withheld
 
@@ -66,7 +68,7 @@ def test_a_silent_controller_withholds_counts_until_a_step_has_begun_with_its_no
     began_s, term.now_s = term.now_s, term.now_s + 1
     assert term.freshness.is_behind(term.now_s)
     term.silent_since_s = math.inf
-    term.freshness.note_step(began_s, term.now_s)
+    term.freshness.note_step(began_s, term.now_s, has_uncounted_losses=False, repair_ages_s=())
     assert term.freshness.is_behind(term.now_s)
     assert term.step() == [False]
 

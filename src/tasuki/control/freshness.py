@@ -1,8 +1,12 @@
 """Whether a leader's counts may be shown.
 
 They are read from the nodes' latest reports, so a slow planner does not age them. Two things do. The leader
-may not be hearing the nodes: it is new or was paused, or a controller is silent. Or a repair may be slow, or
-the planner stalled, and what a failed node took with it is counted only once the repair is done.
+may not be hearing the nodes: it is new or was paused, or a controller is silent. Or a node may have failed,
+and what it took with it is counted only once the repair is done.
+
+Such a loss is dated in one of two ways. A repair that is under way has an age. A failure that waits for a
+stalled planner has none, since a report does not say when a link was cut, so it dates from when all was last
+known to be counted.
 """
 
 import math
@@ -27,25 +31,27 @@ class Freshness:
         self._all_counted_s = self._behind_from_s = now_s
         self._repairs_due_s: list[float] = []
 
-    def note_step(self, began_s: float, now_s: float, repair_ages_s: Iterable[float] = ()) -> None:
-        self._look(now_s)
+    def note_step(
+        self, began_s: float, now_s: float, *, has_uncounted_losses: bool, repair_ages_s: Iterable[float]
+    ) -> None:
+        self._look(now_s, lambda: has_uncounted_losses)
         self._repairs_due_s = [now_s - age_s + UNCOUNTED_FOR_S for age_s in repair_ages_s]
         self._step_began_s = began_s
-        if began_s >= self._last_deaf_s and not self._has_uncounted_losses():
+        if began_s >= self._last_deaf_s and not has_uncounted_losses:
             self._all_counted_s, self._behind_from_s = now_s, math.inf
 
     def is_behind(self, now_s: float) -> bool:
-        self._look(now_s)
+        self._look(now_s, self._has_uncounted_losses)
         return any(_is_waiting(from_s, now_s) for from_s in (self._behind_from_s, *self._repairs_due_s))
 
-    def _look(self, now_s: float) -> None:
+    def _look(self, now_s: float, has_uncounted_losses: Callable[[], bool]) -> None:
         if now_s >= self._heard_until_s() + STALL_S:
             is_news = self._last_deaf_s < self._step_began_s
             if is_news and not _is_waiting(self._behind_from_s, now_s):
                 self._behind_from_s = now_s
             self._last_deaf_s = now_s
         elif now_s >= self._step_began_s + STALL_S and self._behind_from_s == math.inf:
-            if self._has_uncounted_losses():
+            if has_uncounted_losses():
                 self._behind_from_s = max(now_s, self._all_counted_s + UNCOUNTED_FOR_S)
             else:
                 self._all_counted_s = now_s

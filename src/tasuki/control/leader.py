@@ -97,7 +97,8 @@ class Leader:
             self._news.set()
 
     async def run(self) -> None:
-        async with self.fleet, asyncio.TaskGroup() as tasks:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.fleet.run())
             tasks.create_task(self._plan())
             tasks.create_task(self._sweep())
 
@@ -114,13 +115,16 @@ class Leader:
     async def _step(self) -> None:
         began_s = time.monotonic()
         await self._to_the_end(step)
-        self._freshness.note_step(began_s, now_s := time.monotonic(), repair_ages_s(self.situation()))
+        now_s, situation = time.monotonic(), self.situation()
+        uncounted = has_uncounted_losses(situation)
+        ages_s = repair_ages_s(situation) if uncounted else ()
+        self._freshness.note_step(began_s, now_s, has_uncounted_losses=uncounted, repair_ages_s=ages_s)
         self.informed.set()
         if (took_s := now_s - began_s) > SLOW_STEP_S:
             log.warning("slow step", took_s=round(took_s, 2))
         # While requests queue up they get as long as the planner took, and then share its next wave.
         # A lone request is next in line anyway, and a repair does not wait for any.
-        if self._waiting > 1 and not self._has_uncounted_losses():
+        if self._waiting > 1 and not uncounted:
             await asyncio.sleep(min(took_s, LONGEST_PAUSE_S))
 
     def _has_uncounted_losses(self) -> bool:

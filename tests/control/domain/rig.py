@@ -4,6 +4,7 @@ The fabric is one line, `left - s0 - s1 - right`, and its one program runs on `s
 """
 
 import asyncio
+import contextlib
 import itertools
 import json
 import multiprocessing
@@ -184,11 +185,13 @@ class Leader:
         self.fleet = Fleet(FABRIC, directory, epoch=epoch, blob=self._blob, on_report=self._note)
 
     async def __aenter__(self):
-        await self.fleet.__aenter__()
+        self._running = asyncio.create_task(self.fleet.run())
         return self
 
     async def __aexit__(self, *_):
-        await self.fleet.__aexit__()
+        self._running.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await self._running
 
     def __getitem__(self, node):
         return self.history[node][-1] if self.history[node] else None

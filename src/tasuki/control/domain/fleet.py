@@ -15,7 +15,6 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Self
 
 import msgspec
 import structlog
@@ -79,7 +78,7 @@ class _Connection:
 
 
 class Fleet:
-    """An async context manager, for one leader's one epoch.
+    """For one leader's one epoch. It reaches nodes only while `run` runs.
 
     `blob` fetches a program or bank by digest. `on_report` gets None when a live controller cannot reach
     the node; the loss of a controller says nothing about its nodes. `ahead` is the epoch of any
@@ -110,21 +109,20 @@ class Fleet:
         self._losses_s: deque[float] = deque(maxlen=4)
         self._question_numbers = itertools.count()
         self._watchdog = Watchdog()
-        self._tasks: list[asyncio.Task[None]] = []
 
-    async def __aenter__(self) -> Self:
-        jobs = [self._watchdog.run(), self._end_grace(), *map(self._keep_up, self._directory.controllers)]
-        self._tasks = [asyncio.create_task(job) for job in jobs]
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.wait(self._tasks)
-        for connection in self._connections.values():
-            connection.give_up()
-        self._connections.clear()
-        self._postings.clear()
+    async def run(self) -> None:
+        """Until cancelled. If any part of it fails, all of it does, and so the leader's term ends."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._watchdog.run())
+                tasks.create_task(self._end_grace())
+                for controller in self._directory.controllers:
+                    tasks.create_task(self._keep_up(controller))
+        finally:
+            for connection in self._connections.values():
+                connection.give_up()
+            self._connections.clear()
+            self._postings.clear()
 
     def configure(self, configs: Mapping[str, NodeConfig]) -> None:
         """Never waits. A node's latest config replaces its earlier ones, sent or not."""
