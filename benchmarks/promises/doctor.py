@@ -1,6 +1,6 @@
 """python -m benchmarks.promises.doctor RECORD: shows that each check can fail.
 
-For each check, one lie is planted in a copy of a real record, and the check must find a breach that it did
+For each check, a lie is planted in a copy of a real record, and the check must find a breach that it did
 not find before. The record should come from a run with the default phases.
 """
 
@@ -90,6 +90,18 @@ def _freeze_counts(record: Record) -> None:
             row["drops"] = {}
 
 
+def _delay_and_freeze_counts(record: Record) -> None:
+    """Before any switch fails, all packets are held up and no drop is counted. No parking excuses it."""
+    until = min(fault["at"] for fault in record.notes["fault"] if fault["role"] == "switch") - 1
+    since = until - 15
+    sent_at = record.sent["at"][record.received["serial"]]
+    record.received["at"][(since < sent_at) & (sent_at < until)] = until
+    frozen, *later = (reading for reading in record.notes["statuses"] if since < reading["asked"] < until)
+    for reading in later:
+        for name, row in reading["rows"].items():
+            row["drops"] = frozen["rows"].get(name, {}).get("drops", {})
+
+
 def _silence_events(record: Record) -> None:
     _fail(record, "endpoint", [record.setup["fabric"]["endpoints"][0]["name"]], 0)
     record.notes["event"] = []
@@ -159,17 +171,20 @@ LIES: dict[str, Lie] = {
     "room_levels_off": _leak("switches", "stages"),
     "store_levels_off": _leak("footprint", "store_db_mb"),
 }
+# Where a check makes an allowance, a second lie tries to hide behind it.
+SECOND_LIES: dict[str, Lie] = {"counts_keep_up": _delay_and_freeze_counts}
 
 
 def main(folder: Path) -> int:
     true, unnoticed = read_record(folder), 0
     honest = Evidence(true)
     for check in PROMISES + TARGETS:
-        doctored = copy.deepcopy(true)
-        doctored = LIES[check.__name__](doctored) or doctored
-        found = sorted(set(check(Evidence(doctored)).breaches) - set(check(honest).breaches))
-        print(f"{check.__name__:32}{found[0][:110] if found else 'THE LIE WENT UNNOTICED'}")
-        unnoticed += not found
+        name, known = check.__name__, set(check(honest).breaches)
+        for lie in filter(None, (LIES[name], SECOND_LIES.get(name))):
+            doctored = copy.deepcopy(true)
+            found = sorted(set(check(Evidence(lie(doctored) or doctored)).breaches) - known)
+            print(f"{name:32}{found[0][:110] if found else 'THE LIE WENT UNNOTICED'}")
+            unnoticed += not found
     return 1 if unnoticed else 0
 
 
