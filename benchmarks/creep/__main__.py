@@ -78,6 +78,8 @@ def describe(cluster: Cluster, fresh: Mapping[str, Build]) -> str:
     routings = [generation.routing for generation in state.generations.values()]
     carrying = (holders - hosts) & {switch for routing in routings for switch in routing.carrying}
     backups = (holders - hosts - carrying) & {switch for routing in routings for switch in routing.entries}
+    layouts = [segment.layout for node in state.nodes.values() for segment in node.pipeline.segments]
+    wanted = [copy.layout for release in releases for _, _, copy in copies_of(release)]
     hops = [mean_hops(release.chain, release.placement) for release in releases]
     pps = [sum(demand.pps for demand in release.chain.service.demand) for release in releases]
     chains, scratch = [r.chain for r in releases], [fresh[r.chain.name].chain for r in releases]
@@ -86,6 +88,8 @@ def describe(cluster: Cluster, fresh: Mapping[str, Build]) -> str:
         f" ({len(carrying)} on routes, {len(backups)} on backups),"
         f" {len(cluster.network.switches) - len(holders)} empty;"
         f" copies: {len(live)}, {len(held - live)} retired;"
+        f" tables {sum(len(x.tables) for x in layouts)} of which {sum(len(x.tables) for x in wanted)} live;"
+        f" arrays {sum(len(x.arrays) for x in layouts)}, {sum(len(x.arrays) for x in wanted)} live;"
         f" segments {sum(len(c.segments) for c in chains)} ({sum(len(c.segments) for c in scratch)});"
         f" bytes {sum(c.metadata_bytes for c in chains)} ({sum(c.metadata_bytes for c in scratch)}),"
         f" worst {max(c.metadata_bytes for c in chains)};"

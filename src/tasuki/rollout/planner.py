@@ -10,7 +10,7 @@ from itertools import islice
 from tasuki.forwarding import Pipeline
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Duty, Generation, Stage, State, link_ends, link_name
-from tasuki.rollout.steps import accounts, dead_ends, generations, repairs, switches, tidying
+from tasuki.rollout.steps import accounts, dead_ends, generations, repairs, switches
 
 SHUN_S = 5.0
 SHUN_WHEN_NEEDED_S = 0.5
@@ -34,7 +34,6 @@ def step(given: Situation) -> State:
         situation = switches.claim(situation)
         switches.advance(situation)
         _renew_some(situation)
-    tidying.tidy(situation, before=given.state)
     _forget(situation.state)
     return situation.state
 

@@ -128,9 +128,8 @@ class Duty(enum.Enum):
     """Whether a switch is in service. The legal moves are:
 
     IN -> LEAVING        every deployment that crosses it has routes that avoid it
-    IN -> LOADING        it holds only retired segments, and no generation has an entry on it
     LEAVING -> IN        a failure made it needed again, or it is no longer wanted
-    LEAVING -> LOADING   it is proved empty, and lacks a segment
+    LEAVING -> LOADING   it is proved empty, and lacks a segment or holds only retired ones
     LEAVING -> OUT       it is proved empty, and is under maintenance
     LOADING -> IN        it has its new pipeline, and stranded flows are waiting
     LOADING -> LEAVING   it has its new pipeline, refused it, or failed

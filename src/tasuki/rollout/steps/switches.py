@@ -11,6 +11,7 @@ from tasuki.forwarding import LoadedSegment, Phase, Pipeline
 from tasuki.rollout.facts.room import wanted_segments
 from tasuki.rollout.facts.situation import Situation, in_words
 from tasuki.rollout.facts.state import Deployment, Duty, Stage
+from tasuki.rollout.steps import tidying
 from tasuki.rollout.steps.generations import is_worse
 from tasuki.rollout.steps.moves import awaited_by_maintenance
 from tasuki.rollout.steps.routes import harm, install, propose, route_ahead
@@ -29,19 +30,27 @@ def advance(situation: Situation) -> None:
     for switch in situation.on_duty(Duty.OUT):
         if switch not in maintained:
             situation.update_node(switch, duty=Duty.IN)
+    to_empty = tidying.to_empty(situation, _wave(situation, wanted))
     for switch in situation.on_duty(Duty.LEAVING):
         if switch in maintained:
             if switch not in kept and _is_empty(situation, switch):
                 situation.update_node(switch, duty=Duty.OUT)
                 situation.record("drained", f"{switch} is drained.", switches=(switch,))
-        elif not _lacks_a_segment(situation, switch, wanted) or situation.state.node(switch).blocked:
+        elif situation.state.node(switch).blocked or not (
+            switch in to_empty or _lacks_a_segment(situation, switch, wanted)
+        ):
             situation.update_node(switch, duty=Duty.IN)
         elif _is_empty(situation, switch):
-            _start_loading(situation, switch, wanted[switch])
+            _start_loading(situation, switch, wanted.get(switch, {}))
 
 
 def _lacks_a_segment(situation: Situation, switch: str, wanted: Wanted) -> bool:
     return situation.up(switch) and not wanted.get(switch, {}).keys() <= situation.loaded(switch)
+
+
+def _wave(situation: Situation, wanted: Wanted) -> set[str]:
+    """The switches that are out of service for a segment that somebody wants."""
+    return {switch for switch in situation.reprogramming() if _lacks_a_segment(situation, switch, wanted)}
 
 
 def _is_empty(situation: Situation, switch: str) -> bool:
@@ -63,6 +72,9 @@ def _start_loading(situation: Situation, switch: str, segments: Mapping[str, Loa
     state, added = situation.state, segments.keys() - situation.loaded(switch)
     pipeline = Pipeline(state.next_serial(), tuple(segments[name] for name in sorted(segments)))
     situation.update_node(switch, duty=Duty.LOADING, pipeline=pipeline)
+    if not segments:
+        message = f"{switch} holds only retired segments, and is being emptied."
+        situation.record("reprogramming", message, switches=(switch,))
     for deployment in state.deployments.values():
         target = state.release(deployment.target)
         if target and any(segment.id in added for segment in target.chain.segments):
@@ -112,7 +124,10 @@ def claim(situation: Situation) -> Situation:
         }
         refused = [s for s in freed if s in allowed and situation.state.node(s).tried_s == situation.now_s]
         situation = _claim_all(situation, [s for s in refused if _is_in(situation, s)], allow_drops=True)
-    return _claim_all(situation, _due(situation, lacking), allow_drops=False)
+    due = _due(situation, lacking)
+    situation = _claim_all(situation, due, allow_drops=False)
+    joining = tidying.joining(situation, [switch for switch in due if not _is_in(situation, switch)])
+    return _claim_all(situation, _due(situation, joining), allow_drops=False)
 
 
 def _is_in(situation: Situation, switch: str) -> bool:

@@ -1,46 +1,65 @@
-"""Empties switches that hold only retired segments, so that they do not gather without end.
+"""Chooses switches to empty because they hold only retired segments, so that those do not gather.
 
-It happens only beside a reprogramming that somebody asked for, and ends no later than that does. So a
-fabric at rest, an edit of entries and a refusal never reprogram anything. Nobody detours, since the switch
-is on no route and no backup.
+They leave as any other switch does, but only with a wave that somebody asked for. So a fabric at rest, an
+edit of entries and a refusal never reprogram anything.
 """
 
-from tasuki.forwarding import Pipeline
+from collections import Counter
+from collections.abc import Collection
+
 from tasuki.rollout.facts.room import littered
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Duty, State
 
 KEPT_FOR_UNDO = 12
 """So many are left as they are, the newest, since an undo may find its segments there and load nothing."""
+TOLERATED_SHARE = 0.04
+"""Up to this share of the switches that hold anything, none is worth a detour."""
 MOST_IN_A_WAVE = 2
 CALM_AFTER_FAILURE_S = 10.0
 
 
-def tidy(situation: Situation, before: State) -> None:
-    """Joins the wave that has begun to load since `before`, if one has."""
+def joining(situation: Situation, wave: Collection[str]) -> list[str]:
+    """First those that disturb the fewest deployments, then the oldest. One that was blocked goes last."""
     state, switches = situation.state, situation.fabric.switches
-    wave = [s for s in situation.on_duty(Duty.LOADING) if before.node(s).duty is not Duty.LOADING]
     if not wave or not _is_calm(situation):
-        return
-    unused = filter(situation.in_service, littered(state) - _crossed(state))
-    surplus = sorted(unused, key=lambda switch: state.node(switch).pipeline.number)[:-KEPT_FOR_UNDO]
+        return []
+    by_age = sorted(
+        filter(situation.in_service, littered(state)), key=lambda s: state.node(s).pipeline.number
+    )
+    carried, crossed = _crossings(state)
+    holders = sum(bool(node.pipeline.segments) for node in state.nodes.values())
+    is_crowded = len(by_age) > TOLERATED_SHARE * holders
     wave_ms = max(switches[switch].model.reprogram_ms for switch in wave)
-    for switch in [s for s in surplus if switches[s].model.reprogram_ms <= wave_ms][:MOST_IN_A_WAVE]:
-        situation.update_node(switch, duty=Duty.LOADING, pipeline=Pipeline(state.next_serial()))
-        message = f"{switch} holds only retired segments, and is being emptied."
-        situation.record("reprogramming", message, switches=(switch,))
+    candidates = [
+        switch
+        for switch in by_age[:-KEPT_FOR_UNDO]
+        if switches[switch].model.reprogram_ms <= wave_ms and (is_crowded or not crossed[switch])
+    ]
+    candidates.sort(key=lambda switch: (state.node(switch).tried_s, carried[switch], crossed[switch]))
+    return candidates[:MOST_IN_A_WAVE]
+
+
+def to_empty(situation: Situation, wave: Collection[str]) -> frozenset[str]:
+    """Those that are leaving. They stay after all if the wave is over first, or something fails."""
+    if not wave or not _is_calm(situation):
+        return frozenset()
+    return littered(situation.state) & situation.reprogramming()
 
 
 def _is_calm(situation: Situation) -> bool:
-    """A drain or a repair may need any switch."""
-    recently_s = situation.now_s - CALM_AFTER_FAILURE_S
-    failed = any(since_s > recently_s for since_s in situation.observed.down.values())
-    return not (failed or situation.state.maintenance)
+    """A drain or a repair may need any switch. One that is drained may be off."""
+    state, recently_s = situation.state, situation.now_s - CALM_AFTER_FAILURE_S
+    failed = {name for name, since_s in situation.observed.down.items() if since_s > recently_s}
+    return all(state.node(name).duty is Duty.OUT for name in failed | state.under_maintenance())
 
 
-def _crossed(state: State) -> set[str]:
-    """By any generation, and by the home routes of those that are yet to come."""
-    return set[str]().union(
-        *(generation.routing.entries for generation in state.generations.values()),
-        *(release.placement.route_entries for release in state.releases.values()),
+def _crossings(state: State) -> tuple[Counter[str], Counter[str]]:
+    """How many generations send traffic through each switch, and how many have or will have a route there."""
+    routings = [generation.routing for generation in state.generations.values()]
+    carried = Counter(switch for routing in routings for switch in routing.carrying)
+    crossed = Counter(switch for routing in routings for switch in routing.entries)
+    crossed.update(
+        switch for release in state.releases.values() for switch in release.placement.route_entries
     )
+    return carried, crossed
