@@ -70,14 +70,8 @@ def _idleness(site: Site) -> Vector:
     taken_in_all = 1 - idle.sum() / max(1, site.programmable.sum())
     return np.asarray(
         idle * (_IDLE + _LAST_IDLE_IN_DOMAIN * taken[domain] ** 2 + _LAST_IDLE * taken_in_all**4)
-        + _EMPTY * _crowding(site) * _needlessly_empty(site, idle)
+        + _EMPTY * _needlessly_empty(site, idle)
     )
-
-
-def _crowding(site: Site) -> float:
-    """Rises steeply once littered switches are over 6% of the hosts."""
-    tolerated = 0.06 * max(1, len(site.occupancy.stages))
-    return max(1, min(6, (len(site.occupancy.littered) / tolerated) ** 3))
 
 
 def _needlessly_empty(site: Site, idle: NDArray[np.bool_]) -> NDArray[np.bool_]:
