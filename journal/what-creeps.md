@@ -27,13 +27,35 @@ but after 720 edits it had cost a hop and 40% more detours.
 
 What drains and deletions leave behind is emptied by the planner (`rollout/steps/tidying.py`). I had meant to do that
 in quiet moments. But then an edit of entries, or a refusal, could arrive and be seen with a reprogramming. So it
-happens only beside somebody's wave, two switches at most, and ends with it. The newest twelve are left for an undo.
+happens only beside somebody's wave, two switches at most. The newest twelve are left for an undo.
 
-**Not emptied: littered switches that a route or a backup crosses.** They are nine in ten of those left. Emptying one
-would detour a tenant, and could leave a rack on one uplink, to free nothing that placement can use. Their number is
-bounded by the routes, but it still rises slowly: 129 after 360 edits, 159 after 900 and 182 after 1,800.
-On a second seed the empty switches were 325, 309, 290, 278, 279, 267 and 285, at every 360 edits. So room is level
-only after about 1,000 edits, which is later than I wanted, and an hour's soak may still show it falling.
+### Littered switches that routes cross
+
+At first I left these alone, and they were nine in ten of the rest. Emptying one detours a tenant, to free nothing that
+placement could not have had, and their number is bounded by the routes. **That was too slow a bound.** It took about
+1,000 edits to reach, by when a fifth of what the switches reported as used was retired. Two soaks of an hour showed
+room still rising, and an operator could not have told that from a leak.
+
+These are 1,080 edits of `kestrel` of seed 34671, with no background search. All rows have the same splits, which need
+34,024 tables and 136 arrays, and all began with 758 reprogrammings. One run each.
+
+| | littered after 120, 360, 1,080 edits | tables, arrays held | hops | reprogrammings | detours |
+|---|---|---|---|---|---|
+| only uncrossed ones are emptied, in calm | 85, 139, 171 | not counted | 11.3 | 2,940 | 460 |
+| the same, but they are chosen when the wave is claimed | 73, 118, 131 | 40,868; 171 | 11.0 | 3,124 | 486 |
+| that, and an empty switch's price rises with the litter (be25557) | 60, 78, 80 | 38,385; 159 | 11.7 | 3,096 | 757 |
+| crossed ones are emptied too, above 8% of the switches that hold anything | 66, 65, 66 | 37,599; 154 | 11.2 | 3,507 | 637 |
+| **above 4%** | 31, 32, 32 | 35,975; 144 | 11.4 | 3,572 | 749 |
+| above 4%, and an empty switch costs 1.0 | 32, 31, 34 | 36,113; 145 | 11.6 | 3,539 | 788 |
+| all but the newest twelve | 14, 13, 15 | 35,282; 144 | 11.4 | 3,639 | 909 |
+
+I expected the price to win, since it reprograms nothing more. But it causes as many detours, puts them before the edit's
+own reprogramming, lengthens routes, and still leaves more than twice the litter. So a littered switch now leaves by the
+same claim as any other, which also removed a move from the state machine. Those that disturb the fewest tenants go first.
+At 4%, the litter is level after 60 edits. **It costs** 0.6 reprogrammings and 0.27 detours more for each edit.
+
+A switch that had to wait for a detour may return a little after the edit that it joined is live. Retired segments that
+share a switch with wanted ones still stay until its next reprogramming. They are small: about 50 after 1,080 edits.
 
 ## Hops
 
