@@ -58,6 +58,18 @@ def test_the_same_key_finds_out_a_restore_that_pushed_its_own_version_out(rig):
     assert_problem(http.post("/v1/deployments/old/versions/99/restore", headers=key), 404)
 
 
+def test_an_expired_version_is_not_restored_by_the_key_of_another_request(rig):
+    http, vni = rig.http(), rig.vni()
+    for _ in range(KEPT_VERSIONS):
+        rig.client.apply("mixed", body(vni))
+    http.put("/v1/deployments/mixed", content=body(vni, mark=9), headers={"Idempotency-Key": "put"})
+    http.post("/v1/deployments/mixed/versions/2/restore", headers={"Idempotency-Key": "restore"})
+    for number, key in ((1, "put"), (2, "put"), (1, "restore")):
+        path = f"/v1/deployments/mixed/versions/{number}/restore"
+        assert_problem(http.post(path, headers={"Idempotency-Key": key}), 422)
+    assert rig.client.deployment("mixed").version == KEPT_VERSIONS + 2
+
+
 def test_a_vni_can_be_taken_as_soon_as_it_is_given_up_but_not_from_a_paused_rollout(rig):
     http, vni = rig.http(), rig.vni()
     rig.deploy("first", vni)

@@ -3,6 +3,7 @@
 import asyncio
 import random
 from contextlib import asynccontextmanager
+from itertools import pairwise
 
 import pytest
 
@@ -185,6 +186,75 @@ async def test_a_sweep_spares_what_is_kept_or_was_just_put(store):
         with pytest.raises(NotFoundError):
             await term.get_blob(unwanted[0])
     assert len(await store.scan(KeyRange.under("blobs/"))) == 2
+
+
+def revisions(count, size=100_000):
+    return [noise(size) + bytes([n]) for n in range(count)]
+
+
+async def blob_bytes(store):
+    return sum(map(len, (await store.scan(KeyRange.under("blobs/"))).values()))
+
+
+async def test_similar_blobs_take_the_room_of_one_and_outlive_their_base(store):
+    blobs = [*revisions(5), noise(100_000, 1), noise(100_000, 1) + b"."]
+    async with leading(store) as term:
+        names = await term.put_blobs(blobs)
+        await term.shrink_blobs(pairwise([*names, names[0], names[2], "swept"]))
+    assert await blob_bytes(store) < 210_000
+    async with leading(store) as term:
+        assert [await term.get_blob(name) for name in names] == blobs
+        await term.sweep_blobs(lambda: {names[4]})
+        assert await term.get_blob(names[4]) == blobs[4]
+        assert await blob_bytes(store) < 105_000
+        await term.sweep_blobs(set)
+    assert await blob_bytes(store) == 0
+
+
+@pytest.mark.parametrize("writes_before_failure", range(4))
+@pytest.mark.parametrize("last", ["request lost", "answer lost"])
+async def test_shrinking_and_sweeping_cut_short_lose_nothing(store, writes_before_failure, last):
+    large = noise(3 << 20)
+    blobs = [large, large + noise(600_000, 1)]
+    async with leading(store) as term:
+        names = await term.put_blobs(blobs)
+    fates = iter(["delivered"] * (1 + writes_before_failure) + [last])
+    async with leading(Unreliable(store, lambda: next(fates)), timing=SILENT) as term:
+        with pytest.raises(DeposedError):
+            await term.shrink_blobs(pairwise(names))
+            await term.sweep_blobs(set)
+    async with leading(store) as term:
+        if writes_before_failure >= 2:
+            await term.put_blobs(blobs[1:])
+        assert await term.get_blob(names[1]) == blobs[1]
+
+
+async def test_a_backup_is_of_one_instant_though_records_go_while_it_reads(store, tmp_path):
+    class Busy:
+        """After the first listing, the leader shrinks one blob and replaces another."""
+
+        get, disturbed = store.get, False
+
+        async def scan(self, keys, *, keys_only=False):
+            if not keys_only and not self.disturbed:
+                self.disturbed = True
+                await term.shrink_blobs(pairwise(names))
+                [new] = await term.put_blobs([b"new"])
+                await term.commit({"needs": new.encode()})
+                await term.sweep_blobs(lambda: {*names, new})
+            return await store.scan(keys, keys_only=keys_only)
+
+    async with leading(store) as term:
+        old, *names = await term.put_blobs([b"old", *revisions(2)])
+        await term.commit({"needs": old.encode()})
+    async with leading(store) as term:
+        await back_up(Busy(), tmp_path / "backup")
+    async with open_store(f"sqlite:{tmp_path / 'other.db'}") as other:
+        await restore(other, tmp_path / "backup")
+        assert await blob_bytes(other) < 105_000
+        async with leading(other) as term:
+            assert await term.get_blob((await term.load())["needs"].decode()) == b"new"
+            assert [await term.get_blob(name) for name in names] == revisions(2)
 
 
 async def test_a_backup_restores_over_a_running_leader_and_into_another_store(store, tmp_path):

@@ -2,11 +2,11 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 
 from cachetools import LRUCache
 
-from tasuki.rollout import State
+from tasuki.rollout import Duty, State, version_key
 from tasuki.store import Term
 
 CACHE_BYTES = 512 << 20
@@ -17,6 +17,7 @@ class Blobs:
         self._term = term
         self._cache: LRUCache[str, bytes] = LRUCache(CACHE_BYTES, getsizeof=len)
         self._held: Counter[str] = Counter()
+        self._needed_at_last_sweep: set[str] | None = None
 
     async def get(self, digest: str) -> bytes:
         content = self._cache.get(digest)
@@ -38,10 +39,21 @@ class Blobs:
         finally:
             self._held -= Counter(blobs.keys())
 
-    def needed(self, state: State) -> set[str]:
-        return _named_by(state) | self._held.keys()
+    async def sweep(self, state: Callable[[], State]) -> None:
+        """What was needed at the last sweep stays for one more, since someone may yet be reading it."""
+        if (earlier := self._needed_at_last_sweep) is not None:
+            await self._term.sweep_blobs(lambda: earlier | self._needed(state()))
+        self._needed_at_last_sweep = self._needed(state())
+        await self._term.shrink_blobs(_successive_requests(state()))
+        self._forget_all_but_releases(state())
 
-    def forget_all_but_releases(self, state: State) -> None:
+    def _needed(self, state: State) -> set[str]:
+        """A switch must get the pipeline that it was ordered to load, even if a release has gone since."""
+        loading = (node.pipeline for node in state.nodes.values() if node.duty is Duty.LOADING)
+        ordered = {segment.program for pipeline in loading for segment in pipeline.segments}
+        return _named_by(state) | ordered | self._held.keys()
+
+    def _forget_all_but_releases(self, state: State) -> None:
         """The requests of past versions are the bulk of the rest, and are seldom read again."""
         for digest in self._cache.keys() - _named_by_releases(state):
             del self._cache[digest]
@@ -49,6 +61,12 @@ class Blobs:
     def _remember(self, digest: str, content: bytes) -> None:
         if len(content) <= CACHE_BYTES:
             self._cache[digest] = content
+
+
+def _successive_requests(state: State) -> Iterator[tuple[str, str]]:
+    for version in sorted(state.versions.values(), key=lambda version: version.number):
+        if earlier := state.versions.get(version_key(version.deployment, version.number - 1)):
+            yield earlier.document, version.document
 
 
 def _named_by(state: State) -> set[str]:

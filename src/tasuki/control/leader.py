@@ -38,7 +38,7 @@ SLOW_STEP_S = 0.5
 LONGEST_PAUSE_S = 0.5
 LONGEST_READ_WAIT_S = 2.0
 READ_POLL_S = 0.02
-SWEEP_EVERY_S = 60.0
+SWEEP_EVERY_S = 3.0
 
 Decision = TypeVar("Decision", bound=State | Refusal)
 log = structlog.get_logger()
@@ -168,8 +168,9 @@ class Leader:
     async def _sweep(self) -> None:
         while True:
             await asyncio.sleep(SWEEP_EVERY_S)
-            await self.term.sweep_blobs(lambda: self.blobs.needed(self.state))
-            self.blobs.forget_all_but_releases(self.state)
+            async with self._lock:
+                pass  # A change whose caller gave up, and let go of its blobs, has named them by now.
+            await self.blobs.sweep(lambda: self.state)
 
     def _hear(self, node: str, report: NodeReport | None) -> None:
         if self._observer.hear(node, report, time.time()):

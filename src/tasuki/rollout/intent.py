@@ -35,10 +35,21 @@ class Edit:
     version: int
     document: str
     idempotency_key: str | None = None
+    restores: int | None = None
 
 
 def receipt_key(name: str, idempotency_key: str) -> str:
     return f"{name}/{idempotency_key}"
+
+
+def earlier_answer(
+    state: State, name: str, idempotency_key: str | None, *, document: str | None, restores: int | None
+) -> Receipt | None:
+    """A request is known by its document, or by the version that it restores if that is no longer kept."""
+    receipt = None if idempotency_key is None else state.receipts.get(receipt_key(name, idempotency_key))
+    if receipt and (receipt.document != document if document else receipt.restores != restores):
+        raise InputError("This Idempotency-Key was already used, for a different request.")
+    return receipt
 
 
 def find(state: State, name: str) -> Deployment:
@@ -116,7 +127,7 @@ def _remember(situation: Situation, edit: Edit, metadata_bytes: int) -> None:
     )
     state.versions.pop(version_key(edit.deployment, edit.version - KEPT_VERSIONS), None)
     if edit.idempotency_key is not None:
-        receipt = Receipt(edit.document, edit.version, metadata_bytes, state.next_serial())
+        receipt = Receipt(edit.document, edit.version, metadata_bytes, state.next_serial(), edit.restores)
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
         if len(state.receipts) > KEPT_RECEIPTS:
             del state.receipts[min(state.receipts, key=lambda key: state.receipts[key].serial)]

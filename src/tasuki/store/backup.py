@@ -18,22 +18,25 @@ _MAGIC = b"tasuki backup 1\n"
 
 @dataclass(frozen=True, slots=True)
 class Backup:
-    """The blobs stay compressed."""
+    """The blobs stay compressed. `differences` are those that have a base among `blobs`, after its digest."""
 
     epoch: int
     values: dict[str, bytes]
     blobs: list[bytes]
+    differences: tuple[tuple[str, bytes], ...] = ()
 
 
 async def back_up(store: Store, path: Path) -> Backup:
     """The leader carries on meanwhile."""
-    pairs = await store.scan(KeyRange.under(""))
-    if HEAD_KEY not in pairs:
+    found, head = await _records_at_one_instant(store), await store.get(HEAD_KEY)
+    if head is None:
         raise InputError("The store has never had a leader, so there is nothing to back up.")
+    stored = [(blobs.name_and_base(name)[1], packed) for name, packed in _under(blobs.PREFIX, found).items()]
     backup = Backup(
-        epoch=Head.decode(pairs[HEAD_KEY]).epoch,
-        values=ledger.replay(_under(ledger.PREFIX, pairs)).values,
-        blobs=list(records.assemble(_under(blobs.PREFIX, pairs)).values()),
+        epoch=Head.decode(head).epoch,
+        values=ledger.replay(_under(ledger.PREFIX, found)).values,
+        blobs=[packed for base, packed in stored if not base],
+        differences=tuple((base, packed) for base, packed in stored if base),
     )
     _save(path, _MAGIC + await records.compress(msgspec.msgpack.encode(backup)))
     return backup
@@ -47,10 +50,29 @@ async def restore(store: Store, path: Path) -> Backup:
     try:
         for packed in backup.blobs:
             await term.put_blobs([records.decompress(packed)])
+        for base, packed in backup.differences:
+            [name] = await term.put_blobs([records.decompress(packed, await term.get_blob(base))])
+            await term.shrink_blobs([(base, name)])
         await term.commit({**dict.fromkeys(await term.load()), **backup.values})
     finally:
         await term.resign()
     return backup
+
+
+async def _records_at_one_instant(store: Store) -> dict[str, bytes]:
+    """One long scan would outlast the store's history. But a listing is quick, and a record never changes.
+
+    If one is deleted before it has been read, the next listing leaves only what is new to read.
+    """
+    found: dict[str, bytes] = {}
+    while True:
+        keys = await store.scan(KeyRange.under(""), keys_only=True)
+        listed = sorted(name for name in set(map(records.name_of, keys)) if records.is_whole(name, keys))
+        for name in listed:
+            if name not in found:
+                found |= records.assemble(await store.scan(records.keys_of(name)))
+        if all(name in found for name in listed):
+            return {name: found[name] for name in listed}
 
 
 def _under(prefix: str, pairs: dict[str, bytes]) -> dict[str, bytes]:

@@ -1,7 +1,13 @@
-"""Immutable data, named by its content."""
+"""Immutable data, named by its content.
+
+A blob is put as the record `blobs/NAME`. If it resembles another, one write may later replace that by
+`blobs/NAME.BASE`, which holds only how it differs from BASE. A base is never itself a difference, and is
+not deleted while a difference from it exists. So whatever the store lists, it can read.
+"""
 
 import asyncio
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from dataclasses import replace
 
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError
@@ -10,24 +16,28 @@ from tasuki.store.backends.interface import MAX_OPERATIONS, KeyRange, Write
 from tasuki.store.fence import Fence
 
 PREFIX = "blobs/"
+_LARGEST_DIFFERENCE_SHARE = 0.25
+"""A blob that has drifted further from its base stays as it is, and is the base of those that follow."""
 
 
 class Blobs:
     """Only the leader writes, so it can know which blobs exist without asking."""
 
-    def __init__(self, fence: Fence, whole: set[str], partial: set[str]) -> None:
+    def __init__(self, fence: Fence, keys: Mapping[str, bytes]) -> None:
+        found = set(map(records.name_of, keys))
+        whole = dict(name_and_base(record) for record in found if records.is_whole(record, keys))
         self._fence = fence
-        self._whole = whole
-        self._partial = partial
+        self._whole = set(whole)
+        self._partial = {name_and_base(record)[0] for record in found} - self._whole
+        self._base_of = {name: base for name, base in whole.items() if base}
+        self._unlike: set[tuple[str, str]] = set()
         self._put_since_sweep: set[str] = set()
         self._turn = asyncio.Lock()
+        self._tidying = asyncio.Lock()
 
     @classmethod
     async def read(cls, fence: Fence) -> "Blobs":
-        keys = await fence.scan(KeyRange.under(PREFIX), keys_only=True)
-        found = {records.name_of(key).removeprefix(PREFIX) for key in keys}
-        whole = {name for name in found if records.is_whole(PREFIX + name, keys)}
-        return cls(fence, whole, found - whole)
+        return cls(fence, await fence.scan(KeyRange.under(PREFIX), keys_only=True))
 
     async def put(self, blobs: Sequence[bytes]) -> list[str]:
         names = await asyncio.to_thread(lambda: [digest(blob) for blob in blobs])
@@ -42,16 +52,60 @@ class Blobs:
         return names
 
     async def get(self, name: str) -> bytes:
-        found = records.assemble(await self._fence.scan(records.keys_of(PREFIX + name)))
-        if not found:
-            await self._fence.confirm()  # a later leader may have swept it, and then that is the news
-            raise NotFoundError(f"The store holds no blob {name}.")
-        return await asyncio.to_thread(records.decompress, found[PREFIX + name])
+        base, packed = await self._fetch(name)
+        return await asyncio.to_thread(records.decompress, packed, await self.get(base) if base else b"")
+
+    async def shrink(self, successions: Iterable[tuple[str, str]]) -> None:
+        """No put waits for this: a blob that is being replaced exists throughout."""
+        async with self._tidying:
+            earlier_unlike, self._unlike = self._unlike, set()
+            for earlier, name in successions:
+                base = self._base_of.get(earlier, earlier)
+                settled = name == base or name in self._base_of or name in self._base_of.values()
+                if settled or not {name, base} <= self._whole:
+                    continue
+                if (name, base) in earlier_unlike or not await self._store_difference(name, base):
+                    self._unlike.add((name, base))
 
     async def sweep(self, keep: Callable[[], Set[str]]) -> None:
-        async with self._turn:
+        async with self._tidying, self._turn:
             spared, self._put_since_sweep = self._put_since_sweep, set()
-            while doomed := list((self._whole | self._partial) - spared - set(keep()))[:MAX_OPERATIONS]:
-                await self._fence.write(Write(deletes=[records.keys_of(PREFIX + name) for name in doomed]))
+            while doomed := list(self._deletable() - spared - set(keep()))[:MAX_OPERATIONS]:
+                await self._fence.write(Write(deletes=[_keys_of(name) for name in doomed]))
                 self._whole.difference_update(doomed)
                 self._partial.difference_update(doomed)
+                self._base_of = {name: base for name, base in self._base_of.items() if name in self._whole}
+
+    def _deletable(self) -> set[str]:
+        return (self._whole | self._partial).difference(self._base_of.values())
+
+    async def _fetch(self, name: str) -> tuple[str, bytes]:
+        """Its base, if it has one, and its record."""
+        found = records.assemble(await self._fence.scan(_keys_of(name)))
+        for record, packed in found.items():
+            if name_and_base(record)[0] == name:
+                return name_and_base(record)[1], packed
+        await self._fence.confirm()  # a later leader may have swept it, and then that is the news
+        raise NotFoundError(f"The store holds no blob {name}.")
+
+    async def _store_difference(self, name: str, base: str) -> bool:
+        _, packed = await self._fetch(name)
+        difference = await asyncio.to_thread(records.recompress, packed, await self.get(base))
+        if len(difference) > _LARGEST_DIFFERENCE_SHARE * len(packed):
+            return False
+        *writes, last = records.writes_for({f"{PREFIX}{name}.{base}": difference})
+        for write in (*writes, replace(last, deletes=[records.keys_of(PREFIX + name)])):
+            await self._fence.write(write)
+        self._base_of[name] = base
+        return True
+
+
+def name_and_base(record: str) -> tuple[str, str]:
+    """The base is empty for a blob that is stored in full."""
+    name, _, base = record.removeprefix(PREFIX).partition(".")
+    return name, base
+
+
+def _keys_of(name: str) -> KeyRange:
+    """In either form. No digest is the start of another."""
+    return KeyRange.under(PREFIX + name)

@@ -38,9 +38,10 @@ class Replay:
                 self.values[key] = value
 
 
-def replay(pairs: Mapping[str, bytes]) -> Replay:
+def replay(found: Mapping[str, bytes]) -> Replay:
+    """Of the ledger's records, in order."""
     state = Replay()
-    for name, packed in records.assemble(pairs).items():
+    for name, packed in found.items():
         number, _, kind = name.removeprefix(PREFIX).partition(".")
         if kind == "whole":
             state = Replay(whole_bytes=len(packed))
@@ -59,7 +60,8 @@ class Ledger:
 
     @classmethod
     async def read(cls, fence: Fence) -> "Ledger":
-        return cls(fence, await asyncio.to_thread(replay, await fence.scan(KeyRange.under(PREFIX))))
+        found = records.assemble(await fence.scan(KeyRange.under(PREFIX)))
+        return cls(fence, await asyncio.to_thread(replay, found))
 
     async def values(self) -> dict[str, bytes]:
         async with self._turn:

@@ -14,6 +14,7 @@ from tasuki.store.backends.interface import MAX_OPERATIONS, MAX_WRITE_BYTES, Key
 _PIECE_BYTES = MAX_WRITE_BYTES // 4
 _COUNT_BYTES = 4
 _WORTH_A_THREAD_BYTES = 256 << 10
+_DIFFERENCE_LEVEL = 7  # the default misses most of what two requests share
 
 
 async def compress(data: bytes) -> bytes:
@@ -23,8 +24,25 @@ async def compress(data: bytes) -> bytes:
     return await asyncio.to_thread(compressor.compress, data)
 
 
-def decompress(packed: bytes) -> bytes:
-    return zstandard.decompress(packed)
+def recompress(packed: bytes, base: bytes) -> bytes:
+    """The same data, as its difference from `base`. Only with that can it be decompressed."""
+    data = decompress(packed)
+    window_log = max(zstandard.WINDOWLOG_MIN, (len(base) + len(data)).bit_length())
+    parameters = zstandard.ZstdCompressionParameters.from_level(
+        _DIFFERENCE_LEVEL,
+        source_size=len(data),
+        dict_size=len(base),
+        window_log=window_log,
+        hash_log=window_log - 2,  # or the start of a large base is forgotten
+        write_checksum=True,
+    )
+    return zstandard.ZstdCompressor(dict_data=_dictionary(base), compression_params=parameters).compress(data)
+
+
+def decompress(packed: bytes, base: bytes = b"") -> bytes:
+    if not base:
+        return zstandard.decompress(packed)
+    return zstandard.ZstdDecompressor(dict_data=_dictionary(base)).decompress(packed)
 
 
 def keys_of(name: str) -> KeyRange:
@@ -63,6 +81,10 @@ def assemble(pairs: Mapping[str, bytes]) -> dict[str, bytes]:
             rest = (pairs[f"{name}/{index}"] for index in range(1, int.from_bytes(first[:_COUNT_BYTES])))
             records[name] = b"".join([first[_COUNT_BYTES:], *rest])
     return records
+
+
+def _dictionary(base: bytes) -> zstandard.ZstdCompressionDict:
+    return zstandard.ZstdCompressionDict(base, dict_type=zstandard.DICT_TYPE_RAWCONTENT)
 
 
 def _pieces(name: str, packed: bytes) -> Iterator[tuple[str, bytes]]:

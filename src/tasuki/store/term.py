@@ -17,7 +17,8 @@ T = TypeVar("T")
 
 _GATHER_S = 0.01
 _CHECKPOINT_PERIOD_S = 0.5
-_COMPACT_PERIOD_S = 15.0
+COMPACT_PERIOD_S = 1.0
+"""etcd's file never shrinks, so it stays as large as the longest wait for a compaction made it."""
 _RESIGN_TIMEOUT_S = 1.0
 
 log = structlog.get_logger()
@@ -52,7 +53,7 @@ class Term:
             self._fence.end("it could not read the store")
             raise
         self._start(self._repeat(_CHECKPOINT_PERIOD_S, self._ledger.checkpoint_if_due))
-        self._start(self._repeat(_COMPACT_PERIOD_S, self._compact))
+        self._start(self._repeat(COMPACT_PERIOD_S, self._compact))
 
     async def lost(self) -> None:
         """Wait until this term is known to be over."""
@@ -91,6 +92,10 @@ class Term:
 
     async def get_blob(self, digest: str) -> bytes:
         return await self._blobs.get(digest)
+
+    async def shrink_blobs(self, successions: Iterable[tuple[str, str]]) -> None:
+        """In each pair of digests the second probably resembles the first. Store what they share once."""
+        await self._finish(self._blobs.shrink(list(successions)))
 
     async def sweep_blobs(self, keep: Callable[[], Set[str]]) -> None:
         """Delete the blobs that are not in `keep()`, and were not put since the last sweep.

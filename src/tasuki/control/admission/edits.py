@@ -16,7 +16,7 @@ from tasuki.control.admission.builds import Compiled, Job, compile_version
 from tasuki.control.admission.request import Request, check_deliveries
 from tasuki.control.admission.solvers import PlaceJob, Solvers
 from tasuki.control.leader import Leader
-from tasuki.errors import ConflictError, ForbiddenError, InputError, UnavailableError
+from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
 from tasuki.fabric import Refusal, Service
 from tasuki.place import Chain, Occupancy, Placement, split_limits
 from tasuki.rollout import (
@@ -75,11 +75,14 @@ class Admission:
         *,
         idempotency_key: str | None = None,
         base_version: int | None = None,
+        restores: int | None = None,
     ) -> Receipt | Refusal:
         """A receipt is the acknowledgement. Anything else has changed nothing, but for UnavailableError."""
         async with self._locks.setdefault(request.name, asyncio.Lock()):
-            edit = self._edit(request, caller, idempotency_key)
-            if receipt := self._earlier_answer(edit):
+            edit = replace(self._edit(request, caller), idempotency_key=idempotency_key, restores=restores)
+            if receipt := intent.earlier_answer(
+                self._leader.state, edit.name, idempotency_key, document=edit.document, restores=restores
+            ):
                 return receipt
             if base_version not in (None, edit.version - 1):
                 raise ConflictError(f"{request.name} is at version {edit.version - 1}, not {base_version}.")
@@ -89,7 +92,7 @@ class Admission:
             if isinstance(outcome, Refusal):
                 return outcome
             version = outcome.versions[version_key(edit.deployment, edit.version)]
-            return Receipt(request.digest, edit.version, version.metadata_bytes, outcome.serial)
+            return Receipt(request.digest, edit.version, version.metadata_bytes, outcome.serial, restores)
 
     async def dry_run(self, request: Request, caller: Caller) -> Proposal | Refusal:
         async def propose(compiled: Compiled) -> Proposal | Refusal:
@@ -97,11 +100,11 @@ class Admission:
                 placement = await self.place(edit.deployment, compiled.build.chain)
             return placement if isinstance(placement, Refusal) else Proposal(compiled, placement)
 
-        edit = self._edit(request, caller, None)
+        edit = self._edit(request, caller)
         await self._check(edit, request)
         return await self.first_that_fits(edit.deployment, edit.version, request, caller.tenant, propose)
 
-    def _edit(self, request: Request, caller: Caller, idempotency_key: str | None) -> intent.Edit:
+    def _edit(self, request: Request, caller: Caller) -> intent.Edit:
         state = self._leader.state
         known = state.named(request.name)
         if known and caller.tenant not in (None, known.tenant):
@@ -115,16 +118,7 @@ class Admission:
             caller.name,
             version,
             request.digest,
-            idempotency_key,
         )
-
-    def _earlier_answer(self, edit: intent.Edit) -> Receipt | None:
-        if edit.idempotency_key is None:
-            return None
-        receipt = self._leader.state.receipts.get(intent.receipt_key(edit.name, edit.idempotency_key))
-        if receipt and receipt.document != edit.document:
-            raise InputError("This Idempotency-Key was already used, for a different request.")
-        return receipt
 
     async def first_that_fits(
         self,

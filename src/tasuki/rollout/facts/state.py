@@ -29,12 +29,16 @@ class Version:
 
 @dataclass(frozen=True, slots=True)
 class Receipt:
-    """What a request with an idempotency key was answered, for whoever asks again."""
+    """What a request with an idempotency key was answered, for whoever asks again.
+
+    `restores` is the number of the version that it asked for, if it did not bring its own document.
+    """
 
     document: str
     version: int
     metadata_bytes: int
     serial: int
+    restores: int | None = None
 
 
 @dataclass(frozen=True, slots=True)

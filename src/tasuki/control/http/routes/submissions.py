@@ -58,11 +58,11 @@ async def restore_version(
     version = visit.state.versions.get(version_key(deployment.id, number))
     if version is not None:
         body = await visit.office.leader.blobs.get(version.document)
-        return await _submit(visit, name, body, idempotency_key, base_version)
+        return await _submit(visit, name, body, idempotency_key, base_version, restores=number)
     # To restore the oldest version that is kept pushes it out, and the request must still be safe to repeat.
-    key = _own_key(visit, idempotency_key)
-    receipt = None if key is None else visit.state.receipts.get(intent.receipt_key(deployment.name, key))
-    if receipt is None or number not in range(1, receipt.version)[-intent.KEPT_VERSIONS :]:
+    key = _own_key(visit, idempotency_key) if 0 < number < deployment.version else None
+    receipt = intent.earlier_answer(visit.state, deployment.name, key, document=None, restores=number)
+    if receipt is None:
         raise NotFoundError(f"{deployment.name} has no version {number}, or no longer keeps it.")
     return api.Acknowledgement(version=receipt.version, metadata_bytes=receipt.metadata_bytes)
 
@@ -90,7 +90,13 @@ def _own_key(visit: Visit, key: str | None) -> str | None:
 
 
 async def _submit(
-    visit: Visit, name: str, body: bytes, key: str | None, base_version: int | None
+    visit: Visit,
+    name: str,
+    body: bytes,
+    key: str | None,
+    base_version: int | None,
+    *,
+    restores: int | None = None,
 ) -> api.Acknowledgement:
     wanted, office, caller = await _read(visit, name, body), visit.office, visit.caller
     with contextlib.ExitStack() as stack:
@@ -100,7 +106,7 @@ async def _submit(
                 visit.desk.submitting(state, caller.tenant, wanted.name, rights.most_deployments)
             )
         outcome = await office.admission.submit(
-            wanted, caller, idempotency_key=_own_key(visit, key), base_version=base_version
+            wanted, caller, idempotency_key=_own_key(visit, key), base_version=base_version, restores=restores
         )
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)

@@ -1,0 +1,53 @@
+"""What the leader's sweeps leave in the store."""
+
+import random
+
+import pytest
+
+from tasuki.control.blobs import Blobs
+from tasuki.digests import digest
+from tasuki.errors import NotFoundError
+from tasuki.forwarding import LoadedSegment, Pipeline
+from tasuki.rollout import Duty, State, Version, version_key
+from tasuki.rollout.facts.state import Node
+from tasuki.store import campaign, open_store
+from tasuki.store.backends.interface import KeyRange
+
+
+@pytest.fixture
+async def store(tmp_path):
+    async with open_store(f"sqlite:{tmp_path / 'store.db'}") as opened:
+        yield opened
+
+
+@pytest.fixture
+async def term(store):
+    term = await campaign(store, "a", "")
+    yield term
+    await term.resign()
+
+
+async def test_a_history_takes_little_more_room_than_one_request(store, term):
+    blobs, state, shared = Blobs(term), State(), random.Random(0).randbytes(50_000)
+    requests = {number: shared + bytes([number % 12]) for number in range(1, 26)}
+    for number, request in requests.items():
+        async with blobs.holding({digest(request): request}, state):
+            state.versions[version_key("d", number)] = Version("d", number, digest(request), "", 0, 0)
+            state.versions.pop(version_key("d", number - 10), None)
+        await blobs.sweep(lambda: state)
+    assert sum(map(len, (await store.scan(KeyRange.under("blobs/"))).values())) < 55_000
+    for version in state.versions.values():
+        assert await Blobs(term).get(version.document) == requests[version.number]
+
+
+async def test_an_ordered_pipeline_keeps_its_program_until_a_sweep_after_it_is_loaded(term):
+    blobs, [program] = Blobs(term), await term.put_blobs([b"program"])
+    pipeline = Pipeline(1, (LoadedSegment("s", program, None),))
+    for _ in range(3):
+        await blobs.sweep(lambda: State(nodes={"n": Node(duty=Duty.LOADING, pipeline=pipeline)}))
+    loaded = State(nodes={"n": Node(pipeline=pipeline)})
+    await blobs.sweep(lambda: loaded)
+    assert await term.get_blob(program) == b"program"
+    await blobs.sweep(lambda: loaded)
+    with pytest.raises(NotFoundError):
+        await term.get_blob(program)
