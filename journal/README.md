@@ -45,6 +45,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Noticing a silent node without spending the machine on it](probing-idle-nodes.md)
 - [Election, fencing and timeouts from one key](one-chain-of-writes.md)
 - [A store member that returns with an old or an empty disk](a-store-member-with-an-old-disk.md)
+- [What fills the store](what-fills-the-store.md)
 
 ## The emulator
 

@@ -1,0 +1,68 @@
+# What fills the store
+
+In two 64-minute soaks on kestrel, etcd's three files together went 97, 112, 130, 135, 153 MB by fifths with 564
+edits, and 134, 164, 169, 169, 169 MB with 1,358. We opened a copy of one member's disk from the second.
+
+| in a file of 59.0 MB | MB |
+|---|---|
+| 367 distinct requests, of 611 kept versions | 23.8 |
+| splits, programs and banks of 62 releases | 8.3 |
+| blobs that nothing named | 1.4 |
+| the ledger, in which receipts and events are 0.1 | 1.9 |
+| history since the last compaction, and etcd's overhead | 1.7 |
+| free pages | 21.9 |
+
+So there were two causes. **Requests** were two thirds of what was live, and filled only as fast as edits came.
+**The free pages** were the mark of the longest wait for a compaction. That took two periods of 15 s in one
+process, and etcd's log showed five changes of term with none between them, in which 17 MB was written. Each
+longer run of short terms set a new mark, and the file never shrinks. Receipts, events and unswept blobs, which
+we also suspected, hardly mattered.
+
+## Sharing between versions
+
+On those 367 requests:
+
+| stored as | MB |
+|---|---|
+| each compressed alone | 23.8 |
+| program and entries as blobs of their own | 20.2 |
+| one in full for each deployment, the rest as zstd differences from it, at level 3 | 5.2 |
+| the same with long-distance matching | 8.9 |
+| **the same at level 7**, 7 ms each | **4.5** |
+| the same at level 12, 11 ms each | 4.4 |
+
+Sharing whole parts was our first plan, and gains little: nearly every edit changes the entries a little. A
+difference is 1.3 kB at the median. With level 7's own hash table, a request of 19 MB that lost one entry still took
+1 MB, so the table grows with the window, and it takes 2 kB.
+
+A request is still stored in full before it is acknowledged. The sweep replaces it later, in one write, so an edit
+waits for no base, and digests and versions are as they were. A store written before this shrinks by itself: the
+soak's went from 35.4 to 14.7 MB live in 3.6 s of processor time, and all 1,249 named blobs then matched their
+digests. So did those of a backup in the old form, and of one in the new.
+
+## Tidying in short terms
+
+The leader now compacts every second and sweeps every three. That needed three more changes:
+
+- A backup was one scan, which would now outlast the history. It lists the records at one instant, reads each by
+  itself, and lists again if one has gone.
+- A blob stays for one sweep after it was last needed, for whoever is reading it.
+- The programs of a pipeline that a switch is loading count as needed. Before, only the rarity of sweeps kept them.
+
+We did not defragment. It stalls a member and replaces its file, and the mark is now reached early without it.
+So a file that has grown stays that large, and its room is reused.
+
+## Before and after
+
+`python -m benchmarks.control.store_growth WORKLOAD EDITS SEED` plays 64 minutes against three real members, with
+kestrel's requests and a new term every 42 s on average. The machine was shared, at loads of 80 and more.
+
+| edits, seed | before, MB by fifths | after, in every fifth | live at the end, before and after |
+|---|---|---|---|
+| 564, 1 | 118, 186, 186, 186, 186 | 64.3 | 96, 42 |
+| 564, 3 | 123, 123, 138, 144, 148 | 62.7 | 101, 43 |
+| 1,358, 2 | 146, 210, 212, 212, 212 | 64.1 | 107, 43 |
+
+Only one of the three runs before shows the late rise, as one would expect of a mark set by chance. The rig's clock
+is simulated, and its builds and commits are noise of steady sizes, with none of a mass failure's bursts. It does
+not replace a soak.
