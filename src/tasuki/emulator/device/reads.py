@@ -9,10 +9,13 @@ from typing import TypeVar
 import msgspec
 from finsy.proto import p4r
 
+from tasuki import p4
+from tasuki.emulator.device.aside import aside
 from tasuki.emulator.device.state import Device
+from tasuki.emulator.device.tables import Tables
 from tasuki.errors import InputError, NotFoundError
 from tasuki.wire.p4runtime import externs
-from tasuki.wire.p4runtime.externs import CapturedPacket, Extern, Query
+from tasuki.wire.p4runtime.externs import CapturedPacket, Counters, Extern, Query
 from tasuki.wire.p4runtime.schema import Schema
 
 View = TypeVar("View")
@@ -20,17 +23,23 @@ View = TypeVar("View")
 _MOST_CAPTURED_PACKETS = 50_000
 
 
-def schema(device: Device) -> Schema:
+async def schema(device: Device) -> Schema:
     """Made afresh for each reader, since readers are rare and a switch's memory is scarce."""
-    return Schema(device.name, {name: held.program for name, held in device.tables.segments.items()})
+    return Schema(device.name, await aside(_programs, device.tables))
 
 
-def entities(device: Device, wanted: p4r.Entity) -> Iterator[p4r.Entity]:
+async def entities(device: Device, wanted: p4r.Entity) -> Iterator[p4r.Entity]:
     match wanted.WhichOneof("entity"):
         case "table_entry":
-            return (p4r.Entity(table_entry=entry) for entry in _table_entries(device, wanted.table_entry))
+            banks = {segment: device.newest_entries(segment) for segment in device.tables.segments}
+            programs = await aside(_programs, device.tables)
+            entries = await aside(_entries, programs, banks)
+            rows = _table_entries(Schema(device.name, programs), entries, wanted.table_entry)
+            return (p4r.Entity(table_entry=entry) for entry in rows)
         case "counter_entry":
-            return (p4r.Entity(counter_entry=cell) for cell in _counter_cells(device, wanted.counter_entry))
+            counters = {segment: held.engine.counters() for segment, held in device.tables.segments.items()}
+            cells = _counter_cells(await schema(device), counters, wanted.counter_entry)
+            return (p4r.Entity(counter_entry=cell) for cell in cells)
         case "extern_entry" if wanted.extern_entry.extern_type_id == Extern.ROUTES:
             return (Extern.ROUTES.entity(externs.pack(routes)) for routes in list(device.routes.values()))
         case other:
@@ -67,9 +76,18 @@ async def _capture(device: Device, query: externs.CaptureQuery) -> list[Captured
     return packets
 
 
-def _table_entries(device: Device, wanted: p4r.TableEntry) -> Iterator[p4r.TableEntry]:
-    entries = {segment: device.newest_entries(segment) for segment in device.tables.segments}
-    for view in _chosen(schema(device).tables, wanted.table_id):
+def _programs(tables: Tables) -> dict[str, p4.Program]:
+    return {segment: p4.load_program(held.program) for segment, held in tables.segments.items()}
+
+
+def _entries(programs: Mapping[str, p4.Program], banks: Mapping[str, bytes | None]) -> dict[str, p4.Entries]:
+    return {segment: p4.load_entries(bank, programs[segment]) for segment, bank in banks.items()}
+
+
+def _table_entries(
+    views: Schema, entries: Mapping[str, p4.Entries], wanted: p4r.TableEntry
+) -> Iterator[p4r.TableEntry]:
+    for view in _chosen(views.tables, wanted.table_id):
         held = entries[view.segment].of(view.table.name)
         if wanted.is_default_action:
             yield view.default_entry(held)
@@ -77,10 +95,11 @@ def _table_entries(device: Device, wanted: p4r.TableEntry) -> Iterator[p4r.Table
             yield from (each for each in view.entries(held) if not wanted.match or each.match == wanted.match)
 
 
-def _counter_cells(device: Device, wanted: p4r.CounterEntry) -> Iterator[p4r.CounterEntry]:
-    counters = {segment: held.engine.counters() for segment, held in device.tables.segments.items()}
+def _counter_cells(
+    views: Schema, counters: Mapping[str, Counters], wanted: p4r.CounterEntry
+) -> Iterator[p4r.CounterEntry]:
     only = wanted.index.index if wanted.HasField("index") else None
-    for view in _chosen(schema(device).counters, wanted.counter_id):
+    for view in _chosen(views.counters, wanted.counter_id):
         yield from view.entries(counters[view.segment].get(view.array.name, {}), only)
 
 

@@ -141,11 +141,12 @@ class P4RuntimeServer:
     async def _get_pipeline(self, call: _Call) -> None:
         request: p4r.GetForwardingPipelineConfigRequest = await self._receive(call)
         config = p4r.ForwardingPipelineConfig()
-        config.cookie.cookie = self._device.tables.pipeline.number
+        pipeline = self._device.tables.pipeline
+        config.cookie.cookie = pipeline.number
         if request.response_type in (request.ALL, request.P4INFO_AND_COOKIE):
-            config.p4info.CopyFrom(reads.schema(self._device).p4info)
+            config.p4info.CopyFrom((await reads.schema(self._device)).p4info)
         if request.response_type in (request.ALL, request.DEVICE_CONFIG_AND_COOKIE):
-            config.p4_device_config = externs.pack(self._device.tables.pipeline)
+            config.p4_device_config = externs.pack(pipeline)
         await _send(call, p4r.GetForwardingPipelineConfigResponse(config=config))
 
     async def _read(self, call: _Call) -> None:
@@ -156,7 +157,7 @@ class P4RuntimeServer:
                 query: Query = externs.unpack(wanted.extern_entry.entry.value, Query)
                 found = iter([Extern.QUERY.entity(await reads.answer(self._device, query))])
             else:
-                found = reads.entities(self._device, wanted)
+                found = await reads.entities(self._device, wanted)
             while batch := list(itertools.islice(found, _ENTITIES_PER_RESPONSE)):
                 await _send(call, p4r.ReadResponse(entities=batch))
                 await asyncio.sleep(0)  # packets move between the batches of a long read

@@ -6,17 +6,15 @@ turn of the loop, by steps that cannot fail. So it is all or nothing, and no pac
 
 import asyncio
 import contextlib
-import gc
+import functools
 import itertools
 import secrets
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
 
 import structlog
 
-from tasuki import p4
 from tasuki.emulator import engine
+from tasuki.emulator.device.aside import Loader, aside, release_free_pages
 from tasuki.emulator.device.reporter import Reporter
 from tasuki.emulator.device.routes import check_room, new_routes
 from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
@@ -27,7 +25,8 @@ from tasuki.forwarding import Binding, NodeReport, NodeRoutes, check_routes
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
 
-T = TypeVar("T")
+# How long after an outage the loader waits for the banks that follow a pipeline.
+_LINGER_S = 1.0
 
 log = structlog.get_logger()
 
@@ -54,6 +53,7 @@ class Device:
             may_rest=not exact_timing,
         )
         self._model = fabric.switches[name].model if name in fabric.switches else None
+        self._loader = Loader(_LINGER_S + (self._model.reprogram_ms / 1000 if self._model else 0))
         self._neighbours = fabric.neighbours[name]
         self._boot = secrets.token_hex(8)
         self._sequence = itertools.count(1)
@@ -99,13 +99,13 @@ class Device:
             once_admitted=self.node.once_admitted(),
         )
 
-    def newest_entries(self, segment: str) -> p4.Entries:
+    def newest_entries(self, segment: str) -> bytes | None:
         """The bank of the latest generation that runs the segment."""
         for _, routes in sorted(self.routes.items(), reverse=True):
             for binding in routes.bindings.values():
                 if binding.segment == segment:
                     return self.tables.banks[BankKey(segment, binding.bank)].entries
-        return p4.Entries()
+        return None
 
     async def apply(self, change: Change, authorise: Callable[[], None]) -> None:
         """`authorise` raises if the caller may no longer change this node."""
@@ -113,8 +113,8 @@ class Device:
             await self._in_service()
             self._require_current(change.boot, change.revision)
             with self._reporting_rejection(change.revision, authorise):
-                before = self.tables
-                tables = await _aside(before.after, change) if change.add_banks else before.after(change)
+                load = functools.partial(self.tables.after, change, self._loader)
+                tables = await aside(load) if change.add_banks else load()
                 kept = {g: routes for g, routes in self.routes.items() if g not in change.remove_generations}
                 added = new_routes(change, kept)
                 self._check_routes(kept | added, tables)
@@ -129,6 +129,8 @@ class Device:
             for deployment in change.forget:
                 self.node.forget(deployment)
             self._revision, self._rejected = change.revision, None
+            if change.add_banks or change.remove_banks:
+                _shrink_soon()
             self.reporter.state_changed()
 
     async def reprogram(self, config: DeviceConfig, authorise: Callable[[], None]) -> None:
@@ -141,7 +143,7 @@ class Device:
             with self._reporting_rejection(config.revision, authorise):
                 if self._model is None:
                     raise InputError(f"{self.name} is an endpoint, and has no pipeline.")
-                fitting = await _aside(check_pipeline, config, self._model, self.tables)
+                fitting = await aside(check_pipeline, config, self._model, self.tables, self._loader)
                 authorise()
                 self._empty()
                 self._outage = asyncio.create_task(self._sit_out(fitting, self._model.reprogram_ms / 1000))
@@ -160,13 +162,14 @@ class Device:
 
     async def _sit_out(self, fitting: FittingPipeline, outage_s: float) -> None:
         log.info("reprogramming", pipeline=fitting.pipeline.number, segments=list(fitting.programs))
-        compiling = asyncio.create_task(_aside(compile_pipeline, fitting))
+        compiling = asyncio.create_task(aside(compile_pipeline, fitting, self._loader))
         await asyncio.sleep(outage_s)
         try:
             self.tables = await compiling
         finally:
             self._outage = None
             self._reprogram_count += 1
+            _shrink_soon()
             self.node.bring_up()
             self.reporter.state_changed()
 
@@ -204,14 +207,6 @@ class Device:
         return self.tables.segments[binding.segment].engine.bind(bank.engine, cells)
 
 
-async def _aside(work: Callable[..., T], *arguments: object) -> T:
-    """Runs in a thread that ends with the work: packets move meanwhile, and an idle switch has no thread."""
-    pool = ThreadPoolExecutor(1)
-    result = pool.submit(work, *arguments)
-    pool.shutdown(wait=False)
-    # Loading makes many objects and no garbage, and a full collection of them stops every thread.
-    gc.disable()
-    try:
-        return await asyncio.wrap_future(result)
-    finally:
-        gc.enable()
+def _shrink_soon() -> None:
+    """Once the request that is being served has been freed."""
+    asyncio.get_running_loop().call_later(_LINGER_S, release_free_pages)

@@ -22,15 +22,28 @@ from tasuki.emulator.engine.datagrams import (
 )
 from tasuki.emulator.engine.loop import NativeLoop
 from tasuki.emulator.engine.memory import Cells
-from tasuki.emulator.engine.segment import Bank, Result, Runner, Segment
+from tasuki.emulator.engine.segment import (
+    Bank,
+    BankImage,
+    Compiler,
+    Result,
+    Runner,
+    RunningSegment,
+    Segment,
+    SegmentImage,
+)
 
 __all__ = [
     "Bank",
+    "BankImage",
     "Cells",
+    "Compiler",
     "NativeLoop",
     "Result",
     "Runner",
+    "RunningSegment",
     "Segment",
+    "SegmentImage",
     "connected_socket",
     "listening_socket",
     "overflow_count",

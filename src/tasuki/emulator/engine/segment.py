@@ -2,20 +2,21 @@
 
 import random
 import time
+from array import array
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from mmap import mmap
 from typing import NamedTuple
 
 from tasuki.emulator.engine._native import LANES, WORKSPACE_BYTES, Machine
 from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT
-from tasuki.emulator.engine.codegen.program import compile_program
+from tasuki.emulator.engine.codegen.program import Compiled, compile_program
 from tasuki.emulator.engine.codegen.statements import Region
 from tasuki.emulator.engine.direct import DirectCounter
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Cells, Counters, Counts, wrapping, zeroed
 from tasuki.emulator.engine.tables import lay_out, rows_of
 from tasuki.errors import InputError
-from tasuki.p4 import Entries, Match, Program
+from tasuki.p4 import Array, Entries, Match, Program
 
 
 class Result(NamedTuple):
@@ -48,31 +49,58 @@ class Bank:
     direct: Mapping[str, Counters]
 
 
-class Segment:
-    """Compiling and `load_bank` touch nothing that packets use, so they may run in another thread."""
+@dataclass(frozen=True, slots=True)
+class SegmentImage:
+    """All that it takes to run a program, without the program. `direct` names each table's counter."""
+
+    compiled: Compiled
+    arrays: Mapping[str, Array]
+    direct: Mapping[str, str]
+
+
+@dataclass(frozen=True, slots=True)
+class BankImage:
+    """`matches` are those of the rows of each table that has a direct counter."""
+
+    words: "array[int]"
+    matches: Mapping[str, list[tuple[Match, ...]]]
+
+
+class Compiler:
+    """Makes the images of one program. They can be sent to another process."""
 
     def __init__(self, program: Program) -> None:
-        self.program = program
-        self._compiled = compile_program(program)
-        arrays = program.arrays.values()
+        compiled = compile_program(program)
+        self._plans = compiled.tables
+        self._counted = [plan.table for plan in self._plans if plan.table.direct_counter is not None]
+        direct = {table.name: str(table.direct_counter) for table in self._counted}
+        self.image = SegmentImage(replace(compiled, tables=()), program.arrays, direct)
+
+    def bank_image(self, entries: Entries) -> BankImage:
+        matches = {table.name: [row.match for row in rows_of(table, entries)] for table in self._counted}
+        return BankImage(lay_out(self._plans, entries), matches)
+
+
+class RunningSegment:
+    """Making one and `add_bank` touch nothing that packets use, so they may run in another thread."""
+
+    def __init__(self, image: SegmentImage) -> None:
+        self.image = image
+        arrays = image.arrays.values()
         self._counters = {a.name: Counters(a.size) for a in arrays if a.kind == "counter"}
         self._own_cells = {a.name: Cells(a.bits, a.size) for a in arrays if a.kind == "register"}
-        self._counted = [
-            plan.table for plan in self._compiled.tables if plan.table.direct_counter is not None
-        ]
-        self._direct = {str(table.direct_counter): DirectCounter() for table in self._counted}
+        self._direct = {counter: DirectCounter() for counter in image.direct.values()}
 
-    def load_bank(self, entries: Entries) -> Bank:
-        matches = {table.name: [row.match for row in rows_of(table, entries)] for table in self._counted}
-        direct = {name: Counters(len(rows)) for name, rows in matches.items()}
-        bank = Bank(wrapping(lay_out(self._compiled.tables, entries)), direct)
-        for table in self._counted:
-            self._direct[str(table.direct_counter)].add_bank(bank, matches[table.name], direct[table.name])
+    def add_bank(self, image: BankImage) -> Bank:
+        direct = {table: Counters(len(rows)) for table, rows in image.matches.items()}
+        bank = Bank(wrapping(image.words), direct)
+        for table, counter in self.image.direct.items():
+            self._direct[counter].add_bank(bank, image.matches[table], direct[table])
         return bank
 
     def bind(self, bank: Bank, registers: Mapping[str, Cells] | None = None) -> Runner:
         """Register arrays that are not named use cells of the segment's own."""
-        compiled, cells = self._compiled, self._own_cells | dict(registers or {})
+        compiled, cells = self.image.compiled, self._own_cells | dict(registers or {})
         for name, own in self._own_cells.items():
             if (cells[name].width_bits, cells[name].size) != (own.width_bits, own.size):
                 raise InputError(f"Register {name!r} needs {own.size} cells of {own.width_bits} bits.")
@@ -117,3 +145,15 @@ class Segment:
                 return self._counters[region.name].values
             case "direct":
                 return bank.direct[region.name].values
+
+
+class Segment(RunningSegment):
+    """One that is compiled in the process that runs it."""
+
+    def __init__(self, program: Program) -> None:
+        self.program = program
+        self._compiler = Compiler(program)
+        super().__init__(self._compiler.image)
+
+    def load_bank(self, entries: Entries) -> Bank:
+        return self.add_bank(self._compiler.bank_image(entries))

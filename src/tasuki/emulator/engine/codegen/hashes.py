@@ -79,12 +79,22 @@ class Hashes:
             case "identity":
                 code.emit(Opcode.IDENTITY, self._result)
             case _:
-                code.emit(Opcode.ESCAPE, self._result, ZERO, code.escape(HASHES[algorithm]))
+                code.emit(
+                    Opcode.ESCAPE,
+                    self._result,
+                    ZERO,
+                    code.escape(functools.partial(_hash_in_python, algorithm)),
+                )
         return result
 
 
 def _header_of(part: Field | Literal) -> str | None:
     return part.header if isinstance(part, Field) else None
+
+
+def _hash_in_python(algorithm: str, data: bytes) -> int:
+    """By name, since compiled code is pickled and a lambda cannot be."""
+    return HASHES[algorithm](data)
 
 
 @functools.cache

@@ -1,0 +1,125 @@
+"""A switch's slow work: in a thread, so that packets move, and in a fork, so that the switch stays small.
+
+Switches share their parent's pages until they write to them. Parsing one program writes to 6 MB of those, and
+no allocator can make them shared again. They go only with the process that wrote to them.
+"""
+
+import asyncio
+import ctypes
+import gc
+import os
+import signal
+import sys
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import Connection, Pipe
+from typing import Any, NamedTuple, NoReturn, TypeVar, TypeVarTuple, cast
+
+from tasuki.errors import UnavailableError
+
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
+
+# Pickling an expression takes several frames for each level of it.
+_RECURSION_LIMIT = 5000
+_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)  # only glibc has it
+
+
+async def aside(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+    """Runs in a thread that ends with the work: packets move meanwhile, and an idle switch has no thread."""
+    pool = ThreadPoolExecutor(1)
+    result = pool.submit(work, *arguments)
+    pool.shutdown(wait=False)
+    # Loading makes many objects and no garbage, and a full collection of them stops every thread.
+    gc.disable()
+    try:
+        return await asyncio.wrap_future(result)
+    finally:
+        gc.enable()
+
+
+def release_free_pages() -> None:
+    """Otherwise the heap keeps every page that a request ever passed through."""
+    if _malloc_trim:
+        _malloc_trim(0)
+
+
+class _Fork(NamedTuple):
+    pid: int
+    connection: Connection
+
+
+class Loader:
+    """A fork of this process, made when there is work and ended after `linger_s` without any.
+
+    The steps of one change thus find in its caches what the earlier ones parsed.
+    """
+
+    def __init__(self, linger_s: float) -> None:
+        self._linger_s = linger_s
+        self._in_use = threading.RLock()
+        self._fork: _Fork | None = None
+        self._dismissal: threading.Timer | None = None
+
+    def run(self, work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+        """Blocks, so call it `aside`. Returns or raises what `work` does, which must have no other effect."""
+        with self._in_use:
+            if self._dismissal:
+                self._dismissal.cancel()
+            try:
+                self._fork = self._fork or _start()
+                self._fork.connection.send((work, arguments))
+                outcome = self._fork.connection.recv()
+            except (EOFError, OSError) as error:
+                self._dismiss()
+                raise UnavailableError(f"The switch's loader failed: {error!r}.") from error
+            self._dismissal = threading.Timer(self._linger_s, self._dismiss)
+            self._dismissal.daemon = True
+            self._dismissal.start()
+        if isinstance(outcome, Exception):
+            raise outcome
+        return cast(T, outcome)
+
+    def _dismiss(self) -> None:
+        with self._in_use:
+            fork, self._fork = self._fork, None
+        if fork:
+            os.kill(fork.pid, signal.SIGKILL)
+            os.waitpid(fork.pid, 0)
+            fork.connection.close()
+
+
+def _start() -> _Fork:
+    ours, theirs = Pipe()
+    with theirs:
+        if (pid := os.fork()) == 0:
+            _serve(theirs)
+    return _Fork(pid, ours)
+
+
+def _serve(connection: Connection) -> NoReturn:
+    """Ends with its switch, whose end of the connection then closes."""
+    try:
+        gc.disable()
+        # A link must close when its switch closes it or dies, so no copy of one may stay open here.
+        os.closerange(0, connection.fileno())
+        os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+        while True:
+            _send(connection, _outcome(*connection.recv()))
+    finally:
+        os._exit(0)
+
+
+def _outcome(work: Callable[..., object], arguments: tuple[Any, ...]) -> object:
+    try:
+        return work(*arguments)
+    except Exception as error:
+        return error
+
+
+def _send(connection: Connection, outcome: object) -> None:
+    limit = sys.getrecursionlimit()
+    sys.setrecursionlimit(max(limit, _RECURSION_LIMIT))
+    connection.send(outcome)
+    sys.setrecursionlimit(limit)

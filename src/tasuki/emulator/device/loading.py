@@ -1,0 +1,58 @@
+"""What a switch's `Loader` does: all that needs a parsed program. Documents go in, and images come out.
+
+It takes nobody's word for a cost. The caches last only as long as the loader.
+"""
+
+import functools
+from collections.abc import Mapping
+
+from tasuki import p4
+from tasuki.emulator import engine
+from tasuki.errors import InputError
+from tasuki.fabric import StageUse, SwitchModel, layout_faults, needs_of, overuse, stage_use
+from tasuki.forwarding import Pipeline
+
+# A loader that is never idle for long must not keep all that it ever saw.
+_MOST_PROGRAMS, _MOST_BANKS = 32, 4
+
+_program = functools.lru_cache(_MOST_PROGRAMS)(p4.load_program)
+
+
+@functools.lru_cache(_MOST_PROGRAMS)
+def _compiler(program: bytes) -> engine.Compiler:
+    return engine.Compiler(_program(program))
+
+
+@functools.lru_cache(_MOST_BANKS)
+def _entries(program: bytes, bank: bytes) -> p4.Entries:
+    return p4.load_entries(bank, _program(program))
+
+
+def stages_used(
+    pipeline: Pipeline, programs: Mapping[str, bytes], model: SwitchModel
+) -> tuple[StageUse, ...]:
+    """`programs` are by segment. Raises `InputError` with every limit that the pipeline breaks."""
+    placed, faults = [], []
+    for segment in pipeline.segments:
+        needs = needs_of(_program(programs[segment.id]))
+        placed.append((segment.layout, needs))
+        faults += [f"in segment {segment.id}, {fault}" for fault in layout_faults(needs, segment.layout)]
+    stages = () if faults else stage_use(placed)
+    faults += overuse(model, stages)
+    if programs and not model.stages:
+        faults.append("this switch only forwards")
+    if faults:
+        raise InputError(f"Pipeline {pipeline.number} does not fit: {'; '.join(faults)}.")
+    return stages
+
+
+def segment_image(program: bytes) -> engine.SegmentImage:
+    return _compiler(program).image
+
+
+def bank_image(program: bytes, bank: bytes) -> engine.BankImage:
+    return _compiler(program).bank_image(_entries(program, bank))
+
+
+def fit_together(program: bytes, bank: bytes, other: bytes) -> bool:
+    return p4.fit_together(_program(program), _entries(program, bank), _entries(program, other))
