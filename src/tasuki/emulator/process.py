@@ -9,13 +9,13 @@ from collections.abc import AsyncIterator, Callable
 
 import uvloop
 
-from tasuki.emulator.device import Device, P4RuntimeServer
+from tasuki.emulator.device import Device, P4RuntimeServer, use_one_heap
 from tasuki.emulator.node import FENCE_S
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Fabric
 from tasuki.wire.directory import Directory
 
-# While a bank loads, the packet loop waits this long for the interpreter after each system call.
+# While a thread works, the packet loop waits this long for the interpreter after each system call.
 _THREAD_SWITCH_INTERVAL_S = 0.0002
 # A lost gRPC connection is garbage that only a full collection finds, and by default the first of those
 # comes after 85,000 more objects. Python still spaces them out as what is alive grows.
@@ -41,6 +41,7 @@ def run_switch(
     if name not in fabric.switches:
         raise NotFoundError(f"The fabric has no switch named {name}.")
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
+    use_one_heap()
     uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, reread))
 
 

@@ -8,6 +8,7 @@ import sys
 import pytest
 from h2.connection import H2Connection
 
+from tasuki import p4
 from tasuki.emulator.engine import Runner
 from tasuki.emulator.process import serving
 from tasuki.forwarding import Phase, Pipeline
@@ -84,6 +85,15 @@ async def test_nodes_do_not_grow_with_their_generations_banks_and_calls(leader, 
     # A leak shows in every window, and a library's tidying up in one.
     growths = sorted(b - a for a, b in itertools.pairwise(blocks))
     assert sum(growths[:-1]) < 4 * WINDOW * len(NODES)
+
+
+async def test_a_switch_runs_a_segment_without_holding_its_parsed_program_or_entries(leader, hosts):
+    gc.collect()
+    before = existing(p4.Program), existing(p4.Entries)
+    await leader.deploy(1, bank(11), hosts.address)
+    assert await hosts.pass_through() == [11]
+    gc.collect()
+    assert (existing(p4.Program), existing(p4.Entries)) == before
 
 
 async def test_a_node_forgets_the_counts_of_a_deleted_deployment(leader, hosts):

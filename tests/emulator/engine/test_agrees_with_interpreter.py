@@ -1,6 +1,7 @@
 """Differential fuzzing. $TASUKI_FUZZ multiplies the number of programs."""
 
 import os
+import pickle
 import time
 from dataclasses import replace
 from pathlib import Path
@@ -9,7 +10,7 @@ from random import Random
 import pytest
 
 from tasuki import p4
-from tasuki.emulator.engine import Cells, NativeLoop, Segment
+from tasuki.emulator.engine import Cells, Compiler, NativeLoop, RunningSegment, Segment
 from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.forwarding.packets import Exit, PacketLoop, Rule, record
 from tasuki.split import Limits, Split, segment_entries, split
@@ -26,9 +27,11 @@ NOW_US = 0x1234_5678_9ABC_DE
 
 def check_agreement(program, entries, packets):
     """Outputs, carried bytes, registers and counters. Returns what was sent."""
-    interpreter, segment = p4.Interpreter(program, entries), Segment(program)
+    interpreter, compiler = p4.Interpreter(program, entries), Compiler(program)
+    image, bank_image = pickle.loads(pickle.dumps((compiler.image, compiler.bank_image(entries))))
+    segment = RunningSegment(image)
     cells = {a.name: Cells(a.bits, a.size) for a in program.arrays.values() if a.kind == "register"}
-    runner, sent = segment.bind(segment.load_bank(entries), cells), []
+    runner, sent = segment.bind(segment.add_bank(bank_image), cells), []
     for port, frame in packets:
         expected = interpreter.process(port, frame, now_us=NOW_US)
         carried = sum(size for name, size in expected.emitted if name.startswith(CARRIED_HEADER_PREFIX))

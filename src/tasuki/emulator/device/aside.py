@@ -5,7 +5,6 @@ no allocator can make them shared again. They go only with the process that wrot
 """
 
 import asyncio
-import ctypes
 import gc
 import os
 import signal
@@ -23,7 +22,6 @@ Arguments = TypeVarTuple("Arguments")
 
 # Pickling an expression takes several frames for each level of it.
 _RECURSION_LIMIT = 5000
-_malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)  # only glibc has it
 
 
 async def aside(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
@@ -37,12 +35,6 @@ async def aside(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         return await asyncio.wrap_future(result)
     finally:
         gc.enable()
-
-
-def release_free_pages() -> None:
-    """Otherwise the heap keeps every page that a request ever passed through."""
-    if _malloc_trim:
-        _malloc_trim(0)
 
 
 class _Fork(NamedTuple):

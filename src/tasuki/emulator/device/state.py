@@ -14,7 +14,8 @@ from collections.abc import Callable, Iterator, Mapping
 import structlog
 
 from tasuki.emulator import engine
-from tasuki.emulator.device.aside import Loader, aside, release_free_pages
+from tasuki.emulator.device.aside import Loader, aside
+from tasuki.emulator.device.heap import shrink_soon
 from tasuki.emulator.device.reporter import Reporter
 from tasuki.emulator.device.routes import check_room, new_routes
 from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
@@ -130,7 +131,7 @@ class Device:
                 self.node.forget(deployment)
             self._revision, self._rejected = change.revision, None
             if change.add_banks or change.remove_banks:
-                _shrink_soon()
+                shrink_soon()
             self.reporter.state_changed()
 
     async def reprogram(self, config: DeviceConfig, authorise: Callable[[], None]) -> None:
@@ -169,7 +170,7 @@ class Device:
         finally:
             self._outage = None
             self._reprogram_count += 1
-            _shrink_soon()
+            shrink_soon()
             self.node.bring_up()
             self.reporter.state_changed()
 
@@ -205,8 +206,3 @@ class Device:
         self._idle_counters.pop(binding.segment, None)
         bank = self.tables.banks[BankKey(binding.segment, binding.bank)]
         return self.tables.segments[binding.segment].engine.bind(bank.engine, cells)
-
-
-def _shrink_soon() -> None:
-    """Once the request that is being served has been freed."""
-    asyncio.get_running_loop().call_later(_LINGER_S, release_free_pages)

@@ -1,0 +1,57 @@
+"""The fork in which a switch parses: it answers, holds nothing of the switch's, and goes."""
+
+import os
+import signal
+import socket
+import time
+from pathlib import Path
+
+import pytest
+
+from tasuki.emulator.device import loading
+from tasuki.emulator.device.aside import Loader
+from tasuki.errors import InputError, UnavailableError
+
+LONG_S = 600
+
+
+def die():
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+@pytest.fixture
+def loader():
+    lingering = Loader(LONG_S)
+    yield lingering
+    with pytest.raises(UnavailableError):
+        lingering.run(die)
+
+
+def test_the_steps_of_a_change_run_in_one_other_process(loader):
+    assert os.getpid() != loader.run(os.getpid) == loader.run(os.getpid)
+
+
+def test_a_refusal_reaches_the_switch(loader):
+    with pytest.raises(InputError, match="program"):
+        loader.run(loading.segment_image, b"{}")
+
+
+def test_a_link_that_the_switch_closes_is_closed(loader):
+    near, far = socket.socketpair()
+    with far:
+        loader.run(os.getpid)
+        near.close()
+        assert far.recv(1, socket.MSG_DONTWAIT) == b""
+
+
+def test_a_loader_that_died_fails_one_step_and_is_replaced(loader):
+    with pytest.raises(UnavailableError):
+        loader.run(die)
+    assert loader.run(abs, -1) == 1
+
+
+@pytest.mark.timeout(60)
+def test_an_idle_loader_leaves_no_process():
+    process = Path("/proc", str(Loader(0).run(os.getpid)))
+    while process.exists():
+        time.sleep(0.01)
