@@ -1,11 +1,14 @@
 """Retired segments do not gather, and clearing them loses no packet."""
 
+from dataclasses import replace
+
 import pytest
 
-from tasuki.rollout import intent, occupancy
+from tasuki.rollout import Duty, intent, occupancy
 from tasuki.rollout.steps import tidying
 from tasuki.rollout.steps.tidying import KEPT_FOR_UNDO, MOST_IN_A_WAVE
 from tests.rollout.scenario import Scenario, small_clos
+from tests.simulator.tenants import MODEL
 from tests.simulator.world import World
 
 
@@ -19,10 +22,9 @@ def emptied_by(cluster: Scenario, name: str, segments: str, **options) -> set[st
     return before - holders(cluster)
 
 
-@pytest.fixture
-def cluster() -> Scenario:
+def littered_cluster(**fabric) -> Scenario:
     """One deployment runs. Another, far away, has been deleted and has left its segments behind."""
-    cluster = Scenario(small_clos(pods=4, racks=3, spines=4))
+    cluster = Scenario(small_clos(pods=4, racks=3, spines=4, **fabric))
     cluster.deploy("a", "x", blocks=8, racks=(0, 1))
     cluster.deploy("b", "abcdefghijkl", blocks=8, racks=(-1, -2))
     del cluster.promises.acknowledged["b"]
@@ -30,6 +32,11 @@ def cluster() -> Scenario:
     cluster.settle()
     assert len(occupancy(cluster.situation, besides=None).littered) > KEPT_FOR_UNDO + 2 * MOST_IN_A_WAVE
     return cluster
+
+
+@pytest.fixture
+def cluster() -> Scenario:
+    return littered_cluster()
 
 
 def test_nothing_is_emptied_at_rest_or_by_an_edit_of_entries(cluster):
@@ -79,6 +86,34 @@ def test_nothing_is_emptied_during_a_drain_or_just_after_a_failure(cluster):
     cluster.change(intent.end_maintenance, "m", "operator")
     cluster.wiring.kill(unused)
     assert not emptied_by(cluster, "a", "z")
+
+
+def test_nothing_is_emptied_beside_the_reloading_of_a_switch_that_has_restarted(cluster):
+    before, host = holders(cluster), cluster.leader.state.current("a").hosts[0][0]
+    cluster.wiring.kill(host)
+    cluster.wait(1)
+    cluster.wiring.start(host)
+    cluster.wait(3)
+    assert holders(cluster) == before
+
+
+def test_a_racks_last_switch_is_not_emptied_once_the_leave_to_drop_has_ended():
+    cluster = littered_cluster(model=replace(MODEL, reprogram_ms=1000))
+    cluster.deploy("c", "x", blocks=8, racks=(-2, -4))
+    uplinks = set(cluster.fabric.endpoints[sorted(cluster.fabric.endpoints)[-2]].switches)
+    last = min(uplinks & occupancy(cluster.situation, besides=None).littered)
+    cluster.change(
+        intent.request_maintenance, "other", tuple(uplinks - {last}), "operator", allow_drops=False
+    )
+    cluster.settle()
+    cluster.change(intent.request_maintenance, "last", (last,), "operator", allow_drops=True)
+    cluster.submit("a", "y", blocks=8, racks=(0, 1))
+    cluster.until(lambda: last in cluster.situation.on_duty(Duty.LEAVING))
+    cluster.change(intent.end_maintenance, "last", "operator")
+    assert cluster.situation.is_reprogramming()
+    for _ in range(20):
+        cluster.tick(lambda: None)
+        assert cluster.situation.in_service(last)
 
 
 def test_a_switch_that_is_drained_and_off_does_not_hold_tidying_up(cluster):

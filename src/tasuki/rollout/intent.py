@@ -10,6 +10,7 @@ from tasuki.rollout.facts.situation import Situation, in_words
 from tasuki.rollout.facts.state import (
     Build,
     Deployment,
+    Duty,
     Maintenance,
     Receipt,
     Release,
@@ -199,6 +200,10 @@ def end_maintenance(given: Situation, name: str, author: str) -> State:
     request = situation.state.maintenance.pop(name, None)
     if request is None:
         raise NotFoundError(f"There is no maintenance named {name}.")
+    # One that went on leaving could be reprogrammed, on a leave to drop packets that has just ended.
+    for switch in set(request.switches) - situation.state.under_maintenance():
+        if situation.state.node(switch).duty is Duty.LEAVING:
+            situation.update_node(switch, duty=Duty.IN)
     situation.record(
         "maintenance_ended", f"Maintenance {name} has ended.", switches=request.switches, author=author
     )

@@ -6,6 +6,7 @@ edit of entries and a refusal never reprogram anything.
 
 from collections import Counter
 from collections.abc import Collection
+from itertools import takewhile
 
 from tasuki.rollout.facts.room import littered
 from tasuki.rollout.facts.situation import Situation
@@ -51,6 +52,8 @@ def _is_calm(situation: Situation) -> bool:
     """A drain or a repair may need any switch. One that is drained may be off."""
     state, recently_s = situation.state, situation.now_s - CALM_AFTER_FAILURE_S
     failed = {name for name, since_s in situation.observed.down.items() if since_s > recently_s}
+    recent = takewhile(lambda event: event.at_s > recently_s, reversed(state.events.values()))
+    failed.update(name for event in recent if event.kind == "restarted" for name in event.switches)
     return all(state.node(name).duty is Duty.OUT for name in failed | state.under_maintenance())
 
 
