@@ -52,6 +52,22 @@ The leader now compacts every second and sweeps every three. That needed three m
 We did not defragment. It stalls a member and replaces its file, and the mark is now reached early without it.
 So a file that has grown stays that large, and its room is reused.
 
+## What a review found
+
+Tests that failed (`tests/store/test_blob_safety.py`) led to three changes:
+
+- The full copy was deleted on trust. Now the difference must first give back the right digest, as must every read.
+- A damaged or missing request ended the term of whoever tried to rewrite it, and so each leader's in turn. It is
+  now logged and left, and fails only those who read it.
+- A blob of more than one page, 16 MB, could outlast a second of history on every try. That ended the term, or the
+  backup. The leader now puts off compacting while it scans, and a backup reads piece by piece.
+
+One sweep of grace is also too short for a reader of several blobs on a slow machine. Such a reader now holds them.
+
+The worst pair that we tried was two requests of the largest size, 64 MB of random hex digits that differ in one byte.
+The round trip was right, but took 28 s of processor time and 1 GB, with the making of the input, and gained nothing.
+Such a request stays in full, and each new leader tries it once more, in a thread.
+
 ## Before and after
 
 `python -m benchmarks.control.store_growth WORKLOAD EDITS SEED` plays 64 minutes against three real members, with

@@ -51,3 +51,27 @@ async def test_an_ordered_pipeline_keeps_its_program_until_a_sweep_after_it_is_l
     await blobs.sweep(lambda: loaded)
     with pytest.raises(NotFoundError):
         await term.get_blob(program)
+
+
+async def test_a_slow_reader_finds_what_its_state_named(term):
+    blobs, [document] = Blobs(term), await term.put_blobs([b"request"])
+    with blobs.reading(State(versions={version_key("d", 1): Version("d", 1, document, "", 0, 0)})):
+        for _ in range(4):
+            await blobs.sweep(State)
+        assert await blobs.get(document) == b"request"
+    for _ in range(2):
+        await blobs.sweep(State)
+    with pytest.raises(NotFoundError):
+        await blobs.get(document)
+
+
+async def test_a_blob_is_not_swept_during_a_slow_read(store, term, monkeypatch):
+    blobs, [name], scan = Blobs(term), await term.put_blobs([b"bank"]), store.scan
+
+    async def slow_scan(keys, **options):
+        for _ in range(4):
+            await blobs.sweep(State)
+        return await scan(keys, **options)
+
+    monkeypatch.setattr(store, "scan", slow_scan)
+    assert await blobs.get(name) == b"bank"

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Set
 
 from cachetools import LRUCache
 
@@ -22,22 +22,24 @@ class Blobs:
     async def get(self, digest: str) -> bytes:
         content = self._cache.get(digest)
         if content is None:
-            content = await self._term.get_blob(digest)
+            with self._keeping({digest}):
+                content = await self._term.get_blob(digest)
         self._remember(digest, content)
         return content
+
+    def reading(self, state: State) -> contextlib.AbstractContextManager[None]:
+        """Keeps what `state` names, for a reader who gets one blob after another while the state moves on."""
+        return self._keeping(_named_by(state))
 
     @contextlib.asynccontextmanager
     async def holding(self, blobs: Mapping[str, bytes], state: State) -> AsyncIterator[None]:
         """Stores those that `state` lacks, and keeps all from being swept until a manifest can name them."""
         stored = _named_by(state) if blobs else set()
-        self._held.update(blobs.keys())
-        try:
+        with self._keeping(blobs.keys()):
             await self._term.put_blobs([content for digest, content in blobs.items() if digest not in stored])
             for digest, content in blobs.items():
                 self._remember(digest, content)
             yield
-        finally:
-            self._held -= Counter(blobs.keys())
 
     async def sweep(self, state: Callable[[], State]) -> None:
         """What was needed at the last sweep stays for one more, since someone may yet be reading it."""
@@ -46,6 +48,14 @@ class Blobs:
         self._needed_at_last_sweep = self._needed(state())
         await self._term.shrink_blobs(_successive_requests(state()))
         self._forget_all_but_releases(state())
+
+    @contextlib.contextmanager
+    def _keeping(self, digests: Set[str]) -> Iterator[None]:
+        self._held.update(digests)
+        try:
+            yield
+        finally:
+            self._held -= Counter(digests)
 
     def _needed(self, state: State) -> set[str]:
         """A switch must get the pipeline that it was ordered to load, even if a release has gone since."""

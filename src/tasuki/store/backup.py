@@ -2,6 +2,7 @@
 
 import os
 from dataclasses import dataclass
+from itertools import groupby
 from pathlib import Path
 
 import msgspec
@@ -67,12 +68,21 @@ async def _records_at_one_instant(store: Store) -> dict[str, bytes]:
     found: dict[str, bytes] = {}
     while True:
         keys = await store.scan(KeyRange.under(""), keys_only=True)
-        listed = sorted(name for name in set(map(records.name_of, keys)) if records.is_whole(name, keys))
-        for name in listed:
+        by_record = groupby(keys, records.name_of)
+        listed = {name: list(pieces) for name, pieces in by_record if records.is_whole(name, keys)}
+        for name, pieces in listed.items():
             if name not in found:
-                found |= records.assemble(await store.scan(records.keys_of(name)))
+                found |= await _read_record(store, pieces)
         if all(name in found for name in listed):
             return {name: found[name] for name in listed}
+
+
+async def _read_record(store: Store, keys: list[str]) -> dict[str, bytes]:
+    """Piece by piece, since even one record may be a long scan. Empty if it has been deleted."""
+    pieces: dict[str, bytes] = {}
+    for key in keys:
+        pieces |= await store.scan(KeyRange(key, key + "\0"))
+    return records.assemble(pieces) if len(pieces) == len(keys) else {}
 
 
 def _under(prefix: str, pairs: dict[str, bytes]) -> dict[str, bytes]:

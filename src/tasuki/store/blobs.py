@@ -7,7 +7,11 @@ not deleted while a difference from it exists. So whatever the store lists, it c
 
 import asyncio
 from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from contextlib import suppress
 from dataclasses import replace
+
+import structlog
+from zstandard import ZstdError
 
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError
@@ -18,6 +22,8 @@ from tasuki.store.fence import Fence
 PREFIX = "blobs/"
 _LARGEST_DIFFERENCE_SHARE = 0.25
 """A blob that has drifted further from its base stays as it is, and is the base of those that follow."""
+
+log = structlog.get_logger()
 
 
 class Blobs:
@@ -52,8 +58,9 @@ class Blobs:
         return names
 
     async def get(self, name: str) -> bytes:
+        """A damaged blob is as good as missing."""
         base, packed = await self._fetch(name)
-        return await asyncio.to_thread(records.decompress, packed, await self.get(base) if base else b"")
+        return await asyncio.to_thread(_unpack, name, packed, await self.get(base) if base else b"")
 
     async def shrink(self, successions: Iterable[tuple[str, str]]) -> None:
         """No put waits for this: a blob that is being replaced exists throughout."""
@@ -81,7 +88,11 @@ class Blobs:
 
     async def _fetch(self, name: str) -> tuple[str, bytes]:
         """Its base, if it has one, and its record."""
-        found = records.assemble(await self._fence.scan(_keys_of(name)))
+        pieces = await self._fence.scan(_keys_of(name))
+        try:
+            found = records.assemble(pieces)
+        except KeyError as error:
+            raise NotFoundError(f"The store lacks a piece of the blob {name}.") from error
         for record, packed in found.items():
             if name_and_base(record)[0] == name:
                 return name_and_base(record)[1], packed
@@ -89,8 +100,15 @@ class Blobs:
         raise NotFoundError(f"The store holds no blob {name}.")
 
     async def _store_difference(self, name: str, base: str) -> bool:
-        _, packed = await self._fetch(name)
-        difference = await asyncio.to_thread(records.recompress, packed, await self.get(base))
+        """The full copy goes only once the difference is known to give it back."""
+        try:
+            (_, packed), base_content = await self._fetch(name), await self.get(base)
+            difference = await asyncio.to_thread(records.recompress, packed, base_content)
+            await asyncio.to_thread(_unpack, name, difference, base_content)
+        except (NotFoundError, ZstdError) as error:
+            # The next leader would fail in the same place, so this must not end the term.
+            log.error("a blob cannot be stored as a difference", blob=name, base=base, why=str(error))
+            return False
         if len(difference) > _LARGEST_DIFFERENCE_SHARE * len(packed):
             return False
         *writes, last = records.writes_for({f"{PREFIX}{name}.{base}": difference})
@@ -104,6 +122,14 @@ def name_and_base(record: str) -> tuple[str, str]:
     """The base is empty for a blob that is stored in full."""
     name, _, base = record.removeprefix(PREFIX).partition(".")
     return name, base
+
+
+def _unpack(name: str, packed: bytes, base: bytes) -> bytes:
+    with suppress(ZstdError):
+        content = records.decompress(packed, base)
+        if digest(content) == name:
+            return content
+    raise NotFoundError(f"The blob {name} is damaged.")
 
 
 def _keys_of(name: str) -> KeyRange:

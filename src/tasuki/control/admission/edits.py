@@ -169,7 +169,8 @@ class Admission:
         earlier = tuple(release.build for release in releases_of(state, known)) if known else ()
         digests = {bank for build in earlier for bank in build.banks}
         digests.update(build.split for build in earlier[-1:])
-        blobs = {digest: await self._leader.blobs.get(digest) for digest in digests}
+        with self._leader.blobs.reading(state):
+            blobs = {digest: await self._leader.blobs.get(digest) for digest in digests}
         return Job(
             deployment,
             version,

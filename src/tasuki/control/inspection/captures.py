@@ -51,12 +51,14 @@ async def capture(leader: Leader, wanted: api.CaptureRequest) -> list[api.Captur
 async def _meanings(leader: Leader, state: State, ends: tuple[str, str]) -> dict[tuple[str, int], _Meaning]:
     """By the node that receives a tag, and that tag."""
     meanings = {}
-    for generation in state.generations.values():
-        release = state.release(generation.release)
-        if release and all(end in generation.routing.entries for end in ends):
-            for hop, carried_bytes in _carried_into(generation, await split_of(leader, release)).items():
-                tag = generation.first_tags[hop.node] + hop.entry
-                meanings[hop.node, tag] = _Meaning(release.chain.name, release.version, carried_bytes)
+    with leader.blobs.reading(state):
+        for generation in state.generations.values():
+            release = state.release(generation.release)
+            if release and all(end in generation.routing.entries for end in ends):
+                split = await split_of(leader, release)
+                for hop, carried_bytes in _carried_into(generation, split).items():
+                    tag = generation.first_tags[hop.node] + hop.entry
+                    meanings[hop.node, tag] = _Meaning(release.chain.name, release.version, carried_bytes)
     return meanings
 
 

@@ -27,9 +27,10 @@ async def graph(
     office: Office, situation: Situation, deployment: Deployment, tenant: str | None
 ) -> api.Graph:
     state, blobs = situation.state, office.leader.blobs
-    body = await blobs.get(state.versions[version_key(deployment.id, deployment.version)].document)
+    with blobs.reading(state):
+        body = await blobs.get(state.versions[version_key(deployment.id, deployment.version)].document)
+        split = await split_of(office.leader, state.target(deployment))
     request = await asyncio.to_thread(read_request, deployment.name, body, situation.fabric)
-    split = await split_of(office.leader, state.target(deployment))
     async with office.solvers.turn(tenant):
         return await office.solvers.run(partial(_graph, deployment, request.program, split))
 

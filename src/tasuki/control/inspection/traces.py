@@ -38,11 +38,14 @@ async def trace(
         raise ConflictError(f"{deployment.name} carries no packets yet. Wait until it is live.")
     if packet.port not in (ports := [port.port for port in release.chain.service.ports]):
         raise InputError(f"{deployment.name} has no port {packet.port}, only {', '.join(map(str, ports))}.")
+    with leader.blobs.reading(situation.state):
+        split = await split_of(leader, release)
+        banks = tuple([await leader.blobs.get(bank) for bank in release.build.banks])
     snapshot = Snapshot(
         release.version,
         current,
-        await split_of(leader, release),
-        tuple([await leader.blobs.get(bank) for bank in release.build.banks]),
+        split,
+        banks,
         {each.name: each.cells for each in await read_registers(leader, situation, deployment)},
         frozenset(situation.observed.down),
         situation.fabric.mtu_bytes - release.chain.metadata_bytes,

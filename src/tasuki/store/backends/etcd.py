@@ -25,11 +25,19 @@ class EtcdStore:
         self._preferred = 0
         self._deadline_s = _SHORTEST_DEADLINE_S
         self._revision_to_compact = 0
+        self._scans_under_way = 0
 
     async def get(self, key: str) -> bytes | None:
         return _only_value(await self._call("KV/Range", messages.RangeRequest(key=_encode(key))))
 
     async def scan(self, keys: KeyRange, *, keys_only: bool = False) -> dict[str, bytes]:
+        self._scans_under_way += 1
+        try:
+            return await self._scan(keys, keys_only=keys_only)
+        finally:
+            self._scans_under_way -= 1
+
+    async def _scan(self, keys: KeyRange, *, keys_only: bool) -> dict[str, bytes]:
         request = messages.RangeRequest(key=_encode(keys.start), range_end=_encode(keys.end))
         request.keys_only, request.limit = keys_only, 0 if keys_only else _PAGE_KEYS
         found: dict[str, bytes] = {}
@@ -54,7 +62,9 @@ class EtcdStore:
         return new if reply.succeeded else _only_value(reply.responses[0].response_range)
 
     async def compact(self) -> None:
-        """Forget the history from before the last call. What is newer, a scan may still be reading."""
+        """Forget the history from before the last call, unless a scan of ours may still be reading it."""
+        if self._scans_under_way:
+            return
         now = (await self._call("KV/Range", messages.RangeRequest(key=_PREFIX))).header.revision
         earlier, self._revision_to_compact = self._revision_to_compact, now
         if 0 < earlier < now:

@@ -1,0 +1,75 @@
+"""Tidying must cost neither data nor a term, though the store is damaged or slow."""
+
+from itertools import pairwise
+
+import pytest
+import zstandard
+
+from tasuki.errors import NotFoundError
+from tasuki.store import back_up, open_store, records
+from tasuki.store.backends import etcd
+from tasuki.store.backends.etcd_rpc import EtcdConnection
+from tasuki.store.backends.interface import KeyRange, Write
+from tests.store.test_term import SILENT, blob_bytes, leading, noise, revisions
+
+DAMAGE = {
+    "changed": lambda record: Write({f"{record}/1": b"rot"}),
+    "cut short": lambda record: Write(deletes=[KeyRange.under(f"{record}/1")]),
+    "gone": lambda record: Write(deletes=[KeyRange.under(record)]),
+}
+
+
+async def write_unfenced(store, write):
+    last = await store.get("~")
+    await store.swap("~", last, last + b".", write)
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+@pytest.mark.parametrize("victim", [0, 1])
+async def test_a_damaged_blob_harms_only_its_readers(store, damage, victim):
+    blobs = [*revisions(2, 200_000), noise(100_000, 1), noise(100_000, 1) + b"."]
+    async with leading(store) as term:
+        names = await term.put_blobs(blobs)
+        await write_unfenced(store, DAMAGE[damage](f"blobs/{names[victim]}"))
+        before = await blob_bytes(store)
+        await term.shrink_blobs([names[:2], names[2:]])
+        assert await blob_bytes(store) < before - 90_000
+        with pytest.raises(NotFoundError):
+            await term.get_blob(names[victim])
+        assert await term.get_blob(names[1 - victim]) == blobs[1 - victim]
+        await term.commit({"still": b"leading"})
+
+
+@pytest.mark.parametrize("wrong", [b"rot", zstandard.compress(b"another")], ids=["noise", "other data"])
+async def test_a_wrong_difference_never_replaces_the_full_copy(store, monkeypatch, wrong):
+    monkeypatch.setattr(records, "recompress", lambda *_: wrong)
+    async with leading(store) as term:
+        names = await term.put_blobs(revisions(2))
+        await term.shrink_blobs(pairwise(names))
+        assert await term.get_blob(names[1]) == revisions(2)[1]
+
+
+@pytest.mark.parametrize("url", ["etcd"], indirect=True)
+@pytest.mark.parametrize("reader", ["leader", "backup"])
+async def test_a_blob_of_many_pages_is_read_though_each_page_outlasts_the_history(
+    store, url, monkeypatch, tmp_path, reader
+):
+    call, blob = EtcdConnection.call, noise(400_000, 2)
+
+    async def slow_call(connection, method, request, **options):
+        reply = await call(connection, method, request, **options)
+        if getattr(reply, "more", False):
+            for _ in range(3):
+                await write_unfenced(store, Write())
+                await store.compact()
+        return reply
+
+    async with open_store(url) as elsewhere, leading(store, timing=SILENT) as term:
+        [name] = await term.put_blobs([blob])
+        monkeypatch.setattr(etcd, "_PAGE_KEYS", 2)
+        monkeypatch.setattr(EtcdConnection, "call", slow_call)
+        if reader == "leader":
+            assert await term.get_blob(name) == blob
+        else:
+            backup = await back_up(elsewhere, tmp_path / "backup")
+            assert blob in map(records.decompress, backup.blobs)
