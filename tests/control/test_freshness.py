@@ -18,7 +18,7 @@ class Term:
         for self.now_s in range(began_s + 1, began_s + takes_s + 1):
             if self.now_s == began_s + takes_s:
                 self.freshness.note_step(
-                    began_s, self.now_s, has_uncounted_losses=uncounted, repair_ages_s=repair_ages_s
+                    began_s, self.now_s, has_uncounted_losses=uncounted, repair_ages_s=dict(repair_ages_s)
                 )
             withheld.append(self.freshness.is_behind(self.now_s))
         return withheld
@@ -68,7 +68,7 @@ def test_a_silent_controller_withholds_counts_until_a_step_has_begun_with_its_no
     began_s, term.now_s = term.now_s, term.now_s + 1
     assert term.freshness.is_behind(term.now_s)
     term.silent_since_s = math.inf
-    term.freshness.note_step(began_s, term.now_s, has_uncounted_losses=False, repair_ages_s=())
+    term.freshness.note_step(began_s, term.now_s, has_uncounted_losses=False, repair_ages_s={})
     assert term.freshness.is_behind(term.now_s)
     assert term.step() == [False]
 
@@ -94,7 +94,13 @@ def test_a_loss_that_cannot_be_counted_does_not_use_up_the_wait_for_a_silent_con
 
 def test_a_slow_repair_withholds_counts_however_short_its_steps():
     term = settled()
-    withheld = [term.step(uncounted=True, repair_ages_s=[age_s])[0] for age_s in range(30)]
+    withheld = [term.step(uncounted=True, repair_ages_s={1: age_s})[0] for age_s in range(30)]
     assert withheld == [False] * 4 + [True] * 15 + [False] * 11
-    assert term.step(uncounted=True, repair_ages_s=[1, 5]) == [True]
-    assert term.step(uncounted=True, repair_ages_s=[2]) == [False]
+    assert term.step(uncounted=True, repair_ages_s={2: 1, 3: 5}) == [True]
+    assert term.step(uncounted=True, repair_ages_s={2: 2}) == [False]
+
+
+def test_a_repair_that_starts_again_is_as_old_as_before():
+    term = settled()
+    withheld = [term.step(uncounted=True, repair_ages_s={1: age_s})[0] for age_s in (0, 1, 0, 1, 0, 1)]
+    assert withheld == [False] * 4 + [True] * 2

@@ -145,7 +145,8 @@ def test_a_repair_is_as_old_as_the_news_of_its_failure_and_ends_when_its_losses_
     owner = cluster.leader.state.current("a").routing.holders["a:r0"][0]
     cluster.wiring.kill(owner)
     cluster.until(lambda: owner in cluster.situation.observed.down and repair_ages_s(cluster.situation))
-    assert repair_ages_s(cluster.situation)[0] >= cluster.now_s - cluster.situation.observed.down[owner]
+    [age_s] = repair_ages_s(cluster.situation).values()
+    assert age_s >= cluster.now_s - cluster.situation.observed.down[owner]
     cluster.until(lambda: not has_uncounted_losses(cluster.situation))
     assert not repair_ages_s(cluster.situation)
 

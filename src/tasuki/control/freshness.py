@@ -10,7 +10,7 @@ known to be counted.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Mapping
 
 STALL_S = 3.0
 UNCOUNTED_FOR_S = 3.25
@@ -29,20 +29,24 @@ class Freshness:
         self._has_uncounted_losses = has_uncounted_losses
         self._last_deaf_s = self._step_began_s = -math.inf
         self._all_counted_s = self._behind_from_s = now_s
-        self._repairs_due_s: list[float] = []
+        self._repairs_due_s: dict[int, float] = {}
 
     def note_step(
-        self, began_s: float, now_s: float, *, has_uncounted_losses: bool, repair_ages_s: Iterable[float]
+        self, began_s: float, now_s: float, *, has_uncounted_losses: bool, repair_ages_s: Mapping[int, float]
     ) -> None:
         self._look(now_s, lambda: has_uncounted_losses)
-        self._repairs_due_s = [now_s - age_s + UNCOUNTED_FOR_S for age_s in repair_ages_s]
+        self._repairs_due_s = {
+            generation: min(now_s - age_s + UNCOUNTED_FOR_S, self._repairs_due_s.get(generation, math.inf))
+            for generation, age_s in repair_ages_s.items()
+        }
         self._step_began_s = began_s
         if began_s >= self._last_deaf_s and not has_uncounted_losses:
             self._all_counted_s, self._behind_from_s = now_s, math.inf
 
     def is_behind(self, now_s: float) -> bool:
         self._look(now_s, self._has_uncounted_losses)
-        return any(_is_waiting(from_s, now_s) for from_s in (self._behind_from_s, *self._repairs_due_s))
+        causes_s = self._behind_from_s, *self._repairs_due_s.values()
+        return any(_is_waiting(from_s, now_s) for from_s in causes_s)
 
     def _look(self, now_s: float, has_uncounted_losses: Callable[[], bool]) -> None:
         if now_s >= self._heard_until_s() + STALL_S:

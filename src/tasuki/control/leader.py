@@ -117,7 +117,7 @@ class Leader:
         await self._to_the_end(step)
         now_s, situation = time.monotonic(), self.situation()
         uncounted = has_uncounted_losses(situation)
-        ages_s = repair_ages_s(situation) if uncounted else ()
+        ages_s = repair_ages_s(situation) if uncounted else {}
         self._freshness.note_step(began_s, now_s, has_uncounted_losses=uncounted, repair_ages_s=ages_s)
         self.informed.set()
         if (took_s := now_s - began_s) > SLOW_STEP_S:

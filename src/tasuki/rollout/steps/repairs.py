@@ -24,12 +24,15 @@ def repair(situation: Situation) -> bool:
     )
 
 
-def repair_ages_s(situation: Situation) -> list[float]:
-    """For each repair under way, how long its failure has been known."""
-    down, ages_s = situation.observed.down, []
+def repair_ages_s(situation: Situation) -> dict[int, float]:
+    """For each generation under repair, how long its failure has been known at least.
+
+    The evidence is lost when the node returns and the successor is replaced, so a caller keeps the earliest.
+    """
+    down, ages_s = situation.observed.down, {}
     for hit, successor in _under_way(situation):
         known_s = [successor.created_s, *(down[node] for node in hit.routing.carrying if node in down)]
-        ages_s.append(situation.now_s - min(known_s))
+        ages_s[hit.number] = situation.now_s - min(known_s)
     return ages_s
 
 
