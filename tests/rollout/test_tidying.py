@@ -6,7 +6,7 @@ import pytest
 
 from tasuki.rollout import Duty, intent, occupancy
 from tasuki.rollout.steps import tidying
-from tasuki.rollout.steps.tidying import KEPT_FOR_UNDO, MOST_IN_A_WAVE
+from tasuki.rollout.steps.tidying import KEPT_FOR_UNDO, USUAL_IN_A_WAVE
 from tests.rollout.scenario import Scenario, small_clos
 from tests.simulator.tenants import MODEL
 from tests.simulator.world import World
@@ -30,7 +30,7 @@ def littered_cluster(**fabric) -> Scenario:
     del cluster.promises.acknowledged["b"]
     cluster.change(intent.delete, "b", "tenant")
     cluster.settle()
-    assert len(occupancy(cluster.situation, besides=None).littered) > KEPT_FOR_UNDO + 2 * MOST_IN_A_WAVE
+    assert len(occupancy(cluster.situation, besides=None).littered) > KEPT_FOR_UNDO + 2 * USUAL_IN_A_WAVE
     return cluster
 
 
@@ -48,7 +48,7 @@ def test_nothing_is_emptied_at_rest_or_by_an_edit_of_entries(cluster):
 
 def test_edits_of_tables_clear_a_few_switches_each_until_only_the_newest_are_left(cluster):
     emptied = [len(emptied_by(cluster, "a", letter)) for letter in "mnopqrstuvw"]
-    assert 0 < emptied[0] <= 2 * MOST_IN_A_WAVE
+    assert 0 < emptied[0] <= 2 * USUAL_IN_A_WAVE
     assert not emptied[-1]
     assert len(occupancy(cluster.situation, besides=None).littered) >= KEPT_FOR_UNDO
     cluster.expect_nothing_lost()
@@ -74,7 +74,7 @@ def test_traffic_detours_for_tidying_only_once_too_much_has_gathered(
 @pytest.mark.parametrize("seed", range(6))
 def test_every_promise_holds_under_faults_when_tidying_is_eager(monkeypatch, seed):
     monkeypatch.setattr(tidying, "KEPT_FOR_UNDO", 1)
-    monkeypatch.setattr(tidying, "CALM_AFTER_FAILURE_S", 0)
+    monkeypatch.setattr(tidying, "TROUBLED_SHARE", 1)
     World(seed).run()
 
 
@@ -114,6 +114,13 @@ def test_a_racks_last_switch_is_not_emptied_once_the_leave_to_drop_has_ended():
     for _ in range(20):
         cluster.tick(lambda: None)
         assert cluster.situation.in_service(last)
+
+
+def test_a_failure_elsewhere_does_not_hold_tidying_up_in_a_large_fabric(cluster, monkeypatch):
+    monkeypatch.setattr(tidying, "TROUBLED_SHARE", 1.5 / len(cluster.fabric.switches))
+    cluster.wiring.kill(max(cluster.fabric.switches.keys() - holders(cluster)))
+    cluster.wait(2)
+    assert emptied_by(cluster, "a", "y")
 
 
 def test_a_switch_that_is_drained_and_off_does_not_hold_tidying_up(cluster):

@@ -6,9 +6,8 @@ edit of entries and a refusal never reprogram anything.
 
 from collections import Counter
 from collections.abc import Collection
-from itertools import takewhile
 
-from tasuki.rollout.facts.room import littered
+from tasuki.rollout.facts.room import copies_of, littered
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Duty, State
 
@@ -16,45 +15,59 @@ KEPT_FOR_UNDO = 12
 """So many are left as they are, the newest, since an undo may find its segments there and load nothing."""
 TOLERATED_SHARE = 0.04
 """Up to this share of the switches that hold anything, none is worth a detour."""
-MOST_IN_A_WAVE = 2
+USUAL_IN_A_WAVE = 2
+CATCH_UP_SHARE = 0.005
+"""A drain leaves many behind at once. Half of the excess may then join a wave, up to this share of all."""
 CALM_AFTER_FAILURE_S = 10.0
+TROUBLED_SHARE = 0.01
+"""In a large fabric something has always just failed, and that must not stop tidying everywhere."""
 
 
 def joining(situation: Situation, wave: Collection[str]) -> list[str]:
     """First those that disturb the fewest deployments, then the oldest. One that was blocked goes last."""
     state, switches = situation.state, situation.fabric.switches
-    if not wave or not _is_calm(situation):
+    if not wave or not _is_for_a_new_release(state, wave) or not _is_calm(situation):
         return []
-    by_age = sorted(
-        filter(situation.in_service, littered(state)), key=lambda s: state.node(s).pipeline.number
-    )
-    carried, crossed = _crossings(state)
+    in_service = filter(situation.in_service, littered(state))
+    by_age = sorted(in_service, key=lambda switch: state.node(switch).pipeline.number)
     holders = sum(bool(node.pipeline.segments) for node in state.nodes.values())
-    is_crowded = len(by_age) > TOLERATED_SHARE * holders
+    excess = len(by_age) - int(TOLERATED_SHARE * holders)
+    carried, crossed = _crossings(state)
+    needed = _on_detours(state) if excess > 0 else crossed.keys()
     wave_ms = max(switches[switch].model.reprogram_ms for switch in wave)
     candidates = [
         switch
         for switch in by_age[:-KEPT_FOR_UNDO]
-        if switches[switch].model.reprogram_ms <= wave_ms and (is_crowded or not crossed[switch])
+        if switch not in needed and switches[switch].model.reprogram_ms <= wave_ms
     ]
     candidates.sort(key=lambda switch: (state.node(switch).tried_s, carried[switch], crossed[switch]))
-    return candidates[:MOST_IN_A_WAVE]
+    return candidates[: max(USUAL_IN_A_WAVE, min(excess // 2, int(CATCH_UP_SHARE * len(switches))))]
 
 
 def to_empty(situation: Situation, wave: Collection[str]) -> frozenset[str]:
-    """Those that are leaving. They stay after all if the wave is over first, or something fails."""
+    """Those that are leaving. They stay after all if the wave is over first, or the calm."""
     if not wave or not _is_calm(situation):
         return frozenset()
     return littered(situation.state) & situation.reprogramming()
+
+
+def _is_for_a_new_release(state: State, wave: Collection[str]) -> bool:
+    """Nobody asked for the reloading of a switch that has restarted."""
+    coming = (state.release(d.target) for d in state.deployments.values() if d.target != d.serving)
+    return any(copy.switch in wave for release in coming if release for _, _, copy in copies_of(release))
 
 
 def _is_calm(situation: Situation) -> bool:
     """A drain or a repair may need any switch. One that is drained may be off."""
     state, recently_s = situation.state, situation.now_s - CALM_AFTER_FAILURE_S
     failed = {name for name, since_s in situation.observed.down.items() if since_s > recently_s}
-    recent = takewhile(lambda event: event.at_s > recently_s, reversed(state.events.values()))
-    failed.update(name for event in recent if event.kind == "restarted" for name in event.switches)
-    return all(state.node(name).duty is Duty.OUT for name in failed | state.under_maintenance())
+    troubled = sum(state.node(name).duty is not Duty.OUT for name in failed | state.under_maintenance())
+    return troubled <= TROUBLED_SHARE * len(situation.fabric.switches)
+
+
+def _on_detours(state: State) -> set[str]:
+    """The switches of deployments that already do without a node or a link."""
+    return {switch for g in state.generations.values() if g.missing for switch in g.routing.entries}
 
 
 def _crossings(state: State) -> tuple[Counter[str], Counter[str]]:
