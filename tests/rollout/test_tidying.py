@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import Duty, intent, occupancy
+from tasuki.rollout import Duty, State, copies_of, intent, occupancy
 from tasuki.rollout.steps import tidying
 from tasuki.rollout.steps.tidying import KEPT_FOR_UNDO, USUAL_IN_A_WAVE
 from tests.rollout.scenario import Scenario, small_clos
@@ -75,7 +75,18 @@ def test_traffic_detours_for_tidying_only_once_too_much_has_gathered(
 def test_every_promise_holds_under_faults_when_tidying_is_eager(monkeypatch, seed):
     monkeypatch.setattr(tidying, "KEPT_FOR_UNDO", 1)
     monkeypatch.setattr(tidying, "TROUBLED_SHARE", 1)
-    World(seed).run()
+    lines = []
+    world = World(seed, log=lines.append)
+
+    def idle(state: State) -> frozenset[str]:
+        """A short run leaves little litter, so each new release makes all idle switches count as littered."""
+        hosts = {copy.switch for release in state.releases.values() for _, _, copy in copies_of(release)}
+        newest = max(state.releases, default=0)
+        return frozenset(s for s in world.fabric.switches if state.node(s).pipeline.number < newest) - hosts
+
+    monkeypatch.setattr(tidying, "littered", idle)
+    world.run()
+    assert any("is being emptied" in line for line in lines)
 
 
 def test_nothing_is_emptied_during_a_drain_or_just_after_a_failure(cluster):
