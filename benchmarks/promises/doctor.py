@@ -128,6 +128,13 @@ def _withhold_counts(record: Record) -> None:
     del record.notes["statuses"][-50:-1]
 
 
+def _withhold_counts_when_asked_late(record: Record) -> None:
+    """The observer is 3 s late, and then waits for 5.1 s."""
+    record.notes["fault"] = []
+    before, last = record.notes["statuses"] = record.notes["statuses"][-2:]
+    last.update(late_s=3, ended=before["ended"] + 8.1)
+
+
 def _leak(kind: str, measure: str) -> Lie:
     """Draws the run out to hours, over which the measure grows by a tenth."""
 
@@ -172,7 +179,10 @@ LIES: dict[str, Lie] = {
     "store_levels_off": _leak("footprint", "store_db_mb"),
 }
 # Where a check makes an allowance, a second lie tries to hide behind it.
-SECOND_LIES: dict[str, Lie] = {"counts_keep_up": _delay_and_freeze_counts}
+SECOND_LIES: dict[str, Lie] = {
+    "counts_keep_up": _delay_and_freeze_counts,
+    "counts_are_shown": _withhold_counts_when_asked_late,
+}
 
 
 def main(folder: Path) -> int:

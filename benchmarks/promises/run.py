@@ -16,7 +16,7 @@ from . import traffic
 from .clients import Writer, admit_tenant, trespass
 from .cluster import PATIENCE_S, Api, Processes
 from .faults import PHASES, Saboteur
-from .observer import Observer
+from .observer import STATUSES_EVERY_S, Observer
 from .record import Recorder
 from .workload import TENANT, Stream, read_json, read_streams
 
@@ -99,7 +99,7 @@ class Run:
         ]
 
     def _watches(self, observer: Observer) -> list[Job]:
-        periods_s = {observer.statuses: 0.3, observer.copies: 0.08, observer.events: 2}
+        periods_s = {observer.statuses: STATUSES_EVERY_S, observer.copies: 0.08, observer.events: 2}
         periods_s |= {observer.switches: 5, observer.capture: 2}
         if self.processes:
             periods_s[partial(observer.footprint, self.processes)] = 20
