@@ -37,7 +37,8 @@ TICK_S = 0.25
 SLOW_STEP_S = 0.5
 LONGEST_PAUSE_S = 0.5
 LONGEST_READ_WAIT_S = 2.0
-READ_POLL_S = 0.02
+LONGEST_WAIT_FOR_A_LULL_S = 0.75
+POLL_S = 0.02
 SWEEP_EVERY_S = 3.0
 
 Decision = TypeVar("Decision", bound=State | Refusal)
@@ -83,7 +84,7 @@ class Leader:
         while self._freshness.is_behind(now_s := time.monotonic()):
             if now_s > deadline_s:
                 raise UnavailableError("The leader's counts are not yet up to date.")
-            await asyncio.sleep(READ_POLL_S)
+            await asyncio.sleep(POLL_S)
 
     async def change(self, decide: Callable[[Situation], Decision]) -> Decision:
         """Returns once the decided state is durable. A caller who gives up does not cut it short."""
@@ -108,9 +109,18 @@ class Leader:
             tick = timer(TICK_S, self._news.set)
             await self._news.wait()
             tick.cancel()
+            await self._wait_for_a_lull()
             self._news.clear()
             if not await self._is_frozen() and self.has_heard_of_all:
                 await self._step()
+
+    async def _wait_for_a_lull(self) -> None:
+        """Routes made on half the news of a mass failure cross the other half, and only delay good ones."""
+        deadline_s = time.monotonic() + LONGEST_WAIT_FOR_A_LULL_S
+        while self._observer.is_amid_failures(time.time()):
+            if time.monotonic() > deadline_s:
+                return
+            await asyncio.sleep(POLL_S)
 
     async def _step(self) -> None:
         began_s = time.monotonic()

@@ -6,6 +6,9 @@ from functools import cached_property
 
 from tasuki.forwarding import NodeReport
 
+_FEWEST_IN_A_BURST, _BURST_S = 8, 1.0
+_LULL_S = 0.25
+
 
 @dataclass(frozen=True)
 class Observed:
@@ -40,6 +43,11 @@ class Observer:
     def has_heard_of_all(self) -> bool:
         """Until then a silent node cannot be told from an empty one, and nothing may be planned."""
         return not self._unheard
+
+    def is_amid_failures(self, now_s: float) -> bool:
+        """Whether many nodes have just gone out of reach, and the news of more may be on its way."""
+        ages_s = [age_s for since_s in self._down.values() if (age_s := now_s - since_s) < _BURST_S]
+        return len(ages_s) >= _FEWEST_IN_A_BURST and 0 <= min(ages_s) < _LULL_S
 
     def observed(self) -> Observed:
         return Observed(dict(self._reports), dict(self._down), dict(self._back), dict(self._before_restart))
