@@ -78,3 +78,36 @@ I thought the [slowest of 30](where-an-edits-time-goes.md#the-second-that-later-
 gave 3.14, 5.19 and 5.79 s. Fix 6 acts only after a failure, so I take that for scatter, but have not shown it.
 
 A user who may not raise priorities gets only the 5 steps. More would let any other program starve the nodes.
+
+## Whose gaps they were
+
+None of the four gaps had a refused request, and the leader logged steps all through them. To see its side, I ran the same
+command on four machines of 8 cores (bf905a9, loads of 150 to 260) beside a probe: a process of its own, at -16, that read
+the counts once a second. One run failed, with one gap of each of two kinds.
+
+- **While the switches restart, the gaps are the checker's.** In one of 5.3 s it asked nothing for 4.4 s, and the probe's five
+  readings took 0.07 to 0.28 s. Its threads share one interpreter at the nodes' priority, and its twelve `tasuki node start`
+  commands take over a core. So the check was wrong. The observer now notes how late it asks, and that much is not charged.
+  Time that it loses while reading an answer still is, so a starved checker can still fail a leader that answered at once.
+- **Just after the kill, they are the leader's.** It held counts for 3.6 s, as it should, since the repair took 5.8 s. The
+  news of 80 deaths arrives over 0.5 to 0.7 s, and two steps of up to 1.4 s followed. I infer that the first had routed on part of the
+  news, through switches that were dead too. The planner now waits for a lull of 0.25 s, and for 0.75 s at most, once eight nodes
+  have gone within a second.
+
+| seconds | without the wait | with it |
+|---|---|---|
+| the command above, four runs each: kill to the last loss booked | 4.5, 5.2, 5.5, 5.8 | 4.7, 5.3, 5.7, 6.9 (that kill itself took 1.2) |
+| `--minutes 0.5 --phases mass mass mass`, 9 and 8 kills: the same, median and range | 6.1 (4.8 to 6.9) | 5.3 (3.6 to 6.8) |
+| in those, how long the probe was held | 3.0 (1.0 to 4.3) | 2.0 (0.7 to 2.9) |
+
+Each machine ran both, two in each order, but the second runs were cut short. **The first row shows no gain**, so the
+evidence is thin. With the wait and the new check, all promises held in the four runs of the first row. One of them would have
+failed the old check, with a gap of 6.8 s in which the checker asked nothing for 4.9 s. One missed two targets: edits
+resumed after 12.7 s, and copies returned after 36 s. Two of the four runs without had missed the first, by up to 0.3 s.
+
+Four runs of three kills were judged. Both without the wait broke `counts_are_shown` (the old check, by 0.1 to 0.7 s), and neither with
+it did. **Three broke `several_failures_cost_a_second`**, one without the wait and both with it: one deployment lost 53, 14 and 111 packets,
+from 1.3 to 5.0 s, 1.0 to 1.8 s and 7.3 to 17.4 s after a kill. I have not found why.
+
+`Freshness` still dates a loss in two ways. A repair's age cannot cover a cut link that a stalled planner has not yet seen, and
+dating every hit generation would hold counts for those that only wait for their switch to return.
