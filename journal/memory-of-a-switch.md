@@ -112,3 +112,16 @@ Its pools' semaphores stayed in `/dev/shm`, and the fork server's folder among t
 process that removes the first, but the nursery killed the whole group with SIGKILL, helper and all. It now sends SIGTERM,
 which only the helper ignores, and gives each such child a temporary folder that it removes. The first version of that
 made a socket's path too long under a long `TMPDIR`, and left the folders if the nursery got SIGTERM too.
+
+## What the loader costs, found in review
+
+The machine was shared and heavily loaded, so times are CPU times.
+
+- **An edit of entries takes about four times the CPU.** On eight of nine kestrel segments, loading a second bank took
+  10 to 22 ms in the switch, and takes 54 to 92 ms with a fresh loader (medians of three; ratios from 3.4 to 8.5). On the
+  ninth, a tiny one, 1.6 ms became 29 ms. That suggests 25 ms for the fork itself, in the test process. The rest is parsing and compiling the program
+  again, and parsing the old bank again.
+- **Reads could get a switch fenced.** Each read parsed in a thread of its own, and reading takes no secret. A hundred reads
+  at once of a switch with 4,000 entries took it from 47 MB to 421 MB, and its neighbour fenced it. Now readers parse one at a
+  time: the same reads peak at 54 MB, and nothing is fenced.
+- **A loader that hung held up every later change for ever.** A step is now ended after two minutes.

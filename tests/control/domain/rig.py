@@ -19,6 +19,7 @@ from tasuki import p4
 from tasuki.control.domain import Fleet, run_controller
 from tasuki.digests import digest
 from tasuki.emulator import run_endpoint, run_switch
+from tasuki.emulator.process import serving
 from tasuki.fabric import Endpoint, Fabric, Link, Port, Switch, needs_of, pack
 from tasuki.forwarding import (
     Binding,
@@ -173,6 +174,21 @@ class Rig:
 
     def resume(self, name):
         os.kill(self._processes[name].pid, signal.SIGCONT)
+
+
+class ControllersOnly(Rig):
+    def start(self, name):
+        if name in CONTROLLERS:
+            super().start(name)
+
+
+@contextlib.asynccontextmanager
+async def nodes_in_this_process():
+    async with contextlib.AsyncExitStack() as stack:
+        running = stack.enter_context(ControllersOnly())
+        for node in NODES:
+            await stack.enter_async_context(serving(node, FABRIC, running.directory))
+        yield running
 
 
 class Leader:

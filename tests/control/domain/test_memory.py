@@ -1,6 +1,5 @@
 """What a node has finished with is given back, with no help from a full collection."""
 
-import contextlib
 import gc
 import itertools
 import sys
@@ -10,37 +9,25 @@ from h2.connection import H2Connection
 
 from tasuki import p4
 from tasuki.emulator.engine import Runner
-from tasuki.emulator.process import serving
 from tasuki.forwarding import Phase, Pipeline
 from tests.control.domain.rig import (
     BLOBS,
-    CONTROLLERS,
-    FABRIC,
     NODES,
     Hosts,
     Leader,
-    Rig,
     bank,
     line_routes,
+    nodes_in_this_process,
     segment,
 )
 
 WINDOW = 10
 
 
-class ControllersOnly(Rig):
-    def start(self, name):
-        if name in CONTROLLERS:
-            super().start(name)
-
-
 @pytest.fixture
 async def rig():
     """The nodes are in this process, where their objects can be counted."""
-    async with contextlib.AsyncExitStack() as stack:
-        running = stack.enter_context(ControllersOnly())
-        for node in NODES:
-            await stack.enter_async_context(serving(node, FABRIC, running.directory))
+    async with nodes_in_this_process() as running:
         yield running
 
 

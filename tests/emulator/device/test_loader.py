@@ -51,6 +51,12 @@ def test_a_loader_that_died_fails_one_step_and_is_replaced(loader):
 
 
 @pytest.mark.timeout(60)
+def test_a_loader_that_hangs_is_given_up():
+    with pytest.raises(UnavailableError):
+        Loader(0, longest_step_s=0.05).run(signal.raise_signal, signal.SIGSTOP)
+
+
+@pytest.mark.timeout(60)
 def test_an_idle_loader_leaves_no_process():
     process = Path("/proc", str(Loader(0).run(os.getpid)))
     while process.exists():

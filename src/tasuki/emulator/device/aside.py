@@ -5,12 +5,13 @@ no allocator can make them shared again. They go only with the process that wrot
 """
 
 import asyncio
+import contextlib
 import gc
 import os
 import signal
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection, Pipe
 from typing import Any, NamedTuple, NoReturn, TypeVar, TypeVarTuple, cast
@@ -22,6 +23,8 @@ Arguments = TypeVarTuple("Arguments")
 
 # Pickling an expression takes several frames for each level of it.
 _RECURSION_LIMIT = 5000
+# A switch takes no other change meanwhile. Too short a wait would keep a large program from ever loading.
+_LONGEST_STEP_S = 120.0
 
 
 async def aside(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
@@ -37,6 +40,20 @@ async def aside(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         gc.enable()
 
 
+class OneAtATime:
+    """Every thread that runs makes the packet loop wait longer for the interpreter."""
+
+    def __init__(self) -> None:
+        self._turn = asyncio.Lock()
+
+    async def aside(self, work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+        """A thread cannot be cancelled, so the turn lasts as long as the work, even if the caller leaves."""
+        await self._turn.acquire()
+        working = asyncio.create_task(aside(work, *arguments))
+        working.add_done_callback(lambda _: self._turn.release())
+        return await asyncio.shield(working)
+
+
 class _Fork(NamedTuple):
     pid: int
     connection: Connection
@@ -48,8 +65,9 @@ class Loader:
     The steps of one change thus find in its caches what the earlier ones parsed.
     """
 
-    def __init__(self, linger_s: float) -> None:
+    def __init__(self, linger_s: float, longest_step_s: float = _LONGEST_STEP_S) -> None:
         self._linger_s = linger_s
+        self._longest_step_s = longest_step_s
         self._in_use = threading.RLock()
         self._fork: _Fork | None = None
         self._dismissal: threading.Timer | None = None
@@ -61,8 +79,9 @@ class Loader:
                 self._dismissal.cancel()
             try:
                 self._fork = self._fork or _start()
-                self._fork.connection.send((work, arguments))
-                outcome = self._fork.connection.recv()
+                with _killed_after(self._longest_step_s, self._fork.pid):
+                    self._fork.connection.send((work, arguments))
+                    outcome = self._fork.connection.recv()
             except (EOFError, OSError) as error:
                 self._dismiss()
                 raise UnavailableError(f"The switch's loader failed: {error!r}.") from error
@@ -80,6 +99,18 @@ class Loader:
             os.kill(fork.pid, signal.SIGKILL)
             os.waitpid(fork.pid, 0)
             fork.connection.close()
+
+
+@contextlib.contextmanager
+def _killed_after(patience_s: float, pid: int) -> Iterator[None]:
+    killer = threading.Timer(patience_s, os.kill, (pid, signal.SIGKILL))
+    killer.daemon = True
+    killer.start()
+    try:
+        yield
+    finally:
+        killer.cancel()
+        killer.join()  # before the fork can be reaped, and its number become another's
 
 
 def _start() -> _Fork:

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator, Mapping
 import structlog
 
 from tasuki.emulator import engine
-from tasuki.emulator.device.aside import Loader, aside
+from tasuki.emulator.device.aside import Loader, OneAtATime, aside
 from tasuki.emulator.device.heap import shrink_soon
 from tasuki.emulator.device.reporter import Reporter
 from tasuki.emulator.device.routes import check_room, new_routes
@@ -40,6 +40,7 @@ class Device:
     ) -> None:
         self.name = name
         self.reporter = Reporter(lambda: self.node.counts())
+        self.readers = OneAtATime()
         self.tables = Tables()
         self.routes: dict[int, NodeRoutes] = {}
         self.node = Node(
