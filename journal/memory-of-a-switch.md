@@ -13,7 +13,7 @@ The first version had five threads in every node, although our code starts none 
 a numeric one, uvloop resolves it in libuv's pool, and the pool's four threads stay. Binding the socket ourselves
 removed them.
 
-**A miss:** the switches that hold most end up to 0.9 MB over. A switch's first program adds about 3 MB, and a second
+**A miss** (until [the loader](#what-a-program-costs-and-the-loader)): the switches that hold most end up to 0.9 MB over. A switch's first program adds about 3 MB, and a second
 of the same size 0.3 MB. So it is not the program that weighs, but the pages first touched and the peak of parsing,
 which the allocator keeps. Tried, on a single fork or on the `medium` preset:
 
@@ -70,7 +70,7 @@ reprogrammings of a test program add no slots at all. The soak above is from bef
 That run, of 32 minutes at a load of 12 to 41, broke two promises. Six packets of one deployment were lost more than 1 s
 after a single failure, although they had a path. And five deployments' counts were behind for a few readings, by up to 9.7 s.
 
-**What still rises.** A switch's first program costs it 5 MB for good, and edits and drains keep bringing segments to
+**What still rose.** A switch's first program cost it 5 MB for good, and edits and drains keep bringing segments to
 switches that had none. Of a loaded switch's 15.5 MB, 13.2 were pages of the parent that it had written to, and no
 allocator gives those back. This ends when every switch has been loaded once, at about 18 GB.
 
@@ -89,6 +89,60 @@ suspected the allocators, and tried them again on `small` under edits, for the m
 | `PYTHONMALLOC=malloc`, with the trim | 15.0 |
 
 Again none is kept. A dead session seems to leave three small objects, made inside the event loop, which we did not trace.
+
+### What a program costs, and the loader
+
+A full soak still showed switches growing by 0.6 to 0.9 GB an hour. So we sampled each switch of kestrel beside its count
+of reprogrammings. One that had never been loaded weighed 9.5 MB. After one load it weighed 15.2, after two 15.8 and after
+three 16.3, and an emptied one still weighed 15.2. In ten minutes 167 more switches got their first program, which at
+5.7 MB each is most of the 1,133 MB gained.
+
+We then replayed recorded pipelines and banks (96 and 51 kB at the median) on one switch under a real nursery, and compared
+its private pages with the parent's. **Nearly all were pages of the parent**: of the 9.6 MB that 60 loads added, 0.2 were new
+memory. Parsing allocates in the holes of the parent's pools and writes to the counts of all that it uses. Each larger
+program reaches further, and such a page is never shared again. So there was no leak to find.
+
+| private MB of one switch | new | 1 load | 10 | 60 | emptied |
+|---|---|---|---|---|---|
+| as it was | 8.4 | 14.7 | 16.3 | 17.9 | 17.9 |
+| the decoders' types prepared in the parent | 8.3 | 14.3 | 16.0 | 17.6 | 17.6 |
+| six loads rehearsed in the parent | 9.4 | 16.0 | 16.8 | 18.2 | 18.2 |
+| `PYTHONMALLOC=malloc`, the parent's holes filled, a trim | 9.2 | 15.2 | 17.5 | 18.3 | 18.2 |
+| parsing in a fork, and a trim | 8.6 | 11.3 | 12.4 | 12.8 | 12.6 |
+| **that, and one malloc arena** (5c6366b) | 8.5 | 11.1 | 11.8 | 12.0 | 11.8 |
+
+Rehearsing made it worse, probably by leaving more holes. With the fork, filling the parent's pools saved nothing, and
+filling its C heap too a constant 0.5 MB. Neither is kept.
+
+So a switch now keeps documents and compiled words, and a *loader* parses: a fork that lasts for one change
+(`emulator/device/aside.py`). On kestrel, with the same seed and `--pps 500 --phases switches control together`:
+
+| minutes after the deployments were loaded | 0 | 2.5 | 5 | 7.5 | 10 |
+|---|---|---|---|---|---|
+| all switches, MB: before (3688775) | 15,507 | 16,107 | 16,419 | 16,519 | 16,640 |
+| after (5c6366b) | 12,765 | 13,105 | 13,362 | 13,454 | 13,516 |
+| switches over 15 MB: before | 325 | 446 | 522 | 554 | 575 |
+| after | 0 | 0 | 0 | 0 | 0 |
+| never loaded, after | 414 | 352 | 282 | 259 | 227 |
+
+One run each, on a shared machine at loads of up to 270, and other changes lie between the two commits.
+
+**It is smaller, but ten minutes do not show it level.** A first program now adds about 1.6 MB to a switch of that cluster,
+and a second 0.15. Switches that were never loaded also crept up, from 9.6 to 10.3 MB and slowing, as they did before
+(9.5 to 10.0). We take that for code run for the first time, and did not trace it. A client that reads a switch's tables
+over P4Runtime makes it parse for itself, presumably at the old cost.
+
+**The price is time**, as each loader must fork and copy the pages that it writes to. Times are a client's, without the outage,
+on a shared machine:
+
+| ms | before | after |
+|---|---|---|
+| a switch's first pipeline and its bank (two runs) | 88, 79 | 97, 104 |
+| a later one, median of ten (two runs) | 45, 63 | 97, 110 |
+| a bank alone, for which the program is parsed and compiled again | 21 | 116 |
+
+A few lasting loaders for each machine would avoid the fork and keep their caches. We did not build them: they would need
+supervising, and one tenant's large bank would hold up other switches.
 
 ### The control plane
 
