@@ -97,11 +97,23 @@ class Excuses:
         island = self._islands(frozenset(failed | self._out_of_service(at)))
         reach = set() if endpoint in failed else {island[s] for s in self._uplinks[endpoint] if s in island}
         since = min(failure["at"] for failure in failures) - RECALL_S
-        for seen in self.copies[self._record.setup["streams"][stream]["name"]]:
-            if since < seen["ended"] < at + 3 and all(seen["loaded"]):
-                for hosts in filter(failed.intersection, seen["loaded"]):
-                    reach &= {island[host] for host in hosts if host in island}
+        for hosts in filter(failed.intersection, self._hosts_between(stream, since, at + 3)):
+            reach &= {island[host] for host in hosts if host in island}
         return reach
+
+    def _hosts_between(self, stream: int, start: float, end: float) -> list[list[str]]:
+        """Each segment's copies, as read then.
+
+        Readings of one deployment may be far apart. If none came, the next stands in for the segments of
+        which it shows every copy, unless the last one before showed others.
+        """
+        described = self._record.setup["streams"][stream]
+        whole = [seen for seen in self.copies[described["name"]] if all(seen["loaded"])]
+        if within := [seen for seen in whole if start < seen["ended"] < end]:
+            return [hosts for seen in within for hosts in seen["loaded"]]
+        after = next((seen["loaded"] for seen in whole if seen["ended"] >= end), [])
+        before = next((seen["loaded"] for seen in reversed(whole) if seen["ended"] <= start), after)
+        return [hosts for hosts in after if len(hosts) >= described["copies"] and hosts in before]
 
     def _find_out_of_service(self, at: float) -> set[str]:
         """Switches in maintenance, or being reprogrammed. They matter only beside a failure."""
