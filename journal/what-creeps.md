@@ -45,14 +45,23 @@ These are 1,080 edits of `kestrel` of seed 34671, with no background search. All
 | the same, but they are chosen when the wave is claimed | 73, 118, 131 | 40,868; 171 | 11.0 | 3,124 | 486 |
 | that, and an empty switch's price rises with the litter (be25557) | 60, 78, 80 | 38,385; 159 | 11.7 | 3,096 | 757 |
 | crossed ones are emptied too, above 8% of the switches that hold anything | 66, 65, 66 | 37,599; 154 | 11.2 | 3,507 | 637 |
-| **above 4%** | 31, 32, 32 | 35,975; 144 | 11.4 | 3,572 | 749 |
+| above 4% | 31, 32, 32 | 35,975; 144 | 11.4 | 3,572 | 749 |
+| **above 4%, with the two changes below** | 32, 31, 34 | 36,140; 146 | 11.4 | 3,665 | 816 |
 | above 4%, and an empty switch costs 1.0 | 32, 31, 34 | 36,113; 145 | 11.6 | 3,539 | 788 |
 | all but the newest twelve | 14, 13, 15 | 35,282; 144 | 11.4 | 3,639 | 909 |
 
 I expected the price to win, since it reprograms nothing more. But it causes as many detours, puts them before the edit's
 own reprogramming, lengthens routes, and still leaves more than twice the litter. So a littered switch now leaves by the
 same claim as any other, which also removed a move from the state machine. Those that disturb the fewest tenants go first.
-At 4%, the litter is level after 60 edits. **It costs** 0.6 reprogrammings and 0.27 detours more for each edit.
+At 4%, the litter is level after 60 edits.
+
+**The model was too calm.** On a real cluster under the soak's faults, 62 switches were littered after 15 minutes, and table slots
+had gone from 52,000 to 58,600. Any failure or drain anywhere stopped tidying for 10 s, and on 1,200 switches there nearly always
+was one. Now only a deployment that is itself on a detour is spared, unless over 1% of the fabric is in trouble. And a wave
+takes up to six when many have gathered. Table slots then stayed near 55,000 from the third minute to the eighth, where that trial ended.
+
+**It costs** 0.7 reprogrammings and 0.3 detours more for each edit. With `check_live.py edits --edits 100 --gap 1`, before and
+after 9fd7d33 in turn, the median edit took 2.26 to 2.40 s and then 2.43 to 2.60 s. The p99 was 3.88 to 4.40 s and then 3.86 to 4.20 s.
 
 A switch that had to wait for a detour may return a little after the edit that it joined is live. Retired segments that
 share a switch with wanted ones still stay until its next reprogramming. They are small: about 50 after 1,080 edits.
