@@ -50,6 +50,21 @@ def _lose(role: str, count: int, before_s: float = 2) -> Lie:
     return lie
 
 
+def _lose_between_readings(*seen_after_s: float) -> Lie:
+    """Far-off readings show both copies on the failed switches, but edits came between, once a second."""
+
+    def lie(record: Record) -> Record:
+        doctored = _lose("switch", 2)(record)
+        fault = record.notes["fault"][0]
+        record.notes["copies"] = [
+            {"name": "probe.pulse", "loaded": [fault["names"]], "asked": at, "ended": at}
+            for at in (fault["at"] + after_s for after_s in seen_after_s)
+        ]
+        return doctored
+
+    return lie
+
+
 def _lose_while_reprogramming(record: Record) -> Record:
     """All switches but one are being reprogrammed, and that one has failed."""
     doctored = _lose("switch", 1)(record)
@@ -132,7 +147,14 @@ def _withhold_counts_when_asked_late(record: Record) -> None:
     """The observer is 3 s late, and then waits for 5.1 s."""
     record.notes["fault"] = []
     before, last = record.notes["statuses"] = record.notes["statuses"][-2:]
-    last.update(late_s=3, ended=before["ended"] + 8.1)
+    last.update(late_s=3, began=before["ended"] + 3.3, ended=before["ended"] + 8.1)
+
+
+def _withhold_counts_after_earlier_lateness(record: Record) -> None:
+    """The observer was late before the previous answer came, to another of its threads."""
+    _withhold_counts_when_asked_late(record)
+    before, last = record.notes["statuses"]
+    last.update(began=before["ended"] - 0.1, ended=before["ended"] + 5.1)
 
 
 def _leak(kind: str, measure: str) -> Lie:
@@ -178,10 +200,11 @@ LIES: dict[str, Lie] = {
     "room_levels_off": _leak("switches", "stages"),
     "store_levels_off": _leak("footprint", "store_db_mb"),
 }
-# Where a check makes an allowance, a second lie tries to hide behind it.
-SECOND_LIES: dict[str, Lie] = {
-    "counts_keep_up": _delay_and_freeze_counts,
-    "counts_are_shown": _withhold_counts_when_asked_late,
+# Where a check makes an allowance, more lies try to hide behind it.
+MORE_LIES: dict[str, list[Lie]] = {
+    "several_failures_cost_a_second": [_lose_between_readings(60), _lose_between_readings(-60, 60)],
+    "counts_keep_up": [_delay_and_freeze_counts],
+    "counts_are_shown": [_withhold_counts_when_asked_late, _withhold_counts_after_earlier_lateness],
 }
 
 
@@ -190,7 +213,7 @@ def main(folder: Path) -> int:
     honest = Evidence(true)
     for check in PROMISES + TARGETS:
         name, known = check.__name__, set(check(honest).breaches)
-        for lie in filter(None, (LIES[name], SECOND_LIES.get(name))):
+        for lie in (LIES[name], *MORE_LIES.get(name, ())):
             doctored = copy.deepcopy(true)
             found = sorted(set(check(Evidence(lie(doctored) or doctored)).breaches) - known)
             print(f"{name:32}{found[0][:110] if found else 'THE LIE WENT UNNOTICED'}")

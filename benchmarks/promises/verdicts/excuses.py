@@ -105,15 +105,26 @@ class Excuses:
         """Each segment's copies, as read then.
 
         Readings of one deployment may be far apart. If none came, the next stands in for the segments of
-        which it shows every copy, unless the last one before showed others.
+        which it shows every copy, unless the last one before showed others, or they may have been elsewhere
+        meanwhile. That takes two placements, the first version's included.
         """
         described = self._record.setup["streams"][stream]
         whole = [seen for seen in self.copies[described["name"]] if all(seen["loaded"])]
         if within := [seen for seen in whole if start < seen["ended"] < end]:
             return [hosts for seen in within for hosts in seen["loaded"]]
-        after = next((seen["loaded"] for seen in whole if seen["ended"] >= end), [])
-        before = next((seen["loaded"] for seen in reversed(whole) if seen["ended"] <= start), after)
-        return [hosts for hosts in after if len(hosts) >= described["copies"] and hosts in before]
+        if not (after := next((seen for seen in whole if seen["ended"] >= end), None)):
+            return []
+        before = next((seen for seen in reversed(whole) if seen["ended"] <= start), after | {"asked": 0})
+        if self._placements(described["name"], before["asked"], after["ended"]) > 1:
+            return []
+        return [h for h in after["loaded"] if len(h) >= described["copies"] and h in before["loaded"]]
+
+    def _placements(self, name: str, start: float, end: float) -> int:
+        notes = self._record.notes
+        edits = [w for w in notes["write"] if w["action"] == "edit" and w["name"] == name]
+        moves = [e for e in notes["event"] if e["what"] == "rearranged" and e["deployment"] == name]
+        edited = sum(start < edit["ended"] and edit["began"] < end for edit in edits)
+        return edited + sum(start < move["at_s"] < end for move in moves)
 
     def _find_out_of_service(self, at: float) -> set[str]:
         """Switches in maintenance, or being reprogrammed. They matter only beside a failure."""

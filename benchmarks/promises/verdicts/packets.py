@@ -190,7 +190,8 @@ def counts_are_shown(seen: Evidence) -> Finding:
         for fault in faults:
             if fault["at"] < end:
                 due = max(due, fault["until"] + excuses.FAIL_OVER_S + CATCH_UP_S)
-        if end > max(due, start + reading.get("late_s", 0) + COUNTS_LAG_S):
+        late_s = min(reading.get("late_s", 0), reading["began"] - start)  # Only what falls in this gap.
+        if end > max(due, start + late_s + COUNTS_LAG_S):
             breaches.append(f"no counts were shown for {end - start:.1f} s from {seen.record.when(start)}")
         elif end > due:
             our_own += 1
