@@ -100,6 +100,13 @@ def test_a_slow_repair_withholds_counts_however_short_its_steps():
     assert term.step(uncounted=True, repair_ages_s={2: 2}) == [False]
 
 
+def test_a_slow_repair_withholds_counts_only_while_its_losses_are_unknown():
+    term = settled()
+    assert not any(term.step(repair_ages_s={1: age_s})[0] for age_s in range(8))
+    term.uncounted = True
+    assert term.freshness.is_behind(term.now_s)
+
+
 def test_a_repair_that_starts_again_is_as_old_as_before():
     term = settled()
     withheld = [term.step(uncounted=True, repair_ages_s={1: age_s})[0] for age_s in (0, 1, 0, 1, 0, 1)]

@@ -2,7 +2,7 @@
 
 They are read from the nodes' latest reports, so a slow planner does not age them. Two things do. The leader
 may not be hearing the nodes: it is new or was paused, or a controller is silent. Or a node may have failed,
-and what it took with it is counted only once the repair is done.
+and what it took with it is not yet known. The dead links mostly tell, and otherwise the end of the repair.
 
 Such a loss is dated in one of two ways. A repair that is under way has an age. A failure that waits for a
 stalled planner has none, since a report does not say when a link was cut, so it dates from when all was last
@@ -45,8 +45,8 @@ class Freshness:
 
     def is_behind(self, now_s: float) -> bool:
         self._look(now_s, self._has_uncounted_losses)
-        causes_s = self._behind_from_s, *self._repairs_due_s.values()
-        return any(_is_waiting(from_s, now_s) for from_s in causes_s)
+        is_overdue = any(_is_waiting(due_s, now_s) for due_s in self._repairs_due_s.values())
+        return _is_waiting(self._behind_from_s, now_s) or (is_overdue and self._has_uncounted_losses())
 
     def _look(self, now_s: float, has_uncounted_losses: Callable[[], bool]) -> None:
         if now_s >= self._heard_until_s() + STALL_S:

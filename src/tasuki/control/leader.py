@@ -25,6 +25,7 @@ from tasuki.rollout import (
     Situation,
     State,
     has_uncounted_losses,
+    needs_repairs,
     node_configs,
     repair_ages_s,
     step,
@@ -126,15 +127,16 @@ class Leader:
         began_s = time.monotonic()
         await self._to_the_end(step)
         now_s, situation = time.monotonic(), self.situation()
-        uncounted = has_uncounted_losses(situation)
-        ages_s = repair_ages_s(situation) if uncounted else {}
+        repairing = needs_repairs(situation)
+        uncounted = repairing and has_uncounted_losses(situation)
+        ages_s = repair_ages_s(situation) if repairing else {}
         self._freshness.note_step(began_s, now_s, has_uncounted_losses=uncounted, repair_ages_s=ages_s)
         self.informed.set()
         if (took_s := now_s - began_s) > SLOW_STEP_S:
             log.warning("slow step", took_s=round(took_s, 2))
         # While requests queue up they get as long as the planner took, and then share its next wave.
         # A lone request is next in line anyway, and a repair does not wait for any.
-        if self._waiting > 1 and not uncounted:
+        if self._waiting > 1 and not repairing:
             await asyncio.sleep(min(took_s, LONGEST_PAUSE_S))
 
     def _has_uncounted_losses(self) -> bool:

@@ -91,7 +91,8 @@ class Progress:
     `took_over` names registers that a standby here has used, and `incomplete` those that were used
     here although their last writes never arrived. `admitted` is the packets that went from each endpoint
     to its switches. Both ends count them, so that the number outlives either. `parked` has the entry and
-    the way of each dead end at which packets wait.
+    the way of each dead end at which packets wait. `severed` has each neighbour whose link has died, with the
+    packets sent to it less those received from it.
     """
 
     phase: Phase
@@ -101,6 +102,7 @@ class Progress:
     incomplete: frozenset[str] = frozenset()
     admitted: Mapping[str, int] = field(default_factory=dict)
     parked: frozenset[tuple[int, int]] = frozenset()
+    severed: Mapping[str, int] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)

@@ -40,9 +40,10 @@ class Runner(Protocol):
 
 
 class Event(enum.IntEnum):
-    """What the loop counts. All but the first two and the last are drops, reported in lower case.
+    """What the loop counts. All but the first two and the last two are drops, reported in lower case.
 
-    A packet that arrives over link n is counted as `ARRIVED + n`, if the caller asks for that.
+    A packet that arrives over link n is counted as `ARRIVED + n`, and one that takes a way to outlet n as
+    `DEPARTED + n`.
     """
 
     ENTERED = 0
@@ -56,6 +57,7 @@ class Event(enum.IntEnum):
     UNKNOWN_VNI = 8
     MALFORMED = 9
     ARRIVED = 10
+    DEPARTED = ARRIVED + TAGS
 
 
 class Exit(NamedTuple):
@@ -98,7 +100,7 @@ class Loop(Protocol):
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None: ...
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None: ...
-    def process(self, link: int, records: Records, /, *, count_arrivals: bool = False) -> None: ...
+    def process(self, link: int, records: Records, /) -> None: ...
     def enter(self, datagrams: Records, /) -> None: ...
     def take(self) -> list[tuple[int, bytes, bytes]]: ...
     def take_counts(self) -> list[tuple[int, int, int]]: ...
@@ -136,7 +138,7 @@ class PacketLoop:
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:
         self._ingress[vni] = rule
 
-    def process(self, link: int, records: Records, /, *, count_arrivals: bool = False) -> None:
+    def process(self, link: int, records: Records, /) -> None:
         """Takes a batch that came over a link."""
         for tag, packet in split_records(records):
             rule = self._rules.get(tag)
@@ -145,8 +147,7 @@ class PacketLoop:
             elif rule is None or link not in rule.sources:
                 self._counts[NO_TAG, Event.UNKNOWN_TAG] += 1
             else:
-                if count_arrivals:
-                    self._counts[tag, Event.ARRIVED + link] += 1
+                self._counts[tag, Event.ARRIVED + link] += 1
                 self._pass(tag, rule, packet)
 
     def enter(self, datagrams: Records, /) -> None:
@@ -160,7 +161,7 @@ class PacketLoop:
             else:
                 self._counts[rule.tag, Event.ENTERED] += 1
                 if len(frame) > rule.most_bytes:
-                    self._leave(rule.tag, 0, Exit(rule.too_big, rule.tag), frame)
+                    self._append(rule.tag, 0, Exit(rule.too_big, rule.tag), frame)
                 else:
                     way = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
                     self._leave(rule.tag, way, rule.exits.get(way), frame)
@@ -196,8 +197,12 @@ class PacketLoop:
         elif len(packet) > way_out.most_bytes:
             self._counts[tag, Event.TOO_BIG] += 1
         else:
-            if way_out.outlet not in self._outlets:
-                self._outlets[way_out.outlet] = bytearray(), array("I")
-            records, origins = self._outlets[way_out.outlet]
-            records += record(way_out.tag, packet)
-            origins.append(tag << ORIGIN_SHIFT | way)
+            self._counts[tag, Event.DEPARTED + way_out.outlet] += 1
+            self._append(tag, way, way_out, packet)
+
+    def _append(self, tag: int, way: int, way_out: Exit, packet: bytes) -> None:
+        if way_out.outlet not in self._outlets:
+            self._outlets[way_out.outlet] = bytearray(), array("I")
+        records, origins = self._outlets[way_out.outlet]
+        records += record(way_out.tag, packet)
+        origins.append(tag << ORIGIN_SHIFT | way)

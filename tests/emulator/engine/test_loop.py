@@ -69,7 +69,7 @@ def drive(loop, seed):
                 loop.set_ingress(vni, rule if random.random() < 0.9 else None)
             case 2:
                 batch = b"".join(record(random.choice(TAGS), draw_frame(random)) for _ in range(20))
-                loop.process(random.randrange(3), memoryview(batch)[:cut], count_arrivals=tag != TAGS[0])
+                loop.process(random.randrange(3), memoryview(batch)[:cut])
             case 3:
                 loop.enter(b"".join(record(0, draw_datagram(random)) for _ in range(20))[:cut])
             case 4:

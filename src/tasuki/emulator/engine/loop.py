@@ -35,8 +35,8 @@ class NativeLoop:
             bounds, exits = _words(rule.bounds), _exits(rule.exits)
             self._loop.add(_VNI_KEY | vni, rule.tag, bounds, exits, None, 0, rule.too_big, rule.most_bytes)
 
-    def process(self, link: int, records: Records, /, *, count_arrivals: bool = False) -> None:
-        self._loop.process(link, records, count_arrivals)
+    def process(self, link: int, records: Records, /) -> None:
+        self._loop.process(link, records)
 
     def enter(self, datagrams: Records, /) -> None:
         self._loop.enter(datagrams)
@@ -45,7 +45,7 @@ class NativeLoop:
         return self._loop.take()
 
     def take_counts(self) -> list[tuple[int, int, int]]:
-        """A tag and event come more than once if a rule was replaced since the last call."""
+        """A tag and event come more than once if a rule was replaced, or has several ways to one outlet."""
         counts, self._earlier_counts = self._earlier_counts + self._loop.take_counts(), []
         return counts
 
@@ -55,4 +55,4 @@ def _words(numbers: Iterable[int]) -> bytes:
 
 
 def _exits(exits: Mapping[int, Exit | None]) -> bytes:
-    return _words(word for way, way_out in exits.items() for word in (way, *(way_out or _DEAD_END), 0))
+    return _words(word for way, way_out in exits.items() for word in (way, *(way_out or _DEAD_END), 0, 0))

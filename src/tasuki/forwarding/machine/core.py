@@ -66,7 +66,7 @@ class NodeMachine:
 
     def add_links(self, fabric: Fabric) -> None:
         """Takes on the links that this node has gained. Those that it had are not disturbed."""
-        self._endpoints = fabric.endpoints
+        self._traffic.endpoints = fabric.endpoints
         for neighbour in fabric.neighbours[self._name]:
             limited = (self._name, neighbour) in fabric.capacity_mbps
             self._traffic.add_link(
@@ -103,7 +103,7 @@ class NodeMachine:
                 self._traffic.send(neighbour, Unbind(number))
             elif generation.has_open_edge(neighbour):
                 self._hang_up(neighbour)
-        if generation.admitted and self._name not in self._endpoints:
+        if generation.admitted and self._name not in self._traffic.endpoints:
             self._once_admitted.append((number, dict(generation.admitted)))
         generation.vertices.clear()  # They point back at it, and would keep its banks until a collection.
         self._note_change()
@@ -143,8 +143,7 @@ class NodeMachine:
     # From neighbours and hosts
 
     def receive_packets(self, neighbour: str, records: Records) -> None:
-        link = self._traffic.links[neighbour]
-        self._traffic.loop.process(link, records, count_arrivals=neighbour in self._endpoints)
+        self._traffic.loop.process(self._traffic.links[neighbour], records)
         self._traffic.unstamped = self._traffic.uncounted = True
 
     def enter(self, datagrams: Records) -> None:

@@ -97,6 +97,7 @@ class Generation:
         self.awake = self.superseded = False
         self.balance = 0
         self.admitted: Counter[str] = Counter()
+        self.net_sent: Counter[str] = Counter()
         self.took_over: set[str] = set()
         self.incomplete: set[str] = set()
         self.parked: set[tuple[int, int]] = set()
@@ -120,6 +121,7 @@ class Generation:
             frozenset(self.incomplete),
             dict(self.admitted),
             frozenset(self.parked),
+            {neighbour: self.net_sent[neighbour] for neighbour in self.dead},
         )
 
     def live_neighbours(self) -> list[str]:

@@ -2,7 +2,7 @@
 
 from array import array
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
 from tasuki.fabric import Port
@@ -58,6 +58,7 @@ class Traffic:
         self._node = node
         self.loop = loop
         self.links: dict[str, int] = {}
+        self.endpoints: Container[str] = ()
         self.outboxes: defaultdict[str, Outbox] = defaultdict(Outbox)
         self.waiting: dict[str, Outbox] = {}
         self.vertices: dict[int, Vertex] = {}
@@ -172,8 +173,14 @@ class Traffic:
             elif event == Event.ENTERED:
                 self._book(self.vertices[tag], count)
                 self.counts[self.vertices[tag].generation.routes.deployment]["entered"] += count
+            elif event >= Event.DEPARTED:
+                if neighbour := self._neighbours.get(event - Event.DEPARTED):
+                    self._cross(tag, neighbour, count)
             elif event >= Event.ARRIVED:
-                self.vertices[tag].generation.admitted[self._neighbours[event - Event.ARRIVED]] += count
+                if neighbour := self._neighbours.get(event - Event.ARRIVED):
+                    self._cross(tag, neighbour, -count)
+                    if neighbour in self.endpoints:
+                        self.vertices[tag].generation.admitted[neighbour] += count
             else:
                 self._count_out(tag, Event(event).name.lower(), count)
         return ran
@@ -181,13 +188,17 @@ class Traffic:
     def shed(self, neighbour: str, keep_bytes: float) -> None:
         for batch in self.outboxes[neighbour].shed(keep_bytes):
             for tag, count in Counter(batch.tags()).items():
+                self._cross(tag, neighbour, -count)
                 self._count_out(tag, "link_overload", count)
 
     def take_backups(self, neighbour: str) -> None:
         """Sends the packets that a dead link never took along the next hop of their ways."""
         self.waiting.pop(neighbour, None)
         items = self.outboxes.pop(neighbour, Outbox()).items
-        self._reroute(item for item in items if isinstance(item, Batch))
+        batches = [item for item in items if isinstance(item, Batch)]
+        for tag, count in Counter(tag for batch in batches for tag in batch.tags()).items():
+            self._cross(tag, neighbour, -count)
+        self._reroute(batches)
 
     def _reroute(self, batches: Iterable[Batch]) -> None:
         by_way: defaultdict[tuple[int, int], list[bytes]] = defaultdict(list)
@@ -209,7 +220,8 @@ class Traffic:
             self._count_out(vertex.tag, "too_big", len(packets) - len(fitting))
         if fitting:
             origins = array("I", [vertex.tag << ORIGIN_SHIFT | way]) * len(fitting)
-            self.send(self._neighbours[way_out.outlet], Batch(b"".join(fitting), origins.tobytes()))
+            self._cross(vertex.tag, neighbour := self._neighbours[way_out.outlet], len(fitting))
+            self.send(neighbour, Batch(b"".join(fitting), origins.tobytes()))
 
     def _hold(self, vertex: Vertex, batch: Batch) -> None:
         if self._held_bytes + len(batch.records) > MOST_HELD_BYTES:
@@ -231,6 +243,11 @@ class Traffic:
         vertex.generation.balance += packets
         if vertex.admits:
             vertex.generation.admitted[self._node] += packets
+
+    def _cross(self, tag: int, neighbour: str, packets: int) -> None:
+        """Packets have gone to a neighbour, or if negative, have come from it or will not go after all."""
+        if vertex := self.vertices.get(tag):
+            vertex.generation.net_sent[neighbour] += packets
 
     def _exit(self, vertex: Vertex, way: int) -> Exit:
         if (hop := vertex.next_hop(way)) is None:

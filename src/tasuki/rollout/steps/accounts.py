@@ -216,11 +216,14 @@ def _book_registers(situation: Situation, generation: Generation, registers: set
         situation.record("register_writes_lost", message, deployment=generation.deployment)
 
 
-def packet_counts(state: State, observed: Observed | None = None) -> dict[str, Counter[str]]:
+def packet_counts(
+    state: State, observed: Observed | None = None, early_losses: Mapping[int, int] | None = None
+) -> dict[str, Counter[str]]:
     """Each deployment's packets since its first version: entered, delivered, and dropped by reason.
 
     Packets that no deployment claimed, such as those of a VNI unknown to their endpoint, are under
-    NO_DEPLOYMENT. What is `observed` counts too, whether or not the planner has absorbed it yet.
+    NO_DEPLOYMENT. What is `observed` counts too, whether or not the planner has absorbed it yet, and
+    so do the `early_losses` of generations whose books are still open.
     """
     counts = {
         name: Counter(state.totals.get(name, Totals()).counts) for name in (*state.deployments, NO_DEPLOYMENT)
@@ -235,6 +238,6 @@ def packet_counts(state: State, observed: Observed | None = None) -> dict[str, C
         for name in counted.keys() & counts.keys():
             counts[name].update(counted[name])
     for generation in state.generations.values():
-        if generation.lost:
-            counts[generation.deployment]["switch_failure"] += generation.lost
+        if lost := max(generation.lost, (early_losses or {}).get(generation.number, 0)):
+            counts[generation.deployment]["switch_failure"] += lost
     return counts

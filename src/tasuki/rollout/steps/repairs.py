@@ -1,6 +1,7 @@
 """Hurries the generations that a failure has hit.
 
-What they lost is counted only once they have closed, and what they have parked waits for a successor.
+What they have parked waits for a successor. What they lost is counted once they have closed, unless the
+dead links have already told (`losses.py`).
 """
 
 from collections.abc import Iterator
@@ -10,6 +11,7 @@ from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, Duty, Generation, Stage, State
 from tasuki.rollout.steps.dead_ends import are_parked
 from tasuki.rollout.steps.generations import is_due, renew
+from tasuki.rollout.steps.losses import lost_at_dead_links
 
 RIGHT_OF_WAY_S = 5.0
 """A claim would replace a successor with a later one, and any routing delays the steps that follow."""
@@ -50,9 +52,23 @@ def has_closed_one(before: Situation, after: State) -> bool:
     return any(g.stage is Stage.COMMITTED and _is_hit(before, g) for g in ended)
 
 
+def needs_repairs(situation: Situation) -> bool:
+    return any(_hit(situation))
+
+
 def has_uncounted_losses(situation: Situation) -> bool:
+    return any(lost_at_dead_links(situation, generation) is None for generation in _hit(situation))
+
+
+def early_losses(situation: Situation) -> dict[int, int]:
+    """For each generation that is hit and still open, what it has lost, if that is known already."""
+    found = ((generation.number, lost_at_dead_links(situation, generation)) for generation in _hit(situation))
+    return {number: lost for number, lost in found if lost is not None}
+
+
+def _hit(situation: Situation) -> Iterator[Generation]:
     generations = situation.state.generations.values()
-    return any(g.stage is Stage.COMMITTED and _is_hit(situation, g) for g in generations)
+    return (g for g in generations if g.stage is Stage.COMMITTED and _is_hit(situation, g))
 
 
 def _needs_repair(situation: Situation, deployment: Deployment) -> bool:

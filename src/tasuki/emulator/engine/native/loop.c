@@ -3,7 +3,7 @@
 
 enum {
     ENTERED, RAN, PROGRAM, NO_SUCH_PORT, NO_PATH, TOO_BIG, OVER_BUDGET, UNKNOWN_TAG, UNKNOWN_VNI, MALFORMED,
-    ARRIVED, EVENT_COUNT = ARRIVED,
+    ARRIVED, EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + (1 << 16),
 };
 enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, BUCKET_COUNT = 256 };
 enum { VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08, ETHERNET_HEADER_BYTES = 14 };
@@ -12,7 +12,7 @@ typedef int64_t i64;
 
 /* ../loop.py packs these as 64-bit words. `place` is where the outlet was last found. */
 typedef struct {
-    i64 way, outlet, tag, most_bytes, place;
+    i64 way, outlet, tag, most_bytes, place, departures;
 } Exit;
 
 /* For a tag, `numbers` are the links that may send it. For a VNI, they are the bounds between its ways. */
@@ -95,6 +95,8 @@ static inline bool leave(Loop *self, Rule *rule, Exit *exit, Frame packet) {
         return count(self, rule, NO_PATH);
     if ((i64)packet.length > Py_MIN(exit->most_bytes, LARGEST_PACKET_BYTES))
         return count(self, rule, TOO_BIG);
+    mark_counted(self, rule);
+    exit->departures++;
     return append(self, rule, exit, packet);
 }
 
@@ -138,13 +140,11 @@ static inline bool pass(Loop *self, Rule *rule, Frame frame, Gathered *gathered)
     return true;
 }
 
-static inline bool admit(Loop *self, Rule *rule, i64 link, bool count_arrival) {
+static inline bool admit(Loop *self, Rule *rule, i64 link) {
     for (size_t i = 0; rule && i < rule->number_count; i++)
         if (rule->numbers[i] == link) {
-            if (count_arrival) {
-                mark_counted(self, rule);
-                rule->arrivals[i]++;
-            }
+            mark_counted(self, rule);
+            rule->arrivals[i]++;
             return true;
         }
     return false;
@@ -178,8 +178,7 @@ static PyObject *end_batch(Loop *self, Py_buffer *records, Frame rest, bool fine
 static PyObject *loop_process(Loop *self, PyObject *arguments) {
     i64 link;
     Py_buffer records;
-    int count_arrivals;
-    if (!PyArg_ParseTuple(arguments, "Ly*p", &link, &records, &count_arrivals))
+    if (!PyArg_ParseTuple(arguments, "Ly*", &link, &records))
         return NULL;
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
@@ -188,7 +187,7 @@ static PyObject *loop_process(Loop *self, PyObject *arguments) {
     bool fine = true;
     for (u16 tag; fine && next_record(&rest, &tag, &frame);) {
         Rule *rule = *find_rule(self, tag);
-        bool admitted = admit(self, rule, link, count_arrivals);
+        bool admitted = admit(self, rule, link);
         fine = admitted ? pass(self, rule, frame, &gathered) : count(self, &self->untagged, UNKNOWN_TAG);
     }
     return end_batch(self, &records, rest, fine && run(self, &gathered));
@@ -231,6 +230,9 @@ static PyObject *loop_take_counts(Loop *self, PyObject *Py_UNUSED(nothing)) {
         for (size_t i = 0; i < rule->number_count; rule->arrivals[i++] = 0)
             if (rule->arrivals[i])
                 add_to(&taken, Py_BuildValue("LLK", rule->tag, ARRIVED + rule->numbers[i], rule->arrivals[i]));
+        for (Exit *exit = rule->exits; exit < rule->exits + rule->exit_count; exit++->departures = 0)
+            if (exit->departures)
+                add_to(&taken, Py_BuildValue("LLL", rule->tag, DEPARTED + exit->outlet, exit->departures));
         memset(rule->counts, 0, sizeof rule->counts);
         rule->counted = false;
     }

@@ -1,0 +1,69 @@
+"""What a failure has cost is known from the dead links, with no step of the planner."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki.control.views import PacketCounts
+from tasuki.rollout import Situation, early_losses, has_uncounted_losses, packet_counts
+from tests.rollout.scenario import Scenario
+
+
+@pytest.fixture
+def cluster() -> Scenario:
+    cluster = Scenario()
+    cluster.deploy("a", "xy")
+    cluster.wait(1)
+    return cluster
+
+
+def run_without_planning(cluster: Scenario, ticks: int) -> None:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(cluster.leader, "plan", lambda _: None)
+        for _ in range(ticks):
+            cluster.tick(cluster.send_packets)
+
+
+def kill_with_packets_inside(cluster: Scenario, segment: int) -> None:
+    host = cluster.leader.state.current("a").hosts[segment][0]
+    cluster.wiring.processes[host].paused = True
+    run_without_planning(cluster, 2)
+    cluster.wiring.kill(host)
+
+
+@pytest.mark.parametrize("segments", [(0,), (1,), (0, 1)])
+def test_the_dead_links_give_the_figure_that_the_books_give_later(cluster, segments):
+    for segment in segments:
+        kill_with_packets_inside(cluster, segment)
+    run_without_planning(cluster, 10)
+    assert not has_uncounted_losses(cluster.situation)
+    [lost] = early_losses(cluster.situation).values()
+    assert PacketCounts().of(cluster.situation)["a"]["switch_failure"] == lost > 0
+    cluster.settle()
+    counts = packet_counts(cluster.leader.state)["a"]
+    assert counts["switch_failure"] == lost
+    assert lost + counts["no_path"] == sum(not packet.delivered for packet in cluster.promises.packets)
+
+
+def without_news_of_one_end(situation: Situation) -> Situation:
+    number, reports = situation.state.current("a").number, dict(situation.observed.reports)
+    node = next(name for name, r in reports.items() if number in r.generations and r.generations[number].cut)
+    unaware = replace(reports[node].generations[number], severed={})
+    reports[node] = replace(reports[node], generations={number: unaware})
+    return replace(situation, observed=replace(situation.observed, reports=reports))
+
+
+def test_nothing_is_known_until_every_live_end_has_reported_and_what_was_known_stays(cluster):
+    kill_with_packets_inside(cluster, 0)
+    run_without_planning(cluster, 10)
+    counts, partial = PacketCounts(), without_news_of_one_end(cluster.situation)
+    assert has_uncounted_losses(partial)
+    assert not early_losses(partial)
+    lost = counts.of(cluster.situation)["a"]["switch_failure"]
+    assert counts.of(replace(partial, now_s=partial.now_s + 1))["a"]["switch_failure"] == lost > 0
+
+
+def test_a_dead_endpoint_leaves_the_losses_to_the_books(cluster):
+    cluster.wiring.kill(min(cluster.fabric.endpoints))
+    run_without_planning(cluster, 10)
+    assert has_uncounted_losses(cluster.situation)
