@@ -26,8 +26,8 @@ from tasuki.forwarding import Binding, NodeReport, NodeRoutes, check_routes
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
 
-# How long after an outage the loader waits for the banks that follow a pipeline.
-_LINGER_S = 1.0
+# How long after an outage the loader waits for the banks. In a drain they come seconds later.
+_LINGER_S = 6.0
 
 log = structlog.get_logger()
 
