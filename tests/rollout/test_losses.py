@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.control.views import PacketCounts
-from tasuki.rollout import Situation, early_losses, has_uncounted_losses, packet_counts
+from tasuki.rollout import LossMemory, Situation, early_losses, has_uncounted_losses, packet_counts
 from tests.rollout.scenario import Scenario
 
 
@@ -38,7 +38,7 @@ def test_the_dead_links_give_the_figure_that_the_books_give_later(cluster, segme
     run_without_planning(cluster, 10)
     assert not has_uncounted_losses(cluster.situation)
     [lost] = early_losses(cluster.situation).values()
-    assert PacketCounts().of(cluster.situation)["a"]["switch_failure"] == lost > 0
+    assert PacketCounts().of(cluster.situation, LossMemory())["a"]["switch_failure"] == lost > 0
     cluster.settle()
     counts = packet_counts(cluster.leader.state)["a"]
     assert counts["switch_failure"] == lost
@@ -56,11 +56,11 @@ def without_news_of_one_end(situation: Situation) -> Situation:
 def test_nothing_is_known_until_every_live_end_has_reported_and_what_was_known_stays(cluster):
     kill_with_packets_inside(cluster, 0)
     run_without_planning(cluster, 10)
-    counts, partial = PacketCounts(), without_news_of_one_end(cluster.situation)
+    losses, partial = LossMemory(), without_news_of_one_end(cluster.situation)
     assert has_uncounted_losses(partial)
     assert not early_losses(partial)
-    lost = counts.of(cluster.situation)["a"]["switch_failure"]
-    assert counts.of(replace(partial, now_s=partial.now_s + 1))["a"]["switch_failure"] == lost > 0
+    [lost] = losses.update(cluster.situation).values()
+    assert PacketCounts().of(partial, losses)["a"]["switch_failure"] == lost > 0
 
 
 def test_a_dead_endpoint_leaves_the_losses_to_the_books(cluster):

@@ -20,6 +20,7 @@ from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.place import Network
 from tasuki.rollout import (
+    LossMemory,
     Observer,
     Router,
     Situation,
@@ -59,6 +60,7 @@ class Leader:
             network.fabric, directory, epoch=term.epoch, blob=self.blobs.get, on_report=self._hear
         )
         self.frozen: str | None = None
+        self.losses = LossMemory()
         self._router = router
         self._publisher = Publisher(network.fabric, state)
         self._waiting = 0
@@ -128,6 +130,8 @@ class Leader:
         await self._to_the_end(step)
         now_s, situation = time.monotonic(), self.situation()
         repairing = needs_repairs(situation)
+        if repairing:
+            self.losses.update(situation)  # They pass for counted from now on, even if nobody has asked.
         uncounted = repairing and has_uncounted_losses(situation)
         ages_s = repair_ages_s(situation) if repairing else {}
         self._freshness.note_step(began_s, now_s, has_uncounted_losses=uncounted, repair_ages_s=ages_s)

@@ -28,7 +28,13 @@ from tasuki.rollout.planner import step, store_is_behind
 from tasuki.rollout.status import MaintenanceProgress, hosts_of, maintenance_progress, waiting_for
 from tasuki.rollout.steps.accounts import add_cells, owner_of, packet_counts
 from tasuki.rollout.steps.moves import switches_to_avoid, wanted_moves
-from tasuki.rollout.steps.repairs import early_losses, has_uncounted_losses, needs_repairs, repair_ages_s
+from tasuki.rollout.steps.repairs import (
+    LossMemory,
+    early_losses,
+    has_uncounted_losses,
+    needs_repairs,
+    repair_ages_s,
+)
 
 __all__ = [
     "KEPT_EVENTS",
@@ -39,6 +45,7 @@ __all__ = [
     "Duty",
     "Event",
     "Generation",
+    "LossMemory",
     "Maintenance",
     "MaintenanceProgress",
     "Observed",

@@ -15,6 +15,7 @@ from starlette.types import Message
 from tasuki.control.admission import Caller
 from tasuki.control.http.desk import Desk
 from tasuki.control.office import Office, Seat
+from tasuki.control.views import Counts
 from tasuki.digests import digest
 from tasuki.errors import ForbiddenError, UnavailableError
 from tasuki.rollout import Deployment, Situation, State, intent, tenancy
@@ -54,6 +55,9 @@ class Visit:
     async def with_fresh_counts(self) -> "Visit":
         await self.office.leader.catch_up()
         return replace(self, situation=self.office.leader.situation())
+
+    def packet_counts(self) -> Counts:
+        return self.desk.packet_counts.of(self.situation, self.office.leader.losses)
 
     def full_name(self, name: str) -> str:
         return tenancy.full_name(self.tenant, name)

@@ -3,7 +3,16 @@
 Where a function takes a `tenant`, it shows nothing of any other. None is the operator.
 """
 
-from tasuki.control.views.deployments import PacketCounts, deployment, drops, events, routes, tenant, versions
+from tasuki.control.views.deployments import (
+    Counts,
+    PacketCounts,
+    deployment,
+    drops,
+    events,
+    routes,
+    tenant,
+    versions,
+)
 from tasuki.control.views.explanation import explanation
 from tasuki.control.views.fabric import (
     endpoint,
@@ -19,6 +28,7 @@ from tasuki.control.views.plans import plan
 from tasuki.control.views.rollouts import rollouts
 
 __all__ = [
+    "Counts",
     "PacketCounts",
     "deployment",
     "drops",

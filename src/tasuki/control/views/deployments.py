@@ -8,10 +8,10 @@ from tasuki.control.views.fabric import reasons
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS
 from tasuki.rollout import (
     Deployment,
+    LossMemory,
     Situation,
     State,
     Totals,
-    early_losses,
     hosts_of,
     packet_counts,
     tenancy,
@@ -30,14 +30,10 @@ class PacketCounts:
     def __init__(self) -> None:
         self._counts: Counts = {}
         self._summed_s = 0.0
-        self._early_losses: dict[int, int] = {}
 
-    def of(self, situation: Situation) -> Counts:
+    def of(self, situation: Situation, losses: LossMemory) -> Counts:
         if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
-            # A further failure makes a generation's losses unknown for a while, and they must not go back.
-            known = self._early_losses | early_losses(situation)
-            self._early_losses = {n: lost for n, lost in known.items() if n in situation.state.generations}
-            self._counts = packet_counts(situation.state, situation.observed, self._early_losses)
+            self._counts = packet_counts(situation.state, situation.observed, losses.update(situation))
             self._summed_s = situation.now_s
         return self._counts
 

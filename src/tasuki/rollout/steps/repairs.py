@@ -66,6 +66,18 @@ def early_losses(situation: Situation) -> dict[int, int]:
     return {number: lost for number, lost in found if lost is not None}
 
 
+class LossMemory:
+    """A further failure makes a generation's losses unknown for a while. What was known must still show."""
+
+    def __init__(self) -> None:
+        self._lost: dict[int, int] = {}
+
+    def update(self, situation: Situation) -> dict[int, int]:
+        known = self._lost | early_losses(situation)
+        self._lost = {number: lost for number, lost in known.items() if number in situation.state.generations}
+        return self._lost
+
+
 def _hit(situation: Situation) -> Iterator[Generation]:
     generations = situation.state.generations.values()
     return (g for g in generations if g.stage is Stage.COMMITTED and _is_hit(situation, g))

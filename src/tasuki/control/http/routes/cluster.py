@@ -80,7 +80,7 @@ async def list_rollouts(
 async def list_drops(visit: Visiting) -> list[api.Drops]:
     """Dropped packets, by deployment and reason."""
     visit = await visit.with_fresh_counts()
-    return views.drops(visit.state, visit.desk.packet_counts.of(visit.situation), visit.tenant)
+    return views.drops(visit.state, visit.packet_counts(), visit.tenant)
 
 
 @router.get("/refusals")

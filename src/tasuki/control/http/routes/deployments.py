@@ -11,7 +11,7 @@ router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=G
 
 
 def _view(visit: Visit, deployment: Deployment) -> api.Deployment:
-    counts = visit.desk.packet_counts.of(visit.situation)
+    counts = visit.packet_counts()
     return views.deployment(visit.situation, deployment, counts, visit.tenant)
 
 
