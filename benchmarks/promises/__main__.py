@@ -40,6 +40,7 @@ def make_record(given: argparse.Namespace) -> None:
         given.workload, given.seed, given.minutes, phases, given.pps, given.gap_s, given.listen, commit
     )
     print(settings, flush=True)
+    given.record.mkdir(parents=True)
     recorder, state = Recorder(given.record), given.record / "state"
     cluster = (
         contextlib.nullcontext() if given.attach else started_cluster(given.workload / "fabric.json", state)

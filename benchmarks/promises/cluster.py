@@ -40,6 +40,7 @@ class Answer:
 class Api:
     def __init__(self, cluster_file: Path) -> None:
         info = read_json(cluster_file)
+        self.cluster_file = cluster_file
         self._token = info["token"]
         self._addresses = [urlsplit(url).netloc for url in info["api"]]
         self._leader = self._addresses[0]

@@ -143,20 +143,6 @@ def _withhold_counts(record: Record) -> None:
     del record.notes["statuses"][-50:-1]
 
 
-def _withhold_counts_when_asked_late(record: Record) -> None:
-    """The observer is 3 s late, and then waits for 5.1 s."""
-    record.notes["fault"] = []
-    before, last = record.notes["statuses"] = record.notes["statuses"][-2:]
-    last.update(late_s=3, began=before["ended"] + 3.3, ended=before["ended"] + 8.1)
-
-
-def _withhold_counts_after_earlier_lateness(record: Record) -> None:
-    """The observer was late before the previous answer came, to another of its threads."""
-    _withhold_counts_when_asked_late(record)
-    before, last = record.notes["statuses"]
-    last.update(began=before["ended"] - 0.1, ended=before["ended"] + 5.1)
-
-
 def _leak(kind: str, measure: str) -> Lie:
     """Draws the run out to hours, over which the measure grows by a tenth."""
 
@@ -204,7 +190,6 @@ LIES: dict[str, Lie] = {
 MORE_LIES: dict[str, list[Lie]] = {
     "several_failures_cost_a_second": [_lose_between_readings(60), _lose_between_readings(-60, 60)],
     "counts_keep_up": [_delay_and_freeze_counts],
-    "counts_are_shown": [_withhold_counts_when_asked_late, _withhold_counts_after_earlier_lateness],
 }
 
 

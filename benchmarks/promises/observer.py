@@ -2,41 +2,14 @@
 
 import contextlib
 import random
-import threading
 import time
 from collections import Counter
-from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 from .cluster import Api, Processes
 from .record import Note, Recorder
 from .traffic import MAGIC, MARK
-
-STATUSES_EVERY_S = 0.3
-STATUS_KEYS = ("version", "live_version", "metadata_bytes", "drops", "register_losses", "waiting_for")
-
-
-class Lulls:
-    """Times the spells in which no thread has a request under way. One that fails was still asked."""
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._under_way = 0
-        self._since = time.time()
-
-    @contextlib.contextmanager
-    def asking(self) -> Iterator[float]:
-        """Gives the length of the lull that this request ends, if it ends one."""
-        with self._lock:
-            lull_s = 0.0 if self._under_way else time.time() - self._since
-            self._under_way += 1
-        try:
-            yield lull_s
-        finally:
-            with self._lock:
-                self._under_way -= 1
-                self._since = time.time()
 
 
 @dataclass
@@ -45,29 +18,7 @@ class Observer:
     recorder: Recorder
     names: list[str]
     rng: random.Random
-    _turn: int = 0
     _last_event: int = 0
-    _lulls: Lulls = field(default_factory=Lulls)
-
-    def statuses(self) -> Note:
-        """`late_s` is how far behind its time we asked, as we do when short of a core ourselves."""
-        with self._lulls.asking() as lull_s:
-            answer = self.api.call("GET", "/v1/deployments")
-        if answer.status != 200:
-            return {}
-        rows = {row["name"]: {key: row.get(key) for key in STATUS_KEYS} for row in answer.document}
-        self.recorder.note("statuses", rows=rows, late_s=max(0, lull_s - STATUSES_EVERY_S), **answer.times)
-        return rows
-
-    def copies(self) -> None:
-        """Where the next deployment's segments can run."""
-        self._turn += 1
-        name = self.names[self._turn % len(self.names)]
-        answer = self.api.call("GET", f"/v1/deployments/{name}/explanation")
-        if answer.status == 200:
-            hosts = [segment["hosts"] for segment in answer.document["segments"]]
-            loaded = [[host["switch"] for host in some if host["loaded"]] for some in hosts]
-            self.recorder.note("copies", name=name, loaded=loaded, **answer.times)
 
     def events(self) -> None:
         answer = self.api.call("GET", f"/v1/events?after={self._last_event}&limit=4096")

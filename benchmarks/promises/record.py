@@ -4,7 +4,6 @@ A record is a folder, and is all that the verdicts read. Times are Unix seconds 
 """
 
 import json
-import threading
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -20,18 +19,14 @@ RECEIVED = np.dtype([("at", "<f8"), ("serial", "<u8"), ("outcome", "<u8"), ("cou
 
 
 class Recorder:
-    """Appends notes to a record, from any thread."""
+    """Appends notes to a record, from any thread or process. A line is one write, so none is torn."""
 
     def __init__(self, folder: Path) -> None:
-        folder.mkdir(parents=True)
         self.folder = folder
-        self._file = (folder / "notes.jsonl").open("w", buffering=1)
-        self._lock = threading.Lock()
+        self._file = (folder / "notes.jsonl").open("ab", buffering=0)
 
     def note(self, kind: str, **fields: Any) -> None:
-        line = json.dumps({"kind": kind, **fields}, separators=(",", ":"))
-        with self._lock:
-            self._file.write(line + "\n")
+        self._file.write(json.dumps({"kind": kind, **fields}, separators=(",", ":")).encode() + b"\n")
 
 
 @dataclass(frozen=True)

@@ -16,7 +16,8 @@ from . import traffic
 from .clients import Writer, admit_tenant, trespass
 from .cluster import PATIENCE_S, Api, Processes
 from .faults import PHASES, Saboteur
-from .observer import STATUSES_EVERY_S, Observer
+from .observer import Observer
+from .poller import Poller, polling
 from .record import Recorder
 from .workload import TENANT, Stream, read_json, read_streams
 
@@ -47,23 +48,30 @@ class Run:
     def play(self) -> None:
         streams, folder = read_streams(self.settings.workload), self.recorder.folder
         self._note_setup(streams)
-        observer = Observer(self.api, self.recorder, [s.name for s in streams], self._rng("observer"))
+        names = [stream.name for stream in streams]
+        observer = Observer(self.api, self.recorder, names, self._rng("observer"))
+        poller = Poller(self.api, self.recorder, names)
         receiver = traffic.open_receiver(self.settings.listen)
         writers = self._writers(streams, "{}:{}".format(*receiver.getsockname()))
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(Writer.edit, writers))
-        if not self._settle(observer):
+        if not self._settle(poller):
             raise TimeoutError("the first versions did not go live")
         vxlan = {row["name"]: row["vxlan"] for row in self.api.get("/v1/endpoints")}
         flows = traffic.flows_of(streams, vxlan)
-        with receiver, traffic.receiving(receiver, streams, folder), self._jobs(self._watches(observer)):
+        with (
+            receiver,
+            traffic.receiving(receiver, streams, folder),
+            polling(self.api, self.recorder, names),
+            self._jobs(self._watches(observer)),
+        ):
             with traffic.sending(flows, self.settings.pps, self.settings.seed, folder):
                 with self._jobs(self._clients(writers)):
                     self._phases()
-                self._settle(observer)
+                self._settle(poller)
                 time.sleep(3)
             time.sleep(QUIET_S)
-            observer.statuses()
+            poller.statuses()
             drops, overflowed = self.api.get("/v1/drops"), traffic.overflowed(receiver)
         observer.events()
         self.recorder.note("end", at=time.time(), drops=drops, overflowed=overflowed)
@@ -99,8 +107,7 @@ class Run:
         ]
 
     def _watches(self, observer: Observer) -> list[Job]:
-        periods_s = {observer.statuses: STATUSES_EVERY_S, observer.copies: 0.08, observer.events: 2}
-        periods_s |= {observer.switches: 5, observer.capture: 2}
+        periods_s = {observer.events: 2, observer.switches: 5, observer.capture: 2}
         if self.processes:
             periods_s[partial(observer.footprint, self.processes)] = 20
         return [partial(_every, period_s, read) for read, period_s in periods_s.items()]
@@ -123,10 +130,10 @@ class Run:
                 while time.time() < deadline and not (self.recorder.folder / "stop").exists():
                     time.sleep(0.2)
 
-    def _settle(self, observer: Observer) -> bool:
+    def _settle(self, poller: Poller) -> bool:
         deadline = time.time() + PATIENCE_S
         while time.time() < deadline:
-            rows = observer.statuses()
+            rows = poller.statuses()
             if rows and all(row["live_version"] == row["version"] for row in rows.values()):
                 return True
             time.sleep(0.5)

@@ -85,7 +85,7 @@ def _receive(receiver: socket.socket, counters_at: list[int | None], file: Path,
 
 
 @contextlib.contextmanager
-def _beside(target: object, *arguments: object) -> Iterator[None]:
+def beside(target: object, *arguments: object) -> Iterator[None]:
     context = multiprocessing.get_context("spawn")
     stop = context.Event()
     process = context.Process(target=target, args=(*arguments, stop), daemon=True)
@@ -96,14 +96,14 @@ def _beside(target: object, *arguments: object) -> Iterator[None]:
         stop.set()
         process.join()
     if process.exitcode:
-        raise ChildProcessError("a host died, so the record is incomplete")
+        raise ChildProcessError("a process of the check died, so the record is incomplete")
 
 
 def sending(flows: list[Flow], pps: int, seed: int, folder: Path) -> contextlib.AbstractContextManager[None]:
-    return _beside(_send, flows, pps, seed, folder / "sent.bin")
+    return beside(_send, flows, pps, seed, folder / "sent.bin")
 
 
 def receiving(
     receiver: socket.socket, streams: list[Stream], folder: Path
 ) -> contextlib.AbstractContextManager[None]:
-    return _beside(_receive, receiver, [stream.counter_at for stream in streams], folder / "received.bin")
+    return beside(_receive, receiver, [stream.counter_at for stream in streams], folder / "received.bin")

@@ -178,26 +178,18 @@ def counts_keep_up(seen: Evidence) -> Finding:
 
 
 def counts_are_shown(seen: Evidence) -> Finding:
-    """A leader must not keep its counts fresh by showing none. Only a control fault excuses it.
-
-    It is not charged for the time by which the observer noted that it was itself late in asking.
-    """
+    """A leader must not keep its counts fresh by showing none. Only a control fault excuses it."""
     faults = [fault for fault in seen.record.notes["fault"] if fault["role"] in excuses.LEADERLESS_ROLES]
-    breaches, longest_s, our_own = [], 0.0, 0
-    for before, reading in pairwise(seen.readings):
-        start, end = before["ended"], reading["ended"]
+    breaches, longest_s = [], 0.0
+    for start, end in pairwise(reading["ended"] for reading in seen.readings):
         due = start + COUNTS_LAG_S
         for fault in faults:
             if fault["at"] < end:
                 due = max(due, fault["until"] + excuses.FAIL_OVER_S + CATCH_UP_S)
-        late_s = min(reading.get("late_s", 0), reading["began"] - start)  # Only what falls in this gap.
-        if end > max(due, start + late_s + COUNTS_LAG_S):
+        if end > due:
             breaches.append(f"no counts were shown for {end - start:.1f} s from {seen.record.when(start)}")
-        elif end > due:
-            our_own += 1
         longest_s = max(longest_s, end - start)
-    remark = f"the longest wait was {longest_s:.1f} s; {our_own} were too long only as we asked late"
-    return Finding(len(seen.readings), breaches, remark)
+    return Finding(len(seen.readings), breaches, f"the longest wait was {longest_s:.1f} s")
 
 
 def endpoint_gaps_are_reported(seen: Evidence) -> Finding:

@@ -1,0 +1,66 @@
+"""The readings whose timing is judged: every deployment's status, and where its copies are.
+
+They are taken by a process of their own, ahead of the nodes where that is allowed. On a full machine the
+gaps between them would otherwise be our own.
+"""
+
+import contextlib
+import itertools
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.synchronize import Event
+from pathlib import Path
+
+from .cluster import Api
+from .record import Note, Recorder
+from .traffic import beside
+
+STATUSES_EVERY_S, COPIES_EVERY_S = 0.3, 0.08
+STATUS_KEYS = ("version", "live_version", "metadata_bytes", "drops", "register_losses", "waiting_for")
+AHEAD_BY = 15
+
+
+class Poller:
+    def __init__(self, api: Api, recorder: Recorder, names: list[str]) -> None:
+        self._api, self._recorder = api, recorder
+        self._in_turn = itertools.cycle(names)
+        self._hosts: dict[str, list[str]] = {}
+        self._moved: list[str] = []
+
+    def statuses(self) -> Note:
+        answer = self._api.call("GET", "/v1/deployments")
+        if answer.status != 200:
+            return {}
+        rows = {row["name"]: {key: row.get(key) for key in STATUS_KEYS} for row in answer.document}
+        self._recorder.note("statuses", rows=rows, **answer.times)
+        before, self._hosts = self._hosts, {row["name"]: row["hosts"] for row in answer.document}
+        moved = (name for name, hosts in self._hosts.items() if before.get(name, hosts) != hosts)
+        self._moved += [name for name in moved if name not in self._moved]
+        return rows
+
+    def copies(self) -> None:
+        """Of the next deployment in turn, and of one whose hosts have changed, as a failure may follow."""
+        for name in [next(self._in_turn), *([self._moved.pop(0)] if self._moved else [])]:
+            answer = self._api.call("GET", f"/v1/deployments/{name}/explanation")
+            if answer.status == 200:
+                hosts = [segment["hosts"] for segment in answer.document["segments"]]
+                loaded = [[host["switch"] for host in some if host["loaded"]] for some in hosts]
+                self._recorder.note("copies", name=name, loaded=loaded, **answer.times)
+
+
+def polling(api: Api, recorder: Recorder, names: list[str]) -> contextlib.AbstractContextManager[None]:
+    return beside(_poll, api.cluster_file, recorder.folder, names)
+
+
+def _poll(cluster_file: Path, folder: Path, names: list[str], stop: Event) -> None:
+    with contextlib.suppress(PermissionError):
+        os.nice(-AHEAD_BY)
+    poller = Poller(Api(cluster_file), Recorder(folder), names)
+
+    def repeat(period_s: float, read: Callable[[], object]) -> None:
+        while not stop.wait(period_s):
+            read()
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(repeat, (STATUSES_EVERY_S, COPIES_EVERY_S), (poller.statuses, poller.copies)))
