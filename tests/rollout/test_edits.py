@@ -9,9 +9,9 @@ from tasuki.forwarding import Batch
 from tasuki.rollout import (
     Duty,
     Tenant,
+    hit_generations,
     hosts_of,
     intent,
-    needs_repairs,
     packet_counts,
     repair_ages_s,
     store_is_behind,
@@ -136,7 +136,7 @@ def test_a_switch_that_was_emptied_on_purpose_is_not_taken_for_a_failure():
             assert cluster.submit(name, segments, blocks=2) is None
         for _ in range(600):
             cluster.tick(cluster.send_packets)
-            assert not needs_repairs(cluster.situation)
+            assert not hit_generations(cluster.situation)
 
 
 def test_a_repair_is_as_old_as_the_news_of_its_failure_and_ends_when_its_losses_are_counted():
@@ -147,7 +147,7 @@ def test_a_repair_is_as_old_as_the_news_of_its_failure_and_ends_when_its_losses_
     cluster.until(lambda: owner in cluster.situation.observed.down and repair_ages_s(cluster.situation))
     [age_s] = repair_ages_s(cluster.situation).values()
     assert age_s >= cluster.now_s - cluster.situation.observed.down[owner]
-    cluster.until(lambda: not needs_repairs(cluster.situation))
+    cluster.until(lambda: not hit_generations(cluster.situation))
     assert not repair_ages_s(cluster.situation)
 
 

@@ -5,8 +5,15 @@ from dataclasses import replace
 import pytest
 
 from tasuki.control.views import PacketCounts
-from tasuki.rollout import LossMemory, Situation, early_losses, has_uncounted_losses, packet_counts
-from tests.rollout.scenario import Scenario
+from tasuki.rollout import (
+    LossMemory,
+    Situation,
+    early_losses,
+    has_uncounted_losses,
+    hit_generations,
+    packet_counts,
+)
+from tests.rollout.scenario import Scenario, small_clos
 
 
 @pytest.fixture
@@ -67,3 +74,34 @@ def test_a_dead_endpoint_leaves_the_losses_to_the_books(cluster):
     cluster.wiring.kill(min(cluster.fabric.endpoints))
     run_without_planning(cluster, 10)
     assert has_uncounted_losses(cluster.situation)
+
+
+def test_nobody_waits_for_the_losses_of_a_deployment_that_is_wholly_out_of_reach(cluster):
+    for node in cluster.leader.state.current("a").routing.entries:
+        cluster.wiring.kill(node)
+    run_without_planning(cluster, 10)
+    hit = hit_generations(cluster.situation)
+    assert has_uncounted_losses(cluster.situation)
+    cluster.wait(1)
+    assert hit_generations(cluster.situation) == hit
+    assert not has_uncounted_losses(cluster.situation, hit)
+
+
+def test_the_losses_of_a_repair_under_way_are_waited_for(cluster):
+    cluster.wiring.kill(min(cluster.fabric.endpoints))
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    assert has_uncounted_losses(cluster.situation, hit_generations(cluster.situation))
+
+
+def test_routes_are_not_laid_again_and_again_while_only_an_endpoint_is_missing():
+    cluster = Scenario(small_clos(pods=3, racks=3))
+    cluster.deploy("a", "x", blocks=8, racks=(0, 1))
+    cluster.wiring.kill(min(cluster.fabric.endpoints))
+    elsewhere = cluster.fabric.endpoints[max(cluster.fabric.endpoints)].switches[0]
+    cluster.wiring.kill(elsewhere)
+    cluster.wait(3)
+    stranded = cluster.leader.state.current("a")
+    assert stranded.routing.stranded
+    cluster.wiring.start(elsewhere)
+    cluster.wait(3)
+    assert cluster.leader.state.current("a").number == stranded.number

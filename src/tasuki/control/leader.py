@@ -26,7 +26,7 @@ from tasuki.rollout import (
     Situation,
     State,
     has_uncounted_losses,
-    needs_repairs,
+    hit_generations,
     node_configs,
     repair_ages_s,
     step,
@@ -61,6 +61,7 @@ class Leader:
         )
         self.frozen: str | None = None
         self.losses = LossMemory()
+        self._tried_to_repair: frozenset[int] = frozenset()
         self._router = router
         self._publisher = Publisher(network.fabric, state)
         self._waiting = 0
@@ -126,13 +127,14 @@ class Leader:
             await asyncio.sleep(POLL_S)
 
     async def _step(self) -> None:
-        began_s = time.monotonic()
+        began_s, hit = time.monotonic(), hit_generations(self.situation())
         await self._to_the_end(step)
+        self._tried_to_repair = hit
         now_s, situation = time.monotonic(), self.situation()
-        repairing = needs_repairs(situation)
+        repairing = bool(hit_generations(situation))
         if repairing:
             self.losses.update(situation)  # They pass for counted from now on, even if nobody has asked.
-        uncounted = repairing and has_uncounted_losses(situation)
+        uncounted = repairing and has_uncounted_losses(situation, hit)
         ages_s = repair_ages_s(situation) if repairing else {}
         self._freshness.note_step(began_s, now_s, has_uncounted_losses=uncounted, repair_ages_s=ages_s)
         self.informed.set()
@@ -144,7 +146,7 @@ class Leader:
             await asyncio.sleep(min(took_s, LONGEST_PAUSE_S))
 
     def _has_uncounted_losses(self) -> bool:
-        return has_uncounted_losses(self.situation())
+        return has_uncounted_losses(self.situation(), self._tried_to_repair)
 
     async def _is_frozen(self) -> bool:
         ahead = store_is_behind(self.situation()) or (self.fleet.ahead and "A node")

@@ -32,7 +32,7 @@ from tasuki.rollout.steps.repairs import (
     LossMemory,
     early_losses,
     has_uncounted_losses,
-    needs_repairs,
+    hit_generations,
     repair_ages_s,
 )
 
@@ -66,10 +66,10 @@ __all__ = [
     "early_losses",
     "forecast",
     "has_uncounted_losses",
+    "hit_generations",
     "hosts_of",
     "intent",
     "maintenance_progress",
-    "needs_repairs",
     "node_configs",
     "occupancy",
     "owner_of",

@@ -4,7 +4,7 @@ What they have parked waits for a successor. What they lost is counted once they
 dead links have already told (`losses.py`).
 """
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from itertools import pairwise
 
 from tasuki.rollout.facts.situation import Situation
@@ -52,12 +52,15 @@ def has_closed_one(before: Situation, after: State) -> bool:
     return any(g.stage is Stage.COMMITTED and _is_hit(before, g) for g in ended)
 
 
-def needs_repairs(situation: Situation) -> bool:
-    return any(_hit(situation))
+def hit_generations(situation: Situation) -> frozenset[int]:
+    return frozenset(generation.number for generation in _hit(situation))
 
 
-def has_uncounted_losses(situation: Situation) -> bool:
-    return any(lost_at_dead_links(situation, generation) is None for generation in _hit(situation))
+def has_uncounted_losses(situation: Situation, tried: Container[int] = ()) -> bool:
+    """One that a step has `tried` and left with no successor is out of reach, and waiting tells nothing."""
+    all_of = situation.state.generations_of
+    awaited = (g for g in _hit(situation) if g.number not in tried or g is not all_of(g.deployment)[-1])
+    return any(lost_at_dead_links(situation, generation) is None for generation in awaited)
 
 
 def early_losses(situation: Situation) -> dict[int, int]:

@@ -180,13 +180,21 @@ def install(state: State, generation: Generation) -> None:
 def _missing(situation: Situation, release: Release, routing: Routing, outage: Outage) -> frozenset[str]:
     """What it would have used, had it been there. Flawed routes might gain from anything that returns."""
     away = outage.nodes | outage.draining
-    if routing.stranded or len(routing.warnings) > len(release.placement.warnings):
+    is_flawed = routing.stranded or len(routing.warnings) > len(release.placement.warnings)
+    if is_flawed and not _lacks_only_endpoints(release, routing, outage):
         return away.union(situation.state.shunned)
     endpoints = {port.endpoint for port in release.chain.service.ports}
     home = {switch for way in release.placement.routes for switch in way.path} | endpoints
     home.update(switch for name in endpoints for switch in situation.fabric.endpoints[name].switches)
     links = {name for name in situation.state.shunned if link_ends(name) <= home}
     return (away & home) | links
+
+
+def _lacks_only_endpoints(release: Release, routing: Routing, outage: Outage) -> bool:
+    """No switch can make up for those, and in a large outage every wave would have them all routed anew."""
+    ports = release.chain.service.ports
+    up = sum(port.endpoint not in outage.nodes for port in ports)
+    return up < len(ports) and len(routing.stranded) == len(ports) ** 2 - up**2
 
 
 def _allocate_tags(
