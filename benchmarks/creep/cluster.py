@@ -1,6 +1,7 @@
 """The real placer, gate and planner, over nodes that do at once what they are told and carry no packets."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from itertools import count
 
@@ -33,6 +34,7 @@ class Cluster:
         self._observer = Observer(fabric.neighbours)
         self._serials, self._looks = count(1), count()
         self._reports: dict[str, NodeReport] = {}
+        self._loading: list[str] = []
         for name in fabric.neighbours:
             self.start(name)
         self.settle()
@@ -73,11 +75,16 @@ class Cluster:
         self.settle()
 
     def settle(self) -> None:
+        """Switches finish loading only once nothing else moves."""
         while True:
             before = self.state
             self.publish(step(self.situation))
-            if not ledger.changed_tables(before, self.state):
+            if ledger.changed_tables(before, self.state):
+                continue
+            if not self._loading:
                 return
+            while self._loading:
+                self._report(name := self._loading.pop(), replace(self._reports[name], reprogramming=False))
 
     def publish(self, state: State) -> None:
         before, self.state = self.state, state
@@ -118,7 +125,9 @@ class Cluster:
     def _obey(self, name: str, config: NodeConfig) -> None:
         last, progress = self._reports[name], {}
         pipeline = config.reprogram.number if config.reprogram else last.pipeline
-        self.reprogrammings += pipeline != last.pipeline
+        if pipeline != last.pipeline:
+            self.reprogrammings += 1
+            self._loading.append(name)
         for routes in config.routes:
             commits = config.commits[routes.deployment]
             if routes.generation not in commits:
@@ -127,7 +136,12 @@ class Cluster:
                 lasting = self.state.generations[routes.generation].routing.lasting
                 is_open = routes.generation == commits[-1] and name in lasting
                 progress[routes.generation] = Progress(Phase.AWAKE if is_open else Phase.CLOSED)
-        self._report(name, NodeReport(last.boot, 0, pipeline=pipeline, generations=progress))
+        self._report(
+            name,
+            NodeReport(
+                last.boot, 0, pipeline=pipeline, reprogramming=name in self._loading, generations=progress
+            ),
+        )
 
     def _report(self, name: str, report: NodeReport) -> None:
         self._reports[name] = report

@@ -30,7 +30,7 @@ def advance(situation: Situation) -> None:
     for switch in situation.on_duty(Duty.OUT):
         if switch not in maintained:
             situation.update_node(switch, duty=Duty.IN)
-    to_empty = tidying.to_empty(situation, _wave(situation, wanted))
+    to_empty = tidying.to_empty(situation)
     for switch in situation.on_duty(Duty.LEAVING):
         if switch in maintained:
             if switch not in kept and _is_empty(situation, switch):
@@ -46,11 +46,6 @@ def advance(situation: Situation) -> None:
 
 def _lacks_a_segment(situation: Situation, switch: str, wanted: Wanted) -> bool:
     return situation.up(switch) and not wanted.get(switch, {}).keys() <= situation.loaded(switch)
-
-
-def _wave(situation: Situation, wanted: Wanted) -> set[str]:
-    """The switches that are out of service for a segment that somebody wants."""
-    return {switch for switch in situation.reprogramming() if _lacks_a_segment(situation, switch, wanted)}
 
 
 def _is_empty(situation: Situation, switch: str) -> bool:
@@ -124,10 +119,9 @@ def claim(situation: Situation) -> Situation:
         }
         refused = [s for s in freed if s in allowed and situation.state.node(s).tried_s == situation.now_s]
         situation = _claim_all(situation, [s for s in refused if _is_in(situation, s)], allow_drops=True)
-    due = _due(situation, lacking)
-    situation = _claim_all(situation, due, allow_drops=False)
-    joining = tidying.joining(situation, [switch for switch in due if not _is_in(situation, switch)])
-    return _claim_all(situation, _due(situation, joining), allow_drops=False)
+    if due := _due(situation, lacking):
+        return _claim_all(situation, due, allow_drops=False)
+    return _claim_all(situation, _due(situation, tidying.joining(situation)), allow_drops=False)
 
 
 def _is_in(situation: Situation, switch: str) -> bool:

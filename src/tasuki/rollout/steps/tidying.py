@@ -1,11 +1,10 @@
 """Chooses switches to empty because they hold only retired segments, so that those do not gather.
 
 They leave as any other switch does, but only with a wave that somebody asked for. So a fabric at rest, an
-edit of entries and a refusal never reprogram anything.
+edit of entries and a refusal never begin a reprogramming.
 """
 
 from collections import Counter
-from collections.abc import Collection
 
 from tasuki.rollout.facts.room import copies_of, littered
 from tasuki.rollout.facts.situation import Situation
@@ -23,10 +22,10 @@ TROUBLED_SHARE = 0.01
 """In a large fabric something has always just failed, and that must not stop tidying everywhere."""
 
 
-def joining(situation: Situation, wave: Collection[str]) -> list[str]:
+def joining(situation: Situation) -> list[str]:
     """First those that disturb the fewest deployments, then the oldest. One that was blocked goes last."""
     state, switches = situation.state, situation.fabric.switches
-    if not wave or not _is_for_a_new_release(state, wave) or not _is_calm(situation):
+    if not (wave := _wave_to_join(situation)) or not _is_calm(situation):
         return []
     in_service = filter(situation.in_service, littered(state))
     by_age = sorted(in_service, key=lambda switch: state.node(switch).pipeline.number)
@@ -44,17 +43,25 @@ def joining(situation: Situation, wave: Collection[str]) -> list[str]:
     return candidates[: max(USUAL_IN_A_WAVE, min(excess // 2, int(CATCH_UP_SHARE * len(switches))))]
 
 
-def to_empty(situation: Situation, wave: Collection[str]) -> frozenset[str]:
-    """Those that are leaving. They stay after all if the wave is over first, or the calm."""
-    if not wave or not _is_calm(situation):
-        return frozenset()
-    return littered(situation.state) & situation.reprogramming()
+def to_empty(situation: Situation) -> frozenset[str]:
+    """Those that are leaving. They stay after all if the calm ends first."""
+    away = situation.reprogramming()
+    return littered(situation.state) & away if away and _is_calm(situation) else frozenset()
 
 
-def _is_for_a_new_release(state: State, wave: Collection[str]) -> bool:
-    """Nobody asked for the reloading of a switch that has restarted."""
+def _wave_to_join(situation: Situation) -> set[str]:
+    """The switches that say they are loading a new release, so that their orders wait for no tidying.
+
+    None while others are still being emptied. Nobody asked for the reloading of a switch that has restarted.
+    """
+    state, away = situation.state, situation.reprogramming()
+    loading = {switch for switch in away if situation.observed.reports[switch].reprogramming}
+    if not loading or away & littered(state):
+        return set()
+    if not all(state.node(switch).pipeline.segments for switch in situation.on_duty(Duty.LOADING)):
+        return set()
     coming = (state.release(d.target) for d in state.deployments.values() if d.target != d.serving)
-    return any(copy.switch in wave for release in coming if release for _, _, copy in copies_of(release))
+    return loading & {copy.switch for release in coming if release for _, _, copy in copies_of(release)}
 
 
 def _is_calm(situation: Situation) -> bool:
