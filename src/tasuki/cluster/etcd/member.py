@@ -29,7 +29,7 @@ _TUNING = {
     "heartbeat-interval": 50,
     "election-timeout": 500,
     "pre-vote": True,  # or a member that wakes from a pause deposes a healthy leader
-    "snapshot-count": 10_000,  # bounds the log that a restart replays, and the memory that holds it
+    "snapshot-count": 2_000,  # bounds the log on disk, what a member replays, and the memory that holds it
     "max-wals": 2,
     "quota-backend-bytes": 8 << 30,
     "enable-grpc-gateway": False,
