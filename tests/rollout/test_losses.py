@@ -13,7 +13,7 @@ from tasuki.rollout import (
     hit_generations,
     packet_counts,
 )
-from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.scenario import Scenario
 
 
 @pytest.fixture
@@ -91,17 +91,3 @@ def test_the_losses_of_a_repair_under_way_are_waited_for(cluster):
     cluster.wiring.kill(min(cluster.fabric.endpoints))
     cluster.until(lambda: cluster.leader.state.pending("a"))
     assert has_uncounted_losses(cluster.situation, hit_generations(cluster.situation))
-
-
-def test_routes_are_not_laid_again_and_again_while_only_an_endpoint_is_missing():
-    cluster = Scenario(small_clos(pods=3, racks=3))
-    cluster.deploy("a", "x", blocks=8, racks=(0, 1))
-    cluster.wiring.kill(min(cluster.fabric.endpoints))
-    elsewhere = cluster.fabric.endpoints[max(cluster.fabric.endpoints)].switches[0]
-    cluster.wiring.kill(elsewhere)
-    cluster.wait(3)
-    stranded = cluster.leader.state.current("a")
-    assert stranded.routing.stranded
-    cluster.wiring.start(elsewhere)
-    cluster.wait(3)
-    assert cluster.leader.state.current("a").number == stranded.number

@@ -1,5 +1,7 @@
 """Which deployments need copies on other switches: for maintenance, after a failure, or to get unstuck."""
 
+from functools import partial
+
 from tasuki.fabric import Refusal
 from tasuki.rollout.facts.room import copies_of, releases_of
 from tasuki.rollout.facts.situation import Situation
@@ -21,11 +23,16 @@ def switches_to_avoid(situation: Situation) -> frozenset[str]:
 
 
 def wanted_moves(situation: Situation) -> dict[str, frozenset[str]]:
-    """For each deployment that should be placed again, the switches that it should keep off."""
+    """For each deployment that should be placed again, the switches that it should keep off.
+
+    Those that are dropping packets come first. One that moves anyway leaves every switch that is down, since
+    the news of one failure comes over several seconds.
+    """
     avoid, moves = switches_to_avoid(situation), {}
     if not avoid and not any(node.blocked for node in situation.state.nodes.values()):
         return {}
-    for deployment in situation.state.deployments.values():
+    down = situation.observed.down.keys() & situation.fabric.switches.keys()
+    for deployment in sorted(situation.state.deployments.values(), key=partial(_is_whole, situation)):
         target = situation.state.release(deployment.target)
         if target is None or (deployment.stuck and situation.now_s < deployment.stuck_s + RETRY_AFTER_S):
             continue
@@ -36,8 +43,13 @@ def wanted_moves(situation: Situation) -> dict[str, frozenset[str]]:
             or (_stays_blocked(situation, copy.switch) and segment.id not in situation.loaded(copy.switch))
         }
         if unreachable:
-            moves[deployment.id] = avoid | unreachable
+            moves[deployment.id] = avoid | unreachable | down
     return moves
+
+
+def _is_whole(situation: Situation, deployment: Deployment) -> bool:
+    current = situation.state.current(deployment.id)
+    return current is None or not current.routing.stranded
 
 
 def _stays_blocked(situation: Situation, switch: str) -> bool:
