@@ -40,6 +40,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Parking packets at a dead end](parking-at-a-dead-end.md)
 - [Counting a crash's losses within 5 s](repairing-in-time.md)
 - [A control plane that shares its cores with 1,600 nodes](a-starved-control-plane.md)
+- [Counting at the dead links](counting-at-the-dead-links.md)
 - [Counting losses when the witnesses die too](counting-what-nobody-saw.md)
 - [Telling a slow neighbour from a dead one](slow-or-dead.md)
 - [Noticing a silent node without spending the machine on it](probing-idle-nodes.md)

@@ -87,8 +87,8 @@ the counts once a second. One run failed, with one gap of each of two kinds.
 
 - **While the switches restart, the gaps are the checker's.** In one of 5.3 s it asked nothing for 4.4 s, and the probe's five
   readings took 0.07 to 0.28 s. Its threads share one interpreter at the nodes' priority, and its twelve `tasuki node start`
-  commands take over a core. So the check was wrong. The observer now notes how late it asks, and that much is not charged.
-  Time that it loses while reading an answer still is, so a starved checker can still fail a leader that answered at once.
+  commands take over a core. So the check was wrong. For a while the observer noted how late it asked, and that much was not
+  charged. [Its readings now have a process of their own](counting-at-the-dead-links.md#the-checkers-share).
 - **Just after the kill, they are the leader's.** It held counts for 3.6 s, as it should, since the repair took 5.8 s. The
   news of 80 deaths arrives over 0.5 to 0.7 s, and two steps of up to 1.4 s followed. I infer that the first had routed on part of the
   news, through switches that were dead too. The planner now waits for a lull of 0.25 s, and for 0.75 s at most, once eight nodes
@@ -107,7 +107,8 @@ resumed after 12.7 s, and copies returned after 36 s. Two of the four runs witho
 
 Four runs of three kills were judged. Both without the wait broke `counts_are_shown` (the old check, by 0.1 to 0.7 s), and neither with
 it did. **Three broke `several_failures_cost_a_second`**, one without the wait and both with it: one deployment lost 53, 14 and 111 packets,
-from 1.3 to 5.0 s, 1.0 to 1.8 s and 7.3 to 17.4 s after a kill. I have not found why.
+from 1.3 to 5.0 s, 1.0 to 1.8 s and 7.3 to 17.4 s after a kill. Each had lost both copies of a segment, so it had no path, and the
+starved checker had no reading that showed it.
 
 `Freshness` still dates a loss in two ways. A repair's age cannot cover a cut link that a stalled planner has not yet seen, and
 dating every hit generation would hold counts for those that only wait for their switch to return.

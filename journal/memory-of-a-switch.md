@@ -179,3 +179,15 @@ The machine was shared and heavily loaded, so times are CPU times.
   at once of a switch with 4,000 entries took it from 47 MB to 421 MB, and its neighbour fenced it. Now readers parse one at a
   time: the same reads peak at 54 MB, and nothing is fenced.
 - **A loader that hung held up every later change for ever.** A step is now ended after two minutes.
+
+On 8 cores, where the fork competes with 1,620 nodes, it shows. Three machines each ran all four, with
+`check_live.py edits drain:random`:
+
+| seconds | 60 first deployments | drain of 80 |
+|---|---|---|
+| before (bf905a9) | 61, 59, 60 | 24, 31, 28 |
+| with tidying and the store's changes (77ba180) | 53, 61, 61 | 29, 30, 30 |
+| with the loader, which waits 1 s for the banks (96c1c9b) | 66, 70, 62 | 31, 42, 40 |
+| **it waits 6 s**, and the loop counts each link | 58, 62, 60 | 34, 34, 42 |
+
+So a drain on a starved machine is still about a quarter slower. We kept the loader for 3 GB less, and for a sum that stops growing.

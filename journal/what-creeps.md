@@ -62,8 +62,10 @@ takes up to six when many have gathered. Table slots then stayed near 55,000 fro
 
 **It costs** 0.7 reprogrammings and 0.3 detours more for each edit. With `check_live.py edits --edits 100 --gap 1`, before and
 after 9fd7d33 in turn, the median edit took 2.26 to 2.40 s and then 2.43 to 2.60 s. The p99 was 3.88 to 4.40 s and then 3.86 to 4.20 s.
+The routes around the tidied switches were laid in the very step that ordered the edit's own reprogramming. Since 2136cee
+they join a step later, once the wave is loading.
 
-A switch that had to wait for a detour may return a little after the edit that it joined is live. Retired segments that
+So a tidied switch may return a little after the edit that it joined is live. Retired segments that
 share a switch with wanted ones still stay until its next reprogramming. They are small: about 50 after 1,080 edits.
 
 ## Hops

@@ -82,3 +82,10 @@ kestrel's requests and a new term every 42 s on average. The machine was shared,
 Only one of the three runs before shows the late rise, as one would expect of a mark set by chance. The rig's clock
 is simulated, and its builds and commits are noise of steady sizes, with none of a mass failure's bursts. It does
 not replace a soak.
+
+## What the real soak added
+
+The rig had no wiped member. In a soak the three files rose to 171 MB by the 15th minute, and then fell to 62 MB and stayed near that.
+Until etcd's first snapshot, a member that returns empty replays the whole log faster than it compacts: its file had 119 MB, and
+the others 22. The logs on disk also swung between 611 and 855 MB, since etcd keeps all since its last snapshot. It now takes one
+every 2,000 entries instead of 10,000 (08cf6a2).
