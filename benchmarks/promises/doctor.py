@@ -65,6 +65,17 @@ def _lose_between_readings(*seen_after_s: float) -> Lie:
     return lie
 
 
+def _lose_after_copies_moved(record: Record) -> Record:
+    """Both copies were on the failed switches, but were seen on others 16 s before the loss."""
+    doctored = _lose("switch", 2)(record)
+    fault, others = record.notes["fault"][0], [s["name"] for s in record.setup["fabric"]["switches"][2:4]]
+    record.notes["copies"] = [
+        {"name": "probe.pulse", "loaded": [hosts], "asked": at, "ended": at}
+        for at, hosts in ((fault["at"] - 14.5, fault["names"]), (fault["at"] - 14, others))
+    ]
+    return doctored
+
+
 def _lose_while_reprogramming(record: Record) -> Record:
     """All switches but one are being reprogrammed, and that one has failed."""
     doctored = _lose("switch", 1)(record)
@@ -188,7 +199,11 @@ LIES: dict[str, Lie] = {
 }
 # Where a check makes an allowance, more lies try to hide behind it.
 MORE_LIES: dict[str, list[Lie]] = {
-    "several_failures_cost_a_second": [_lose_between_readings(60), _lose_between_readings(-60, 60)],
+    "several_failures_cost_a_second": [
+        _lose_between_readings(60),
+        _lose_between_readings(-60, 60),
+        _lose_after_copies_moved,
+    ],
     "counts_keep_up": [_delay_and_freeze_counts],
 }
 

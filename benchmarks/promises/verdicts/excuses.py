@@ -12,7 +12,8 @@ RETURN_S = 10  # The contract's allowance for a node to carry traffic again.
 SILENCE_S = 2  # So long without an answer, and there is no leader.
 FAIL_OVER_S = 10  # The target for a leader to be back.
 WAIT_S = 20  # A parked packet waits so long for a switch that is being reprogrammed.
-RECALL_S = 15  # Hosts seen this long before a failure may still have been the ones in use.
+RECALL_S = 15  # Hosts may still be the ones in use this long after others were seen.
+READING_S = 3  # Hosts seen this long after a packet was sent may already have been in use.
 
 LEADERLESS_ROLES = ("leader", "store", "control")
 LOADING_EVENTS = ("reprogramming", "reprogrammed", "restarted")
@@ -97,12 +98,12 @@ class Excuses:
         island = self._islands(frozenset(failed | self._out_of_service(at)))
         reach = set() if endpoint in failed else {island[s] for s in self._uplinks[endpoint] if s in island}
         since = min(failure["at"] for failure in failures) - RECALL_S
-        for hosts in filter(failed.intersection, self._hosts_between(stream, since, at + 3)):
+        for hosts in filter(failed.intersection, self._hosts_between(stream, since, at + READING_S)):
             reach &= {island[host] for host in hosts if host in island}
         return reach
 
     def _hosts_between(self, stream: int, start: float, end: float) -> list[list[str]]:
-        """Each segment's copies, as read then.
+        """Each segment's copies, as read then. A reading lapses `RECALL_S` after the next.
 
         Readings of one deployment may be far apart. If none came, the next stands in for the segments of
         which it shows every copy, unless the last one before showed others, or they may have been elsewhere
@@ -111,7 +112,8 @@ class Excuses:
         described = self._record.setup["streams"][stream]
         whole = [seen for seen in self.copies[described["name"]] if all(seen["loaded"])]
         if within := [seen for seen in whole if start < seen["ended"] < end]:
-            return [hosts for seen in within for hosts in seen["loaded"]]
+            old = sum(seen["ended"] < end - READING_S - RECALL_S for seen in within)
+            return [hosts for seen in within[max(0, old - 1) :] for hosts in seen["loaded"]]
         if not (after := next((seen for seen in whole if seen["ended"] >= end), None)):
             return []
         before = next((seen for seen in reversed(whole) if seen["ended"] <= start), after | {"asked": 0})
