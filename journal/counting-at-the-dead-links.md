@@ -11,7 +11,7 @@ and neither could end it, since a repair has no upper bound on a full machine.
 | Wait for a lull in the news before routing (3748b3d) | Kept. The median hold fell from 3.0 to 2.0 s, but the next check still found 6.5 s. |
 | Show what has entered and not left, as an upper bound | Not built. Reports are up to 2 s apart, so it would call 2 s of a tenant's traffic lost, and later take that back. |
 | Count each batch by generation in Python, as it is sent | Not built. It would add Python's time to every packet at every hop. |
-| **Count in the loop what crosses each link** (70dbbcd) | One more increment for a packet that arrives, and one for a packet that leaves. |
+| **Count in the loop what crosses each link** (70dbbcd) | One more increment for a packet that arrives, and one for a packet that leaves. A forwarded packet took 26 to 29 ns before, and 26 to 28 after. |
 
 Nothing crosses a dead link, so the counts at its live ends are final, whenever they were reported. What went into
 the dead links and did not come out, less what the dead had reported dropping, is exactly what the books say later. The leader
@@ -40,6 +40,12 @@ reprogramming. No switch can stand in for a rack, so those now keep their routes
 | longest wait between readings of the counts | 15.8, 15.5, 15.4 s | 1.2, 3.6, 1.8 s |
 | generations committed with stranded flows | 866, 710, 948 | 300, 307, 288 |
 | time in steps of over 0.5 s | 123, 158, 155 s | 58, 117, 107 s |
+
+**That was not all.** The next run on real machines had a hold of 15 s again. Its checker suspected a deployment that was edited
+during the outage. Instead of guessing, we had the simulator lose a pod under edits and deletions, and report any generation
+that was waited for over 5 s. Four of 160 runs had one, and each was of a deployment that had been *deleted* while packets
+were parked, as one had been in the real run. Nothing resumes those, so they wait out their 20 s. Nobody can read a deleted
+deployment's counts, so it is no longer waited for. In 500 runs no wait then passed 3 s.
 
 ## The checker's share
 

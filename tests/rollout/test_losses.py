@@ -11,6 +11,7 @@ from tasuki.rollout import (
     early_losses,
     has_uncounted_losses,
     hit_generations,
+    intent,
     packet_counts,
 )
 from tests.rollout.scenario import Scenario
@@ -91,3 +92,13 @@ def test_the_losses_of_a_repair_under_way_are_waited_for(cluster):
     cluster.wiring.kill(min(cluster.fabric.endpoints))
     cluster.until(lambda: cluster.leader.state.pending("a"))
     assert has_uncounted_losses(cluster.situation, hit_generations(cluster.situation))
+
+
+def test_nobody_waits_for_the_losses_of_a_deleted_deployment(cluster):
+    cluster.wiring.kill(min(cluster.fabric.endpoints))
+    run_without_planning(cluster, 10)
+    assert has_uncounted_losses(cluster.situation)
+    del cluster.promises.acknowledged["a"]
+    cluster.change(intent.delete, "a", "tenant")
+    assert hit_generations(cluster.situation)
+    assert not has_uncounted_losses(cluster.situation)

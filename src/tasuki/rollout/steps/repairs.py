@@ -57,10 +57,18 @@ def hit_generations(situation: Situation) -> frozenset[int]:
 
 
 def has_uncounted_losses(situation: Situation, tried: Container[int] = ()) -> bool:
-    """One that a step has `tried` and left with no successor is out of reach, and waiting tells nothing."""
-    all_of = situation.state.generations_of
-    awaited = (g for g in _hit(situation) if g.number not in tried or g is not all_of(g.deployment)[-1])
+    """Of the generations that are worth waiting for. A step has seen those in `tried`."""
+    awaited = (g for g in _hit(situation) if _is_worth_waiting_for(situation.state, g, tried))
     return any(lost_at_dead_links(situation, generation) is None for generation in awaited)
+
+
+def _is_worth_waiting_for(state: State, hit: Generation, tried: Container[int]) -> bool:
+    """One that a step has left with no successor is out of reach, and waiting tells nothing.
+
+    A deleted deployment shows no counts. Nothing resumes its parked packets, so it is slow to close.
+    """
+    is_out_of_reach = hit.number in tried and hit is state.generations_of(hit.deployment)[-1]
+    return not is_out_of_reach and state.deployments[hit.deployment].target is not None
 
 
 def early_losses(situation: Situation) -> dict[int, int]:
