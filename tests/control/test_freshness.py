@@ -111,3 +111,17 @@ def test_a_repair_that_starts_again_is_as_old_as_before():
     term = settled()
     withheld = [term.step(uncounted=True, repair_ages_s={1: age_s})[0] for age_s in (0, 1, 0, 1, 0, 1)]
     assert withheld == [False] * 4 + [True] * 2
+
+
+def test_only_after_an_absence_does_it_wait_for_a_repair_whose_losses_are_known():
+    def is_behind_while_repairing(term: Term) -> bool:
+        term.now_s += 1
+        term.freshness.note_step(
+            term.now_s - 1, term.now_s, has_uncounted_losses=False, repair_ages_s={}, is_repairing=True
+        )
+        return term.freshness.is_behind(term.now_s)
+
+    new = Term()
+    assert is_behind_while_repairing(new)
+    assert new.step() == [False]
+    assert not is_behind_while_repairing(new)

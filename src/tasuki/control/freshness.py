@@ -30,18 +30,27 @@ class Freshness:
         self._last_deaf_s = self._step_began_s = -math.inf
         self._all_counted_s = self._behind_from_s = now_s
         self._repairs_due_s: dict[int, float] = {}
+        self._was_absent = True
 
     def note_step(
-        self, began_s: float, now_s: float, *, has_uncounted_losses: bool, repair_ages_s: Mapping[int, float]
+        self,
+        began_s: float,
+        now_s: float,
+        *,
+        has_uncounted_losses: bool,
+        repair_ages_s: Mapping[int, float],
+        is_repairing: bool = False,
     ) -> None:
+        """After an absence it waits for the repairs too, which decide on packets parked long ago."""
         self._look(now_s, lambda: has_uncounted_losses)
         self._repairs_due_s = {
             generation: min(now_s - age_s + UNCOUNTED_FOR_S, self._repairs_due_s.get(generation, math.inf))
             for generation, age_s in repair_ages_s.items()
         }
         self._step_began_s = began_s
-        if began_s >= self._last_deaf_s and not has_uncounted_losses:
-            self._all_counted_s, self._behind_from_s = now_s, math.inf
+        is_unsettled = has_uncounted_losses or (is_repairing and self._was_absent)
+        if began_s >= self._last_deaf_s and not is_unsettled:
+            self._all_counted_s, self._behind_from_s, self._was_absent = now_s, math.inf, False
 
     def is_behind(self, now_s: float) -> bool:
         self._look(now_s, self._has_uncounted_losses)
@@ -53,7 +62,7 @@ class Freshness:
             is_news = self._last_deaf_s < self._step_began_s
             if is_news and not _is_waiting(self._behind_from_s, now_s):
                 self._behind_from_s = now_s
-            self._last_deaf_s = now_s
+            self._last_deaf_s, self._was_absent = now_s, True
         elif now_s >= self._step_began_s + STALL_S and self._behind_from_s == math.inf:
             if has_uncounted_losses():
                 self._behind_from_s = max(now_s, self._all_counted_s + UNCOUNTED_FOR_S)

@@ -27,6 +27,7 @@ from tasuki.rollout import (
     State,
     has_uncounted_losses,
     hit_generations,
+    is_repairing,
     node_configs,
     repair_ages_s,
     step,
@@ -136,7 +137,13 @@ class Leader:
             self.losses.update(situation)  # They pass for counted from now on, even if nobody has asked.
         uncounted = repairing and has_uncounted_losses(situation, hit)
         ages_s = repair_ages_s(situation) if repairing else {}
-        self._freshness.note_step(began_s, now_s, has_uncounted_losses=uncounted, repair_ages_s=ages_s)
+        self._freshness.note_step(
+            began_s,
+            now_s,
+            has_uncounted_losses=uncounted,
+            repair_ages_s=ages_s,
+            is_repairing=repairing and is_repairing(situation, hit),
+        )
         self.informed.set()
         if (took_s := now_s - began_s) > SLOW_STEP_S:
             log.warning("slow step", took_s=round(took_s, 2))

@@ -33,6 +33,7 @@ from tasuki.rollout.steps.repairs import (
     early_losses,
     has_uncounted_losses,
     hit_generations,
+    is_repairing,
     repair_ages_s,
 )
 
@@ -69,6 +70,7 @@ __all__ = [
     "hit_generations",
     "hosts_of",
     "intent",
+    "is_repairing",
     "maintenance_progress",
     "node_configs",
     "occupancy",

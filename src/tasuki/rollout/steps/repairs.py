@@ -62,6 +62,11 @@ def has_uncounted_losses(situation: Situation, tried: Container[int] = ()) -> bo
     return any(lost_at_dead_links(situation, generation) is None for generation in awaited)
 
 
+def is_repairing(situation: Situation, tried: Container[int]) -> bool:
+    """Whether a generation that is worth waiting for is still open, though its losses may be known."""
+    return any(_is_worth_waiting_for(situation.state, generation, tried) for generation in _hit(situation))
+
+
 def _is_worth_waiting_for(state: State, hit: Generation, tried: Container[int]) -> bool:
     """One that a step has left with no successor is out of reach, and waiting tells nothing.
 
