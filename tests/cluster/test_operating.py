@@ -6,6 +6,7 @@ import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -104,6 +105,11 @@ def test_a_backup_brings_a_deployment_to_life_in_a_fresh_cluster(tmp_path):
                 pass
 
 
+def is_listening(url: str) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex((urlsplit(url).hostname, urlsplit(url).port)) == 0
+
+
 @pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
 def test_several_machines_run_one_cluster_over_tls(tmp_path):
     """Each is called at an address of its own, but calls from 127.0.0.1. Machine c has no nodes."""
@@ -123,6 +129,7 @@ def test_several_machines_run_one_cluster_over_tls(tmp_path):
         assert tenant.gets_through(a)
         with Client.from_state(a.state.path) as trusting, Client(a.api, a.token, patience_s=0) as wary:
             assert trusting.deployment("across").state == "live"
+            eventually(lambda: all(map(is_listening, a.api)))  # The one that does not lead may be late.
             with pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
                 wary.deployments()
         with closing(Sightings(a.directory())) as sightings:

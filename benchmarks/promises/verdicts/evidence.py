@@ -57,9 +57,20 @@ class Evidence:
     def changes(self) -> defaultdict[str, list[Note]]:
         """Each deployment's acknowledged versions and deletions, in order."""
         changes = defaultdict(list)
-        for write in filter(took_effect, self.record.notes["write"]):
-            changes[write["name"]].append(write)
+        for write in self.record.notes["write"]:
+            if took_effect(write) or self._deleted_unanswered(write):
+                changes[write["name"]].append(write)
         return changes
+
+    def _deleted_unanswered(self, write: Note) -> bool:
+        """An attempt whose answer was lost deleted it, as an event confirms, and the next found nothing."""
+        if (write["action"], write["status"]) != ("delete", 404) or not write["doubts"]:
+            return False
+        return any(
+            (event["what"], event["deployment"]) == ("deleted", write["name"])
+            and write["began"] < event["at_s"] < write["ended"]
+            for event in self.record.notes["event"]
+        )
 
     @cached_property
     def readings(self) -> list[Note]:
