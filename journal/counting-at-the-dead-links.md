@@ -47,6 +47,14 @@ that was waited for over 5 s. Four of 160 runs had one, and each was of a deploy
 were parked, as one had been in the real run. Nothing resumes those, so they wait out their 20 s. Nobody can read a deleted
 deployment's counts, so it is no longer waited for. In 500 runs no wait then passed 3 s.
 
+## What only the soaks found
+
+Fourteen shorter runs had passed, and then four of five soaks broke `counts_keep_up`, each once in an hour. Each time an endpoint
+had been paused just before the leader failed. The old hold had done a second job that nobody had written down: it kept a new leader
+quiet until its repairs had decided on the packets parked meanwhile. With the losses known early, the leader answered a second before it
+dropped those. So after an absence it waits for the repairs again (e81fc93). With that sequence forced three times in a run on `medium`,
+two runs of two broke before, and none of two after.
+
 ## The checker's share
 
 The other gaps were the checker's own, which starved beside 1,620 nodes. We first had it note its lateness, and excused that
