@@ -49,7 +49,7 @@ deployment's counts, so it is no longer waited for. In 500 runs no wait then pas
 
 ## What only the soaks found
 
-Fourteen shorter runs had passed, and then four of five soaks broke `counts_keep_up`, each once in an hour. Each time an endpoint
+Fourteen shorter runs had not shown it, and then four of five soaks broke `counts_keep_up`, each once in an hour. Each time an endpoint
 had been paused just before the leader failed. The old hold had done a second job that nobody had written down: it kept a new leader
 quiet until its repairs had decided on the packets parked meanwhile. With the losses known early, the leader answered a second before it
 dropped those. So after an absence it waits for the repairs again (e81fc93). With that sequence forced three times in a run on `medium`,
