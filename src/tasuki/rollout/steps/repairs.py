@@ -57,23 +57,25 @@ def hit_generations(situation: Situation) -> frozenset[int]:
 
 
 def has_uncounted_losses(situation: Situation, tried: Container[int] = ()) -> bool:
-    """Of the generations that are worth waiting for. A step has seen those in `tried`."""
-    awaited = (g for g in _hit(situation) if _is_worth_waiting_for(situation.state, g, tried))
-    return any(lost_at_dead_links(situation, generation) is None for generation in awaited)
+    return any(lost_at_dead_links(situation, hit) is None for hit in _awaited(situation, tried))
 
 
 def is_repairing(situation: Situation, tried: Container[int]) -> bool:
     """Whether a generation that is worth waiting for is still open, though its losses may be known."""
-    return any(_is_worth_waiting_for(situation.state, generation, tried) for generation in _hit(situation))
+    return any(_awaited(situation, tried))
 
 
-def _is_worth_waiting_for(state: State, hit: Generation, tried: Container[int]) -> bool:
-    """One that a step has left with no successor is out of reach, and waiting tells nothing.
+def _awaited(situation: Situation, tried: Container[int]) -> Iterator[Generation]:
+    """The hit generations that are worth waiting for. A step has seen those in `tried`.
 
-    A deleted deployment shows no counts. Nothing resumes its parked packets, so it is slow to close.
+    One that a step has left with no successor is out of reach, and waiting tells nothing. A deleted
+    deployment shows no counts, and is slow to close, since nothing resumes its parked packets.
     """
-    is_out_of_reach = hit.number in tried and hit is state.generations_of(hit.deployment)[-1]
-    return not is_out_of_reach and state.deployments[hit.deployment].target is not None
+    state = situation.state
+    for hit in _hit(situation):
+        is_out_of_reach = hit.number in tried and hit is state.generations_of(hit.deployment)[-1]
+        if not is_out_of_reach and state.deployments[hit.deployment].target is not None:
+            yield hit
 
 
 def early_losses(situation: Situation) -> dict[int, int]:
