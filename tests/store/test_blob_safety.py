@@ -42,7 +42,7 @@ async def test_a_damaged_blob_harms_only_its_readers(store, damage, victim):
 
 @pytest.mark.parametrize("wrong", [b"rot", zstandard.compress(b"another")], ids=["noise", "other data"])
 async def test_a_wrong_difference_never_replaces_the_full_copy(store, monkeypatch, wrong):
-    monkeypatch.setattr(records, "recompress", lambda *_: wrong)
+    monkeypatch.setattr(records, "difference", lambda *_: wrong)
     async with leading(store) as term:
         names = await term.put_blobs(revisions(2))
         await term.shrink_blobs(pairwise(names))

@@ -211,6 +211,62 @@ async def test_similar_blobs_take_the_room_of_one_and_outlive_their_base(store):
     assert await blob_bytes(store) == 0
 
 
+async def test_a_history_that_drifts_takes_no_more_room_as_it_goes_on(store):
+    blob, history, sizes = noise(200_000), {}, []
+    async with leading(store) as term:
+        for number in range(30):
+            blob = blob[1000:] + noise(1000, number + 1)
+            [name] = await term.put_blobs([blob])
+            history = dict([*history.items(), (name, blob)][-5:])
+            await term.shrink_blobs(pairwise(history))
+            await term.sweep_blobs(history.keys)
+            assert {name: await term.get_blob(name) for name in history} == history
+            sizes.append(await blob_bytes(store))
+    assert max(sizes) < 215_000
+
+
+async def test_a_blob_is_read_though_its_base_is_replaced_and_swept_meanwhile(store):
+    class Slow:
+        """Between a reader's first record and its second, the leader moves on."""
+
+        get, swap, compact, is_armed = store.get, store.swap, store.compact, False
+
+        async def scan(self, keys, *, keys_only=False):
+            found = await store.scan(keys, keys_only=keys_only)
+            if self.is_armed:
+                self.is_armed = False
+                await term.shrink_blobs([names[1:]])
+                await term.sweep_blobs(lambda: {*names[1:]})
+            return found
+
+    async with leading(store) as term:
+        names = await term.put_blobs(revisions(3))
+        await term.shrink_blobs([names[:2]])
+    async with leading(slow := Slow()) as term:
+        slow.is_armed = True
+        assert await term.get_blob(names[1]) == revisions(3)[1]
+    assert await blob_bytes(store) < 105_000
+
+
+@pytest.mark.parametrize("writes_before_failure", range(4))
+@pytest.mark.parametrize("last", ["request lost", "answer lost"])
+async def test_a_change_of_base_cut_short_loses_nothing(store, writes_before_failure, last):
+    async with leading(store) as term:
+        names = await term.put_blobs(revisions(4))
+        await term.shrink_blobs(pairwise(names[:3]))
+    fates = iter(["delivered"] * (1 + writes_before_failure) + [last])
+    async with leading(Unreliable(store, lambda: next(fates)), timing=SILENT) as term:
+        with pytest.raises(DeposedError):
+            await term.shrink_blobs(pairwise(names[1:]))
+            await term.sweep_blobs(lambda: {*names[1:]})
+            await term.commit({})
+    async with leading(store) as term:
+        assert [await term.get_blob(name) for name in names[1:]] == revisions(4)[1:]
+        await term.shrink_blobs(pairwise(names[1:]))
+        await term.sweep_blobs(lambda: {*names[1:]})
+    assert await blob_bytes(store) < 105_000
+
+
 @pytest.mark.parametrize("writes_before_failure", range(4))
 @pytest.mark.parametrize("last", ["request lost", "answer lost"])
 async def test_shrinking_and_sweeping_cut_short_lose_nothing(store, writes_before_failure, last):

@@ -3,10 +3,13 @@
 A blob is put as the record `blobs/NAME`. If it resembles another, one write may later replace that by
 `blobs/NAME.BASE`, which holds only how it differs from BASE. A base is never itself a difference, and is
 not deleted while a difference from it exists. So whatever the store lists, it can read.
+
+Differences grow as versions drift from their base. So once a base is no longer wanted for itself, a later
+blob takes its place.
 """
 
 import asyncio
-from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import replace
 
@@ -58,18 +61,23 @@ class Blobs:
         return names
 
     async def get(self, name: str) -> bytes:
-        """A damaged blob is as good as missing."""
-        base, packed = await self._fetch(name)
-        return await asyncio.to_thread(_unpack, name, packed, await self.get(base) if base else b"")
+        """A damaged blob is as good as missing. One that has changed its base meanwhile is read again."""
+        while True:
+            base, packed = await self._fetch(name)
+            try:
+                base_content = await self.get(base) if base else b""
+            except NotFoundError:
+                if self._base_of.get(name, base) == base:
+                    raise
+            else:
+                return await asyncio.to_thread(_unpack, name, packed, base_content)
 
     async def shrink(self, successions: Iterable[tuple[str, str]]) -> None:
         """No put waits for this: a blob that is being replaced exists throughout."""
         async with self._tidying:
             earlier_unlike, self._unlike = self._unlike, set()
-            for earlier, name in successions:
-                base = self._base_of.get(earlier, earlier)
-                settled = name == base or name in self._base_of or name in self._base_of.values()
-                if settled or not {name, base} <= self._whole:
+            for name, base in self._better_bases(list(successions)):
+                if name == base or not {name, base} <= self._whole:
                     continue
                 if (name, base) in earlier_unlike or not await self._store_difference(name, base):
                     self._unlike.add((name, base))
@@ -82,6 +90,18 @@ class Blobs:
                 self._whole.difference_update(doomed)
                 self._partial.difference_update(doomed)
                 self._base_of = {name: base for name, base in self._base_of.items() if name in self._whole}
+
+    def _better_bases(self, successions: Sequence[tuple[str, str]]) -> Iterator[tuple[str, str]]:
+        """Blobs, each with the base to try for it. Each pair depends on what became of those before it."""
+        wanted = {name for succession in successions for name in succession}
+        for name, later in reversed(successions):
+            base = self._base_of.get(later, later)
+            if self._base_of.get(name, name) not in wanted and base in wanted:
+                yield name, base
+        for earlier, name in successions:
+            base = self._base_of.get(earlier, earlier)
+            if name not in self._base_of and name not in self._base_of.values() and base in wanted:
+                yield name, base
 
     def _deletable(self) -> set[str]:
         return (self._whole | self._partial).difference(self._base_of.values())
@@ -100,19 +120,20 @@ class Blobs:
         raise NotFoundError(f"The store holds no blob {name}.")
 
     async def _store_difference(self, name: str, base: str) -> bool:
-        """The full copy goes only once the difference is known to give it back."""
+        """The old record goes only once the new one is known to give the blob back."""
         try:
-            (_, packed), base_content = await self._fetch(name), await self.get(base)
-            difference = await asyncio.to_thread(records.recompress, packed, base_content)
+            content, base_content = await self.get(name), await self.get(base)
+            difference = await asyncio.to_thread(records.difference, content, base_content)
             await asyncio.to_thread(_unpack, name, difference, base_content)
         except (NotFoundError, ZstdError) as error:
             # The next leader would fail in the same place, so this must not end the term.
             log.error("a blob cannot be stored as a difference", blob=name, base=base, why=str(error))
             return False
-        if len(difference) > _LARGEST_DIFFERENCE_SHARE * len(packed):
+        if len(difference) > _LARGEST_DIFFERENCE_SHARE * len(await records.compress(content)):
             return False
-        *writes, last = records.writes_for({f"{PREFIX}{name}.{base}": difference})
-        for write in (*writes, replace(last, deletes=[records.keys_of(PREFIX + name)])):
+        old_record = _record(name, self._base_of.get(name, ""))
+        *writes, last = records.writes_for({_record(name, base): difference})
+        for write in (*writes, replace(last, deletes=[records.keys_of(old_record)])):
             await self._fence.write(write)
         self._base_of[name] = base
         return True
@@ -122,6 +143,10 @@ def name_and_base(record: str) -> tuple[str, str]:
     """The base is empty for a blob that is stored in full."""
     name, _, base = record.removeprefix(PREFIX).partition(".")
     return name, base
+
+
+def _record(name: str, base: str) -> str:
+    return f"{PREFIX}{name}.{base}" if base else PREFIX + name
 
 
 def _unpack(name: str, packed: bytes, base: bytes) -> bytes:

@@ -24,9 +24,8 @@ async def compress(data: bytes) -> bytes:
     return await asyncio.to_thread(compressor.compress, data)
 
 
-def recompress(packed: bytes, base: bytes) -> bytes:
-    """The same data, as its difference from `base`. Only with that can it be decompressed."""
-    data = decompress(packed)
+def difference(data: bytes, base: bytes) -> bytes:
+    """Compressed, so that only with `base` can it be decompressed."""
     window_log = max(zstandard.WINDOWLOG_MIN, (len(base) + len(data)).bit_length())
     parameters = zstandard.ZstdCompressionParameters.from_level(
         _DIFFERENCE_LEVEL,

@@ -94,7 +94,10 @@ class Term:
         return await self._blobs.get(digest)
 
     async def shrink_blobs(self, successions: Iterable[tuple[str, str]]) -> None:
-        """In each pair of digests the second probably resembles the first. Store what they share once."""
+        """In each pair of digests the second probably resembles the first. Store what they share once.
+
+        The pairs come oldest first. A blob in none of them is not used as a base.
+        """
         await self._finish(self._blobs.shrink(list(successions)))
 
     async def sweep_blobs(self, keep: Callable[[], Set[str]]) -> None:
