@@ -1,8 +1,17 @@
 """A leader shows no counts that it knows to have missed the last few seconds, and withholds no others."""
 
 import math
+from types import SimpleNamespace
 
 from tasuki.control.freshness import LONGEST_CATCH_UP_S, Freshness
+
+
+def damage(uncounted=False, repair_ages_s=(), *, is_repairing=False):
+    return SimpleNamespace(
+        has_uncounted_losses=lambda: uncounted,
+        is_worth_waiting_for=lambda: uncounted or is_repairing,
+        repair_ages_s=lambda: dict(repair_ages_s),
+    )
 
 
 class Term:
@@ -10,16 +19,16 @@ class Term:
 
     def __init__(self) -> None:
         self.now_s, self.silent_since_s, self.uncounted = 100, math.inf, False
-        self.freshness = Freshness(100, lambda: min(self.now_s, self.silent_since_s), lambda: self.uncounted)
+        self.freshness = Freshness(
+            100, lambda: min(self.now_s, self.silent_since_s), lambda: damage(self.uncounted)
+        )
 
     def step(self, *, takes_s=1, uncounted=False, repair_ages_s=()) -> list[bool]:
         """Whether counts are withheld, each second. The last is after the step has ended."""
         began_s, self.uncounted, withheld = self.now_s, uncounted, []
         for self.now_s in range(began_s + 1, began_s + takes_s + 1):
             if self.now_s == began_s + takes_s:
-                self.freshness.note_step(
-                    began_s, self.now_s, has_uncounted_losses=uncounted, repair_ages_s=dict(repair_ages_s)
-                )
+                self.freshness.note_step(began_s, self.now_s, damage(uncounted, repair_ages_s))
             withheld.append(self.freshness.is_behind(self.now_s))
         return withheld
 
@@ -68,7 +77,7 @@ def test_a_silent_controller_withholds_counts_until_a_step_has_begun_with_its_no
     began_s, term.now_s = term.now_s, term.now_s + 1
     assert term.freshness.is_behind(term.now_s)
     term.silent_since_s = math.inf
-    term.freshness.note_step(began_s, term.now_s, has_uncounted_losses=False, repair_ages_s={})
+    term.freshness.note_step(began_s, term.now_s, damage())
     assert term.freshness.is_behind(term.now_s)
     assert term.step() == [False]
 
@@ -116,9 +125,7 @@ def test_a_repair_that_starts_again_is_as_old_as_before():
 def test_only_after_an_absence_does_it_wait_for_a_repair_whose_losses_are_known():
     def is_behind_while_repairing(term: Term) -> bool:
         term.now_s += 1
-        term.freshness.note_step(
-            term.now_s - 1, term.now_s, has_uncounted_losses=False, repair_ages_s={}, is_repairing=True
-        )
+        term.freshness.note_step(term.now_s - 1, term.now_s, damage(is_repairing=True))
         return term.freshness.is_behind(term.now_s)
 
     new = Term()

@@ -7,13 +7,12 @@ import pytest
 from tasuki.errors import ConflictError
 from tasuki.forwarding import Batch
 from tasuki.rollout import (
+    Damage,
     Duty,
     Tenant,
-    hit_generations,
     hosts_of,
     intent,
     packet_counts,
-    repair_ages_s,
     store_is_behind,
     tenancy,
     waiting_for,
@@ -136,7 +135,7 @@ def test_a_switch_that_was_emptied_on_purpose_is_not_taken_for_a_failure():
             assert cluster.submit(name, segments, blocks=2) is None
         for _ in range(600):
             cluster.tick(cluster.send_packets)
-            assert not hit_generations(cluster.situation)
+            assert not Damage(cluster.situation).hit
 
 
 def test_a_repair_is_as_old_as_the_news_of_its_failure_and_ends_when_its_losses_are_counted():
@@ -144,11 +143,13 @@ def test_a_repair_is_as_old_as_the_news_of_its_failure_and_ends_when_its_losses_
     cluster.deploy("a", "Xy")
     owner = cluster.leader.state.current("a").routing.holders["a:r0"][0]
     cluster.wiring.kill(owner)
-    cluster.until(lambda: owner in cluster.situation.observed.down and repair_ages_s(cluster.situation))
-    [age_s] = repair_ages_s(cluster.situation).values()
+    cluster.until(
+        lambda: owner in cluster.situation.observed.down and Damage(cluster.situation).repair_ages_s()
+    )
+    [age_s] = Damage(cluster.situation).repair_ages_s().values()
     assert age_s >= cluster.now_s - cluster.situation.observed.down[owner]
-    cluster.until(lambda: not hit_generations(cluster.situation))
-    assert not repair_ages_s(cluster.situation)
+    cluster.until(lambda: not Damage(cluster.situation).hit)
+    assert not Damage(cluster.situation).repair_ages_s()
 
 
 def test_a_killed_host_is_rebuilt_and_its_losses_are_counted():

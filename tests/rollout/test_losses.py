@@ -6,11 +6,9 @@ import pytest
 
 from tasuki.control.views import PacketCounts
 from tasuki.rollout import (
+    Damage,
     LossMemory,
     Situation,
-    early_losses,
-    has_uncounted_losses,
-    hit_generations,
     intent,
     packet_counts,
 )
@@ -44,8 +42,8 @@ def test_the_dead_links_give_the_figure_that_the_books_give_later(cluster, segme
     for segment in segments:
         kill_with_packets_inside(cluster, segment)
     run_without_planning(cluster, 10)
-    assert not has_uncounted_losses(cluster.situation)
-    [lost] = early_losses(cluster.situation).values()
+    assert not Damage(cluster.situation).has_uncounted_losses()
+    [lost] = Damage(cluster.situation).known_losses().values()
     assert PacketCounts().of(cluster.situation, LossMemory())["a"]["switch_failure"] == lost > 0
     cluster.settle()
     counts = packet_counts(cluster.leader.state)["a"]
@@ -65,8 +63,8 @@ def test_nothing_is_known_until_every_live_end_has_reported_and_what_was_known_s
     kill_with_packets_inside(cluster, 0)
     run_without_planning(cluster, 10)
     losses, partial = LossMemory(), without_news_of_one_end(cluster.situation)
-    assert has_uncounted_losses(partial)
-    assert not early_losses(partial)
+    assert Damage(partial).has_uncounted_losses()
+    assert not Damage(partial).known_losses()
     [lost] = losses.update(cluster.situation).values()
     assert PacketCounts().of(partial, losses)["a"]["switch_failure"] == lost > 0
 
@@ -74,31 +72,31 @@ def test_nothing_is_known_until_every_live_end_has_reported_and_what_was_known_s
 def test_a_dead_endpoint_leaves_the_losses_to_the_books(cluster):
     cluster.wiring.kill(min(cluster.fabric.endpoints))
     run_without_planning(cluster, 10)
-    assert has_uncounted_losses(cluster.situation)
+    assert Damage(cluster.situation).has_uncounted_losses()
 
 
 def test_nobody_waits_for_the_losses_of_a_deployment_that_is_wholly_out_of_reach(cluster):
     for node in cluster.leader.state.current("a").routing.entries:
         cluster.wiring.kill(node)
     run_without_planning(cluster, 10)
-    hit = hit_generations(cluster.situation)
-    assert has_uncounted_losses(cluster.situation)
+    hit = Damage(cluster.situation).hit
+    assert Damage(cluster.situation).has_uncounted_losses()
     cluster.wait(1)
-    assert hit_generations(cluster.situation) == hit
-    assert not has_uncounted_losses(cluster.situation, hit)
+    assert Damage(cluster.situation).hit == hit
+    assert not Damage(cluster.situation, hit).has_uncounted_losses()
 
 
 def test_the_losses_of_a_repair_under_way_are_waited_for(cluster):
     cluster.wiring.kill(min(cluster.fabric.endpoints))
     cluster.until(lambda: cluster.leader.state.pending("a"))
-    assert has_uncounted_losses(cluster.situation, hit_generations(cluster.situation))
+    assert Damage(cluster.situation, Damage(cluster.situation).hit).has_uncounted_losses()
 
 
 def test_nobody_waits_for_the_losses_of_a_deleted_deployment(cluster):
     cluster.wiring.kill(min(cluster.fabric.endpoints))
     run_without_planning(cluster, 10)
-    assert has_uncounted_losses(cluster.situation)
+    assert Damage(cluster.situation).has_uncounted_losses()
     del cluster.promises.acknowledged["a"]
     cluster.change(intent.delete, "a", "tenant")
-    assert hit_generations(cluster.situation)
-    assert not has_uncounted_losses(cluster.situation)
+    assert Damage(cluster.situation).hit
+    assert not Damage(cluster.situation).has_uncounted_losses()

@@ -10,7 +10,9 @@ known to be counted.
 """
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
+
+from tasuki.rollout import Damage
 
 STALL_S = 3.0
 UNCOUNTED_FOR_S = 3.25
@@ -23,48 +25,42 @@ class Freshness:
     """A leader has caught up once it has taken in the reports, and counted what was lost meanwhile."""
 
     def __init__(
-        self, now_s: float, heard_until_s: Callable[[], float], has_uncounted_losses: Callable[[], bool]
+        self, now_s: float, heard_until_s: Callable[[], float], damage: Callable[[], Damage]
     ) -> None:
         self._heard_until_s = heard_until_s
-        self._has_uncounted_losses = has_uncounted_losses
+        self._damage = damage
         self._last_deaf_s = self._step_began_s = -math.inf
         self._all_counted_s = self._behind_from_s = now_s
         self._repairs_due_s: dict[int, float] = {}
         self._was_absent = True
 
-    def note_step(
-        self,
-        began_s: float,
-        now_s: float,
-        *,
-        has_uncounted_losses: bool,
-        repair_ages_s: Mapping[int, float],
-        is_repairing: bool = False,
-    ) -> None:
+    def note_step(self, began_s: float, now_s: float, left: Damage) -> None:
         """After an absence it waits for the repairs too, which decide on packets parked long ago."""
-        self._look(now_s, lambda: has_uncounted_losses)
+        self._look(now_s, lambda: left)
         self._repairs_due_s = {
             generation: min(now_s - age_s + UNCOUNTED_FOR_S, self._repairs_due_s.get(generation, math.inf))
-            for generation, age_s in repair_ages_s.items()
+            for generation, age_s in left.repair_ages_s().items()
         }
         self._step_began_s = began_s
-        is_unsettled = has_uncounted_losses or (is_repairing and self._was_absent)
+        is_unsettled = left.is_worth_waiting_for() if self._was_absent else left.has_uncounted_losses()
         if began_s >= self._last_deaf_s and not is_unsettled:
             self._all_counted_s, self._behind_from_s, self._was_absent = now_s, math.inf, False
 
     def is_behind(self, now_s: float) -> bool:
-        self._look(now_s, self._has_uncounted_losses)
+        self._look(now_s, self._damage)
         is_overdue = any(_is_waiting(due_s, now_s) for due_s in self._repairs_due_s.values())
-        return _is_waiting(self._behind_from_s, now_s) or (is_overdue and self._has_uncounted_losses())
+        return _is_waiting(self._behind_from_s, now_s) or (
+            is_overdue and self._damage().has_uncounted_losses()
+        )
 
-    def _look(self, now_s: float, has_uncounted_losses: Callable[[], bool]) -> None:
+    def _look(self, now_s: float, damage: Callable[[], Damage]) -> None:
         if now_s >= self._heard_until_s() + STALL_S:
             is_news = self._last_deaf_s < self._step_began_s
             if is_news and not _is_waiting(self._behind_from_s, now_s):
                 self._behind_from_s = now_s
             self._last_deaf_s, self._was_absent = now_s, True
         elif now_s >= self._step_began_s + STALL_S and self._behind_from_s == math.inf:
-            if has_uncounted_losses():
+            if damage().has_uncounted_losses():
                 self._behind_from_s = max(now_s, self._all_counted_s + UNCOUNTED_FOR_S)
             else:
                 self._all_counted_s = now_s

@@ -20,16 +20,13 @@ from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.place import Network
 from tasuki.rollout import (
+    Damage,
     LossMemory,
     Observer,
     Router,
     Situation,
     State,
-    has_uncounted_losses,
-    hit_generations,
-    is_repairing,
     node_configs,
-    repair_ages_s,
     step,
     store_is_behind,
 )
@@ -69,7 +66,7 @@ class Leader:
         self._observer = Observer(network.fabric.neighbours)
         self._lock = asyncio.Lock()
         self._news = asyncio.Event()
-        self._freshness = Freshness(time.monotonic(), self.fleet.heard_until_s, self._has_uncounted_losses)
+        self._freshness = Freshness(time.monotonic(), self.fleet.heard_until_s, self._damage)
         self.informed = asyncio.Event()
 
     @property
@@ -128,32 +125,23 @@ class Leader:
             await asyncio.sleep(POLL_S)
 
     async def _step(self) -> None:
-        began_s, hit = time.monotonic(), hit_generations(self.situation())
+        began_s, hit = time.monotonic(), self._damage().hit
         await self._to_the_end(step)
         self._tried_to_repair = hit
-        now_s, situation = time.monotonic(), self.situation()
-        repairing = bool(hit_generations(situation))
-        if repairing:
-            self.losses.update(situation)  # They pass for counted from now on, even if nobody has asked.
-        uncounted = repairing and has_uncounted_losses(situation, hit)
-        ages_s = repair_ages_s(situation) if repairing else {}
-        self._freshness.note_step(
-            began_s,
-            now_s,
-            has_uncounted_losses=uncounted,
-            repair_ages_s=ages_s,
-            is_repairing=repairing and is_repairing(situation, hit),
-        )
+        now_s, left = time.monotonic(), self._damage()
+        if left.hit:
+            self.losses.update(self.situation())  # They now pass for counted, even if nobody has asked.
+        self._freshness.note_step(began_s, now_s, left)
         self.informed.set()
         if (took_s := now_s - began_s) > SLOW_STEP_S:
             log.warning("slow step", took_s=round(took_s, 2))
         # While requests queue up they get as long as the planner took, and then share its next wave.
         # A lone request is next in line anyway, and a repair does not wait for any.
-        if self._waiting > 1 and not repairing:
+        if self._waiting > 1 and not left.hit:
             await asyncio.sleep(min(took_s, LONGEST_PAUSE_S))
 
-    def _has_uncounted_losses(self) -> bool:
-        return has_uncounted_losses(self.situation(), self._tried_to_repair)
+    def _damage(self) -> Damage:
+        return Damage(self.situation(), self._tried_to_repair)
 
     async def _is_frozen(self) -> bool:
         ahead = store_is_behind(self.situation()) or (self.fleet.ahead and "A node")

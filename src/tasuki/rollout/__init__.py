@@ -29,12 +29,8 @@ from tasuki.rollout.status import MaintenanceProgress, hosts_of, maintenance_pro
 from tasuki.rollout.steps.accounts import add_cells, owner_of, packet_counts
 from tasuki.rollout.steps.moves import switches_to_avoid, wanted_moves
 from tasuki.rollout.steps.repairs import (
+    Damage,
     LossMemory,
-    early_losses,
-    has_uncounted_losses,
-    hit_generations,
-    is_repairing,
-    repair_ages_s,
 )
 
 __all__ = [
@@ -42,6 +38,7 @@ __all__ = [
     "TABLES",
     "Build",
     "Charges",
+    "Damage",
     "Deployment",
     "Duty",
     "Event",
@@ -64,20 +61,15 @@ __all__ = [
     "add_cells",
     "changed_nodes",
     "copies_of",
-    "early_losses",
     "forecast",
-    "has_uncounted_losses",
-    "hit_generations",
     "hosts_of",
     "intent",
-    "is_repairing",
     "maintenance_progress",
     "node_configs",
     "occupancy",
     "owner_of",
     "packet_counts",
     "releases_of",
-    "repair_ages_s",
     "route_here",
     "step",
     "store_is_behind",

@@ -21,29 +21,8 @@ def repair(situation: Situation) -> bool:
     """Renews them all at once. Says whether other work should wait for them to close."""
     deployments = situation.state.deployments.values()
     renew(situation, [d for d in deployments if _needs_repair(situation, d) and is_due(situation, d)])
-    return any(
-        situation.now_s < successor.created_s + RIGHT_OF_WAY_S for _, successor in _under_way(situation)
-    )
-
-
-def repair_ages_s(situation: Situation) -> dict[int, float]:
-    """For each generation under repair, how long its failure has been known at least.
-
-    The evidence is lost when the node returns and the successor is replaced, so a caller keeps the earliest.
-    """
-    down, ages_s = situation.observed.down, {}
-    for hit, successor in _under_way(situation):
-        known_s = [successor.created_s, *(down[node] for node in hit.routing.carrying if node in down)]
-        ages_s[hit.number] = situation.now_s - min(known_s)
-    return ages_s
-
-
-def _under_way(situation: Situation) -> Iterator[tuple[Generation, Generation]]:
-    """Each generation that is hit and still open, with its successor."""
-    for deployment in situation.state.deployments:
-        for old, successor in pairwise(situation.state.generations_of(deployment)):
-            if old.stage is Stage.COMMITTED and _is_hit(situation, old):
-                yield old, successor
+    successors = (successor for _, successor in Damage(situation).under_repair())
+    return any(situation.now_s < successor.created_s + RIGHT_OF_WAY_S for successor in successors)
 
 
 def has_closed_one(before: Situation, after: State) -> bool:
@@ -52,36 +31,53 @@ def has_closed_one(before: Situation, after: State) -> bool:
     return any(g.stage is Stage.COMMITTED and _is_hit(before, g) for g in ended)
 
 
-def hit_generations(situation: Situation) -> frozenset[int]:
-    return frozenset(generation.number for generation in _hit(situation))
+class Damage:
+    """The generations that are hit and still open, at one instant. A step has seen those in `tried`."""
 
+    def __init__(self, situation: Situation, tried: Container[int] = ()) -> None:
+        self._situation, self._tried = situation, tried
+        generations = situation.state.generations.values()
+        self._hit = [g for g in generations if g.stage is Stage.COMMITTED and _is_hit(situation, g)]
+        self.hit = frozenset(generation.number for generation in self._hit)
 
-def has_uncounted_losses(situation: Situation, tried: Container[int] = ()) -> bool:
-    return any(lost_at_dead_links(situation, hit) is None for hit in _awaited(situation, tried))
+    def is_worth_waiting_for(self) -> bool:
+        """Whether a repair will yet close some, though their losses may be known."""
+        return any(self._awaited())
 
+    def has_uncounted_losses(self) -> bool:
+        return any(lost_at_dead_links(self._situation, hit) is None for hit in self._awaited())
 
-def is_repairing(situation: Situation, tried: Container[int]) -> bool:
-    """Whether a generation that is worth waiting for is still open, though its losses may be known."""
-    return any(_awaited(situation, tried))
+    def known_losses(self) -> dict[int, int]:
+        found = ((hit.number, lost_at_dead_links(self._situation, hit)) for hit in self._hit)
+        return {number: lost for number, lost in found if lost is not None}
 
+    def under_repair(self) -> Iterator[tuple[Generation, Generation]]:
+        """Each that has a successor, with that."""
+        for deployment in {hit.deployment for hit in self._hit}:
+            pairs = pairwise(self._situation.state.generations_of(deployment))
+            yield from ((old, successor) for old, successor in pairs if old.number in self.hit)
 
-def _awaited(situation: Situation, tried: Container[int]) -> Iterator[Generation]:
-    """The hit generations that are worth waiting for. A step has seen those in `tried`.
+    def repair_ages_s(self) -> dict[int, float]:
+        """For each generation under repair, how long its failure has been known at least.
 
-    One that a step has left with no successor is out of reach, and waiting tells nothing. A deleted
-    deployment shows no counts, and is slow to close, since nothing resumes its parked packets.
-    """
-    state = situation.state
-    for hit in _hit(situation):
-        is_out_of_reach = hit.number in tried and hit is state.generations_of(hit.deployment)[-1]
-        if not is_out_of_reach and state.deployments[hit.deployment].target is not None:
-            yield hit
+        The evidence goes when the node returns and the successor is replaced, so a caller keeps the earliest.
+        """
+        down, ages_s = self._situation.observed.down, {}
+        for hit, successor in self.under_repair():
+            known_s = [successor.created_s, *(down[node] for node in hit.routing.carrying if node in down)]
+            ages_s[hit.number] = self._situation.now_s - min(known_s)
+        return ages_s
 
+    def _awaited(self) -> Iterator[Generation]:
+        """One that a step has left with no successor is out of reach, and waiting tells nothing.
 
-def early_losses(situation: Situation) -> dict[int, int]:
-    """For each generation that is hit and still open, what it has lost, if that is known already."""
-    found = ((generation.number, lost_at_dead_links(situation, generation)) for generation in _hit(situation))
-    return {number: lost for number, lost in found if lost is not None}
+        A deleted deployment shows no counts, and is slow to close, since nothing resumes its parked packets.
+        """
+        state = self._situation.state
+        for hit in self._hit:
+            is_out_of_reach = hit.number in self._tried and hit is state.generations_of(hit.deployment)[-1]
+            if not is_out_of_reach and state.deployments[hit.deployment].target is not None:
+                yield hit
 
 
 class LossMemory:
@@ -91,14 +87,9 @@ class LossMemory:
         self._lost: dict[int, int] = {}
 
     def update(self, situation: Situation) -> dict[int, int]:
-        known = self._lost | early_losses(situation)
+        known = self._lost | Damage(situation).known_losses()
         self._lost = {number: lost for number, lost in known.items() if number in situation.state.generations}
         return self._lost
-
-
-def _hit(situation: Situation) -> Iterator[Generation]:
-    generations = situation.state.generations.values()
-    return (g for g in generations if g.stage is Stage.COMMITTED and _is_hit(situation, g))
 
 
 def _needs_repair(situation: Situation, deployment: Deployment) -> bool:
