@@ -19,8 +19,15 @@ from .verdicts.evidence import Evidence
 Lie = Callable[[Record], Record | None]
 
 
+class NothingToDoctorError(LookupError):
+    """The record lacks the note that a lie would change."""
+
+
 def _first(record: Record, kind: str, **fields: object) -> Note:
-    return next(note for note in record.notes[kind] if fields.items() <= note.items())
+    for note in record.notes[kind]:
+        if fields.items() <= note.items():
+            return note
+    raise NothingToDoctorError(f"the record has no such {kind}")
 
 
 def _pulse(record: Record) -> Note:
@@ -209,16 +216,22 @@ MORE_LIES: dict[str, list[Lie]] = {
 
 
 def main(folder: Path) -> int:
-    true, unnoticed = read_record(folder), 0
+    true, unproven = read_record(folder), 0
     honest = Evidence(true)
     for check in PROMISES + TARGETS:
         name, known = check.__name__, set(check(honest).breaches)
         for lie in (LIES[name], *MORE_LIES.get(name, ())):
             doctored = copy.deepcopy(true)
-            found = sorted(set(check(Evidence(lie(doctored) or doctored)).breaches) - known)
+            try:
+                doctored = lie(doctored) or doctored
+            except NothingToDoctorError as lack:
+                print(f"{name:32}THE LIE CANNOT BE TOLD: {lack}")
+                unproven += 1
+                continue
+            found = sorted(set(check(Evidence(doctored)).breaches) - known)
             print(f"{name:32}{found[0][:110] if found else 'THE LIE WENT UNNOTICED'}")
-            unnoticed += not found
-    return 1 if unnoticed else 0
+            unproven += not found
+    return 1 if unproven else 0
 
 
 if __name__ == "__main__":
