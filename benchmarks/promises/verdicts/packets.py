@@ -8,6 +8,7 @@ import numpy as np
 from ..record import Note
 from . import excuses
 from .evidence import Evidence, Finding
+from .flight import caught_by_a_later_failure
 
 COUNTS_LAG_S = 5
 CATCH_UP_S = 15  # A new leader may hold counts back for so long.
@@ -77,7 +78,11 @@ def several_failures_cost_a_second(seen: Evidence) -> Finding:
     several = [
         f for f in failures if len(f["names"]) > 1 or len(seen.excuses.failures_around(f["at"], f["at"])) > 1
     ]
-    return _none_lost(seen, excuses.AFTER_SEVERAL, len(several))
+    lost = seen.losses[excuses.AFTER_SEVERAL]
+    unexcused = [serial for serial in lost if not caught_by_a_later_failure(seen, serial)]
+    caught = len(lost) - len(unexcused)
+    remark = f"{caught} held up for over 1 s, until a later failure" if caught else ""
+    return Finding(len(several), seen.bunches(unexcused, f"lost {excuses.AFTER_SEVERAL}"), remark)
 
 
 def reprogramming_is_waited_for(seen: Evidence) -> Finding:
