@@ -120,8 +120,8 @@ def _lose_while_reprogramming(record: Record) -> Record:
     doctored = _lose("switch", 1)(record)
     at, names = record.notes["fault"][0]["at"], [s["name"] for s in record.setup["fabric"]["switches"][1:]]
     record.notes["event"] = [
-        {"what": "reprogramming", "at_s": at, "switches": names},
-        {"what": "reprogrammed", "at_s": at + 5, "switches": names},
+        {"what": "reprogramming", "at_s": at, "switches": names, "deployment": None},
+        {"what": "reprogrammed", "at_s": at + 5, "switches": names, "deployment": None},
     ]
     return doctored
 
@@ -157,7 +157,7 @@ def _freeze_counts(record: Record) -> None:
 
 def _delay_and_freeze_counts(record: Record) -> None:
     """Before any switch fails, all packets are held up and no drop is counted. No parking excuses it."""
-    until = min(fault["at"] for fault in record.notes["fault"] if fault["role"] == "switch") - 1
+    until = _first(record, "fault", role="switch")["at"] - 1
     since = until - 15
     sent_at = record.sent["at"][record.received["serial"]]
     record.received["at"][(since < sent_at) & (sent_at < until)] = until
