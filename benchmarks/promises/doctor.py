@@ -84,12 +84,18 @@ def _lose_after_copies_moved(record: Record) -> Record:
 
 
 def _lose_before_a_failure(
-    *, host: int = 2, ahead_s: float = 1, behind_s: float = 2, slowest_s: float = 1.7, counted: int = 0
+    *,
+    host: int = 2,
+    ahead_s: float = 1,
+    behind_s: float = 2,
+    slowest_s: float = 1.7,
+    counted: tuple[tuple[str, float], ...] = (("switch_failure", 2),),
 ) -> Lie:
     """A packet is lost 2 s after two switches fail, and 1.5 s before a third.
 
     With the defaults it was still in flight, and that is no lie. Each argument takes one sign of it away.
-    `ahead_s` and `behind_s` are when its neighbours arrive, from its sending.
+    `ahead_s` and `behind_s` are when its neighbours arrive, from its sending. `counted` is each drop's
+    reason, and when it is first shown.
     """
 
     def lie(record: Record) -> Record:
@@ -108,7 +114,7 @@ def _lose_before_a_failure(
         arrived[own] = np.clip(arrived[own], packets["at"][own], packets["at"][own] + slowest_s)
         for reading in record.notes["statuses"]:
             reading["rows"].get("probe.pulse", {})["drops"] = {
-                "no_path": counted if reading["ended"] > at else 0
+                reason: 1 for reason, after_s in counted if reading["ended"] > at + after_s
             }
         return replace(record, received=np.delete(record.received, row))
 
@@ -197,6 +203,8 @@ def _leak(kind: str, measure: str) -> Lie:
     """Draws the run out to hours, over which the measure grows by a tenth."""
 
     def lie(record: Record) -> None:
+        if len(record.notes[kind]) < 5:
+            raise NothingToDoctorError(f"the record lacks a {kind} sample for each fifth")
         for index, sample in enumerate(record.notes[kind]):
             sample.update(at=index * 600, totals={measure: 1000 + 100 * index / len(record.notes[kind])})
 
@@ -246,7 +254,10 @@ MORE_LIES: dict[str, list[Lie]] = {
         _lose_before_a_failure(ahead_s=0.4),
         _lose_before_a_failure(behind_s=1.2, slowest_s=2),
         _lose_before_a_failure(slowest_s=1.499),
-        _lose_before_a_failure(counted=1),
+        _lose_before_a_failure(counted=(("switch_failure", 0),)),
+        _lose_before_a_failure(counted=(("no_path", 4),)),
+        _lose_before_a_failure(counted=(("link_overload", 1.6), ("switch_failure", 2))),
+        _lose_before_a_failure(counted=()),
     ],
     "counts_keep_up": [_delay_and_freeze_counts],
 }

@@ -4,11 +4,13 @@ No promise bounds a packet's flight, and on a starved machine it takes over a se
 never assumed: each of the signs below must be in the record.
 """
 
+from collections import Counter
+
 import numpy as np
 
 from ..record import Note
 from .evidence import Evidence
-from .excuses import CRASH_S, READING_S
+from .excuses import COUNTS_LAG_S, CRASH_S, READING_S
 
 
 def caught_by_a_later_failure(seen: Evidence, serial: int) -> bool:
@@ -18,6 +20,7 @@ def caught_by_a_later_failure(seen: Evidence, serial: int) -> bool:
         and _was_next_in_line(seen, serial, failure["at"])
         and _another_took_as_long(seen, serial, failure["at"])
         and _nothing_was_dropped(seen, serial, failure["at"])
+        and _was_counted_as_its_loss(seen, serial, failure)
         for failure in seen.excuses.failures
         if failure["at"] > at
     )
@@ -32,6 +35,10 @@ def _ends(seen: Evidence, serial: int) -> list[list[str]]:
     return [flow["ends"] for flow in next(iter(_stream(seen, serial)["versions"].values()))]
 
 
+def _destination(seen: Evidence, serial: int) -> str:
+    return _ends(seen, serial)[seen.record.sent["flow"][serial]][1]
+
+
 def _delivered(seen: Evidence, serial: int) -> np.ndarray:
     streams = seen.record.sent["stream"]
     return np.flatnonzero((streams == streams[serial]) & (seen.fates.copies > 0))
@@ -42,8 +49,7 @@ def _stood_in_its_way(seen: Evidence, serial: int, failure: Note) -> bool:
     copies = seen.excuses.copies[_stream(seen, serial)["name"]]
     recent = [note for note in copies if failure["at"] - READING_S < note["ended"] < failure["at"]]
     hosts = {host for note in recent for segment in note["loaded"] for host in segment}
-    destination = _ends(seen, serial)[seen.record.sent["flow"][serial]][1]
-    return not (hosts | {destination}).isdisjoint(failure["names"])
+    return not (hosts | {_destination(seen, serial)}).isdisjoint(failure["names"])
 
 
 def _was_next_in_line(seen: Evidence, serial: int, failed_at: float) -> bool:
@@ -69,3 +75,23 @@ def _nothing_was_dropped(seen: Evidence, serial: int, failed_at: float) -> bool:
     before, since = [r for r in readings if r["ended"] <= at], [r for r in readings if r["ended"] > at]
     counts = [reading["rows"][name]["drops"] | {"program": 0} for reading in before[-1:] + since]
     return bool(before and since) and all(count == counts[0] for count in counts)
+
+
+def _was_counted_as_its_loss(seen: Evidence, serial: int, failure: Note) -> bool:
+    """The counts then rose by all that was lost from it to the failure, and for no other reason.
+
+    A switch takes only what is inside it. What outlives it and is dropped later had a path, unless the
+    destination is what failed.
+    """
+    sent, name = seen.record.sent, _stream(seen, serial)["name"]
+    at, readings = sent["at"][serial], [r for r in seen.readings if name in r["rows"]]
+    before = [r["rows"][name]["drops"] for r in readings if r["ended"] <= at]
+    after = [r["rows"][name]["drops"] for r in readings if r["asked"] > failure["struck"] + COUNTS_LAG_S]
+    if not (before and after):
+        return False
+    risen = Counter(after[0]) - Counter(before[-1])
+    del risen["program"]
+    reasons = {"switch_failure", *(["no_path"] if _destination(seen, serial) in failure["names"] else [])}
+    meanwhile = (sent["stream"] == sent["stream"][serial]) & (at <= sent["at"]) & (sent["at"] < failure["at"])
+    lost = meanwhile & (seen.fates.copies == 0) & ~seen.fates.droppable
+    return risen.keys() <= reasons and risen.total() >= lost.sum()

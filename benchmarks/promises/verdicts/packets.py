@@ -8,9 +8,9 @@ import numpy as np
 from ..record import Note
 from . import excuses
 from .evidence import Evidence, Finding
+from .excuses import COUNTS_LAG_S
 from .flight import caught_by_a_later_failure
 
-COUNTS_LAG_S = 5
 CATCH_UP_S = 15  # A new leader may hold counts back for so long.
 PARKING_S = 25  # The documents say "about 20 s".
 
