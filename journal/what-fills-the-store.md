@@ -89,3 +89,30 @@ The rig had no wiped member. In a soak the three files rose to 171 MB by the 15t
 Until etcd's first snapshot, a member that returns empty replays the whole log faster than it compacts: its file had 119 MB, and
 the others 22. The logs on disk also swung between 611 and 855 MB, since etcd keeps all since its last snapshot. It now takes one
 every 2,000 entries instead of 10,000 (08cf6a2).
+
+## The last two per cent
+
+In four of five soaks the files still rose by 2 to 3% in the second half hour. We opened one of them again. Of its 22.6 MB,
+14.6 were live: 8.3 of releases, 3.9 of requests in full, 1.6 of ledger and 0.8 of differences.
+
+**Differences drift.** Each was taken from the deployment's first request, which stayed for as long as any later one resembled it.
+On kestrel a difference is 1.0 kB after one edit, 1.9 kB after two and 3.4 kB after four. So ten kept versions of sixty deployments
+would grow with every edit, until each took a quarter of a full copy: about 10 MB more. We took that for the cause, wrongly: the soak
+cycles through six requests for each deployment, and never drifts further. A real tenant does, so it is mended all the same.
+
+| option | |
+|---|---|
+| Each version as a difference from the next | Not built. A tenant who keeps going back to one request would make the chain as long as its history. |
+| Let the next request stay in full once the base has expired | Not built. There would nearly always be two bases, and 3.9 MB more. |
+| **That, and take the kept differences anew from it** (057f542) | Nine small writes more in every ten edits. A reader whose base goes meanwhile reads again. |
+
+**Smaller pieces.** etcd needs a run of free pages for each value, so we tried cutting records finer. With `store_growth`, 1,358 edits and three seeds:
+
+| piece | first fifth, MB | last fifth, MB |
+|---|---|---|
+| **128 kB** | 62.1 to 63.3 | the same |
+| 32 kB | 55.4 to 56.1 | 57.7 to 58.8 |
+| 12 kB | 53.9 to 54.6 | 57.4 to 57.6 |
+
+The file is 7% smaller, but reaches its mark later, and a backup would make more calls. The pieces stay as they were.
+Nor did we grow the file at the start, which would flatten the figure and save nothing.
