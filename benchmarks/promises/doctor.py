@@ -83,40 +83,16 @@ def _lose_after_copies_moved(record: Record) -> Record:
     return doctored
 
 
-def _lose_before_a_failure(
-    *,
-    host: int = 2,
-    ahead_s: float = 1,
-    behind_s: float = 2,
-    slowest_s: float = 1.7,
-    counted: tuple[tuple[str, float], ...] = (("switch_failure", 2),),
-) -> Lie:
-    """A packet is lost 2 s after two switches fail, and 1.5 s before a third.
-
-    With the defaults it was still in flight, and that is no lie. Each argument takes one sign of it away.
-    `ahead_s` and `behind_s` are when its neighbours arrive, from its sending. `counted` is each drop's
-    reason, and when it is first shown.
-    """
+def _lose_before_a_failure(count: int, seen_after_s: float) -> Lie:
+    """A packet is sent 2 s after `count` switches fail, and 3 s before another. It is last seen in between."""
 
     def lie(record: Record) -> Record:
-        names, row = [s["name"] for s in record.setup["fabric"]["switches"]], _pulse_arrivals(record)[-20]
-        serials, arrived = record.received["serial"], record.received["at"]
-        packets, at = record.sent[serials], record.sent["at"][serials[row]]
-        record.notes["fault"] = [
-            {"role": "switch", "how": "kill", "names": failed, "at": t, "struck": t, "until": t + 1}
-            for failed, t in ((names[:2], at - 2), (names[2:3], at + 1.5))
-        ]
-        loaded = [[names[host], names[-1]]]
-        record.notes["copies"] = [{"name": "probe.pulse", "loaded": loaded, "asked": at, "ended": at}]
-        own = packets["stream"] == packets["stream"][row]
-        arrived[own & (serials < serials[row])] = at + ahead_s
-        arrived[own & (serials > serials[row])] = at + behind_s
-        arrived[own] = np.clip(arrived[own], packets["at"][own], packets["at"][own] + slowest_s)
-        for reading in record.notes["statuses"]:
-            reading["rows"].get("probe.pulse", {})["drops"] = {
-                reason: 1 for reason, after_s in counted if reading["ended"] > at + after_s
-            }
-        return replace(record, received=np.delete(record.received, row))
+        serial = record.received["serial"][_pulse_arrivals(record)[-1]]
+        doctored, at = _lose("switch", count)(record), record.sent["at"][serial]
+        later = {"names": [record.setup["fabric"]["switches"][-1]["name"]], "at": at + 3, "struck": at + 3}
+        doctored.notes["fault"].append({"role": "switch", "how": "kill", "until": at + 9, **later})
+        doctored.sighted[serial] = at + seen_after_s
+        return doctored
 
     return lie
 
@@ -250,15 +226,11 @@ MORE_LIES: dict[str, list[Lie]] = {
         _lose_between_readings(60),
         _lose_between_readings(-60, 60),
         _lose_after_copies_moved,
-        _lose_before_a_failure(host=3),
-        _lose_before_a_failure(ahead_s=0.4),
-        _lose_before_a_failure(behind_s=1.2, slowest_s=2),
-        _lose_before_a_failure(slowest_s=1.499),
-        _lose_before_a_failure(counted=(("switch_failure", 0),)),
-        _lose_before_a_failure(counted=(("no_path", 4),)),
-        _lose_before_a_failure(counted=(("link_overload", 1.6), ("switch_failure", 2))),
-        _lose_before_a_failure(counted=()),
+        _lose_before_a_failure(2, seen_after_s=1.9),
+        _lose_before_a_failure(2, seen_after_s=4.1),
     ],
+    "one_failure_costs_a_second": [_lose_before_a_failure(1, seen_after_s=1.9)],
+    "changes_lose_nothing": [_lose_before_a_failure(0, seen_after_s=1.9)],
     "counts_keep_up": [_delay_and_freeze_counts],
 }
 

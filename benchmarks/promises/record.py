@@ -34,6 +34,7 @@ class Record:
     notes: defaultdict[str, list[Note]]
     sent: np.ndarray
     received: np.ndarray
+    sighted: np.ndarray  # By serial, when it was last seen on a link, or 0.
 
     @property
     def setup(self) -> Note:
@@ -50,6 +51,7 @@ def read_record(folder: Path) -> Record:
         with file.open() as lines:
             for note in map(json.loads, lines):
                 notes[note["kind"]].append(note)
-    return Record(
-        notes, np.fromfile(folder / "sent.bin", SENT), np.fromfile(folder / "received.bin", RECEIVED)
-    )
+    sent, tapped = np.fromfile(folder / "sent.bin", SENT), folder / "sighted.bin"
+    sighted = np.fromfile(tapped, "<f8", len(sent)) if tapped.exists() else np.zeros(0)
+    received = np.fromfile(folder / "received.bin", RECEIVED)
+    return Record(notes, sent, received, np.pad(sighted, (0, len(sent) - len(sighted))))

@@ -9,7 +9,6 @@ from ..record import Note, Record
 
 CRASH_S = 1  # The contract's allowance after a failure. Packets sent this long before it are in flight.
 RETURN_S = 10  # The contract's allowance for a node to carry traffic again.
-COUNTS_LAG_S = 5  # The contract's allowance for a drop to be shown.
 SILENCE_S = 2  # So long without an answer, and there is no leader.
 FAIL_OVER_S = 10  # The target for a leader to be back.
 WAIT_S = 20  # A parked packet waits so long for a switch that is being reprogrammed.

@@ -8,9 +8,8 @@ import numpy as np
 from ..record import Note
 from . import excuses
 from .evidence import Evidence, Finding
-from .excuses import COUNTS_LAG_S
-from .flight import caught_by_a_later_failure
 
+COUNTS_LAG_S = 5
 CATCH_UP_S = 15  # A new leader may hold counts back for so long.
 PARKING_S = 25  # The documents say "about 20 s".
 
@@ -53,7 +52,19 @@ def budget_holds(seen: Evidence) -> Finding:
 
 
 def _none_lost(seen: Evidence, circumstance: str, cases: int) -> Finding:
-    return Finding(cases, seen.bunches(seen.losses[circumstance], f"lost {circumstance}"))
+    lost = seen.losses[circumstance]
+    blamed = [serial for serial in lost if not _lived_until_a_failure(seen, serial)]
+    remark = f"{len(lost) - len(blamed)} were seen in flight until a later failure" if blamed != lost else ""
+    return Finding(cases, seen.bunches(blamed, f"lost {circumstance}"), remark)
+
+
+def _lived_until_a_failure(seen: Evidence, serial: int) -> bool:
+    """The same allowance as for a packet that is sent at the instant when this one was last seen."""
+    sent_at, stream, flow = seen.record.sent[serial].tolist()
+    seen_at, files = seen.record.sighted[serial], seen.files_met(seen.streams[stream]["name"], sent_at)
+    if seen_at <= sent_at:
+        return False
+    return seen.excuses.circumstance(seen_at, stream, flow, files) in (excuses.AT_CRASH, excuses.NO_PATH)
 
 
 def changes_lose_nothing(seen: Evidence) -> Finding:
@@ -78,11 +89,7 @@ def several_failures_cost_a_second(seen: Evidence) -> Finding:
     several = [
         f for f in failures if len(f["names"]) > 1 or len(seen.excuses.failures_around(f["at"], f["at"])) > 1
     ]
-    lost = seen.losses[excuses.AFTER_SEVERAL]
-    unexcused = [serial for serial in lost if not caught_by_a_later_failure(seen, serial)]
-    caught = len(lost) - len(unexcused)
-    remark = f"{caught} held up for over 1 s, until a later failure" if caught else ""
-    return Finding(len(several), seen.bunches(unexcused, f"lost {excuses.AFTER_SEVERAL}"), remark)
+    return _none_lost(seen, excuses.AFTER_SEVERAL, len(several))
 
 
 def reprogramming_is_waited_for(seen: Evidence) -> Finding:
