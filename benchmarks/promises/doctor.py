@@ -84,7 +84,7 @@ def _lose_after_copies_moved(record: Record) -> Record:
 
 
 def _lose_before_a_failure(count: int, seen_after_s: float) -> Lie:
-    """A packet is sent 2 s after `count` switches fail, and 3 s before another. It is last seen in between."""
+    """A packet is sent 2 s after `count` switches fail, and 3 s before another does."""
 
     def lie(record: Record) -> Record:
         serial = record.received["serial"][_pulse_arrivals(record)[-1]]
