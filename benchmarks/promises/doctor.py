@@ -97,6 +97,24 @@ def _lose_before_a_failure(count: int, seen_after_s: float) -> Lie:
     return lie
 
 
+def _lose_past_failed_hosts(record: Record) -> Record:
+    """Its only host fails in its flight, but it is seen 3 s later, so it may have been past that host."""
+    doctored = _lose_before_a_failure(2, seen_after_s=6)(record)
+    later = doctored.notes["fault"][-1]
+    doctored.notes["copies"] = [
+        {"name": "probe.pulse", "loaded": [later["names"]], "asked": later["at"], "ended": later["at"]}
+    ]
+    return doctored
+
+
+def _lose_as_reprogramming_begins(record: Record) -> Record:
+    """It is sent before that leaves no path, and is last seen when it should wait. Nothing more fails."""
+    serial = record.received["serial"][_pulse_arrivals(record)[-1]]
+    doctored, at = _lose_while_reprogramming(record), record.sent["at"][serial]
+    doctored.notes["event"][0]["at_s"] = doctored.sighted[serial] = at + 1.5
+    return doctored
+
+
 def _lose_while_reprogramming(record: Record) -> Record:
     """All switches but one are being reprogrammed, and that one has failed."""
     doctored = _lose("switch", 1)(record)
@@ -228,8 +246,12 @@ MORE_LIES: dict[str, list[Lie]] = {
         _lose_after_copies_moved,
         _lose_before_a_failure(2, seen_after_s=1.9),
         _lose_before_a_failure(2, seen_after_s=4.1),
+        _lose_past_failed_hosts,
     ],
-    "one_failure_costs_a_second": [_lose_before_a_failure(1, seen_after_s=1.9)],
+    "one_failure_costs_a_second": [
+        _lose_before_a_failure(1, seen_after_s=1.9),
+        _lose_as_reprogramming_begins,
+    ],
     "changes_lose_nothing": [_lose_before_a_failure(0, seen_after_s=1.9)],
     "counts_keep_up": [_delay_and_freeze_counts],
 }

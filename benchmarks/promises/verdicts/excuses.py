@@ -87,9 +87,26 @@ class Excuses:
             ends = self._record.setup["streams"][stream]["versions"][file][flow]["ends"]
             if not set.intersection(*(self._reach(stream, end, int(at * 4) / 4) for end in ends if end)):
                 return NO_PATH
-        if any(f["at"] - CRASH_S < at < f["struck"] + CRASH_S for f in failures):
+        if self._is_at_a_crash(at):
             return AT_CRASH
         return AFTER_ONE if len({name for f in failures for name in f["names"]}) == 1 else AFTER_SEVERAL
+
+    def may_die_in_flight(self, at: float, stream: int, flow: int, files: list[str]) -> bool:
+        """No more than is allowed to a packet sent at this time, and less where that one has no path.
+
+        A packet in flight may be past its hosts already, and drains and reprogramming must spare it. So it
+        has no path for certain only if failures alone have cut off its destination.
+        """
+        if self.circumstance(at, stream, flow, files) not in (AT_CRASH, NO_PATH):
+            return False
+        failed = {name for failure in self.failures_around(at, at) for name in failure["names"]}
+        versions = self._record.setup["streams"][stream]["versions"]
+        exits = filter(None, (versions[file][flow]["ends"][1] for file in files))
+        cut_off = any(end in failed or failed.issuperset(self._uplinks[end]) for end in exits)
+        return cut_off or self._is_at_a_crash(at)
+
+    def _is_at_a_crash(self, at: float) -> bool:
+        return any(at < failure["struck"] + CRASH_S for failure in self.failures_around(at, at))
 
     def _find_reach(self, stream: int, endpoint: str, at: float) -> set[int]:
         """The connected parts of the fabric that this endpoint touches and that hold every segment."""

@@ -59,12 +59,9 @@ def _none_lost(seen: Evidence, circumstance: str, cases: int) -> Finding:
 
 
 def _lived_until_a_failure(seen: Evidence, serial: int) -> bool:
-    """The same allowance as for a packet that is sent at the instant when this one was last seen."""
     sent_at, stream, flow = seen.record.sent[serial].tolist()
     seen_at, files = seen.record.sighted[serial], seen.files_met(seen.streams[stream]["name"], sent_at)
-    if seen_at <= sent_at:
-        return False
-    return seen.excuses.circumstance(seen_at, stream, flow, files) in (excuses.AT_CRASH, excuses.NO_PATH)
+    return seen_at > sent_at and seen.excuses.may_die_in_flight(seen_at, stream, flow, files)
 
 
 def changes_lose_nothing(seen: Evidence) -> Finding:
