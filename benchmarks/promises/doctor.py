@@ -52,7 +52,13 @@ def _lose(role: str, count: int, before_s: float = 2) -> Lie:
     def lie(record: Record) -> Record:
         _fail(record, role, [s["name"] for s in record.setup["fabric"]["switches"][:count]], before_s)
         record.notes["copies"] = []
-        return replace(record, received=np.delete(record.received, _pulse_arrivals(record)[-1]))
+        # The real losses have lost their faults, and would be found in place of this one. So they arrive.
+        missing = np.setdiff1d(np.arange(len(record.sent), dtype="u8"), record.received["serial"])
+        arrivals = np.zeros(len(missing), record.received.dtype)
+        arrivals["serial"], arrivals["at"] = missing, record.sent["at"][missing]
+        return replace(
+            record, received=np.append(arrivals, np.delete(record.received, _pulse_arrivals(record)[-1]))
+        )
 
     return lie
 
