@@ -42,6 +42,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [A control plane that shares its cores with 1,600 nodes](a-starved-control-plane.md)
 - [Counting at the dead links](counting-at-the-dead-links.md)
 - [Counting losses when the witnesses die too](counting-what-nobody-saw.md)
+- [Was it still in flight?](was-it-still-in-flight.md)
 - [Telling a slow neighbour from a dead one](slow-or-dead.md)
 - [Noticing a silent node without spending the machine on it](probing-idle-nodes.md)
 - [Election, fencing and timeouts from one key](one-chain-of-writes.md)

@@ -53,7 +53,7 @@ Fourteen shorter runs had not shown it, and then four of five soaks broke `count
 had been paused just before the leader failed. The old hold had done a second job that nobody had written down: it kept a new leader
 quiet until its repairs had decided on the packets parked meanwhile. With the losses known early, the leader answered a second before it
 dropped those. So after an absence it waits for the repairs again (e81fc93). With that sequence forced three times in a run on `medium`,
-two runs of two broke before, and none of two after.
+two runs of two broke before, and none of two after. The four soaks were repeated on b85168f, and none showed it.
 
 ## The checker's share
 
