@@ -123,6 +123,18 @@ def test_deployments_are_bounded_even_if_submitted_side_by_side(rig):
     assert sorted(answer.status_code for answer in answers) == [201, 429, 429]
 
 
+def test_a_repeated_key_gets_its_answer_although_the_request_would_now_be_turned_down(rig):
+    vni, key = rig.vni(), {"Idempotency-Key": "k"}
+    acme = rig.http(rig.add_tenant("acme", vni, most_deployments=1))
+    first = acme.put("/v1/deployments/a", content=body(vni), headers=key).json()
+    acme.delete("/v1/deployments/a")
+    assert acme.put("/v1/deployments/b", content=body(vni + 2)).status_code == 201
+    assert acme.put("/v1/deployments/a", content=body(vni), headers=key).json() == first
+    narrowed = rig.http(rig.add_tenant("acme", rig.vni()))
+    assert narrowed.put("/v1/deployments/a", content=body(vni), headers=key).json() == first
+    assert narrowed.put("/v1/deployments/a", content=body(vni)).status_code == 403
+
+
 def test_a_tenant_that_holds_its_requests_open_starves_only_itself(rig):
     token, other = rig.add_tenant("acme", rig.vni()), rig.add_tenant("other", rig.vni())
     acme = rig.http(token)

@@ -17,7 +17,7 @@ from tests.simulator.promises import (
     WITHIN_LIMITS,
     BrokenPromiseError,
 )
-from tests.simulator.world import World
+from tests.simulator.world import Weather, World
 
 SEEDS = 500
 SEEDS_PER_TEST = 20
@@ -44,6 +44,11 @@ def test_every_promise_holds(first):
 )
 def test_every_promise_holds_on_a_seed_that_once_broke_one(seed):
     World(seed).run()
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_every_promise_holds_while_rollouts_are_paused(seed):
+    World(seed, Weather.with_pauses(seed)).run()
 
 
 def test_a_seed_replays_exactly():

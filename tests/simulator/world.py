@@ -4,7 +4,7 @@ import contextlib
 import hashlib
 import random
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from tasuki.errors import ConflictError
@@ -17,6 +17,7 @@ from tasuki.rollout import (
     intent,
     maintenance_progress,
     occupancy,
+    occupancy_for_a_move,
     switches_to_avoid,
     waiting_for,
     wanted_moves,
@@ -39,12 +40,18 @@ class Weather:
     maintenance: float = 0.03
     control_faults: float = 0.0
     node_faults: float = 0.0
+    pauses: float = 0.0
     storm_s: float = 8.0
 
     @classmethod
     def of(cls, seed: int) -> "Weather":
         """Half of all seeds spare the data plane, and must then lose no packet and no register write."""
         return cls(control_faults=0.06, node_faults=(0, 0.02, 0, 0.1)[seed % 4])
+
+    @classmethod
+    def with_pauses(cls, seed: int) -> "Weather":
+        """Tenants also pause their rollouts, for long enough that copies must move meanwhile."""
+        return replace(cls.of(seed), pauses=0.05, maintenance=0.06, storm_s=12.0)
 
 
 class World:
@@ -154,6 +161,8 @@ class World:
         ):
             if self.rng.random() < chance:
                 happening()
+        if self.weather.pauses and self.rng.random() < self.weather.pauses:
+            self._set_paused(self.rng.choice("abc"), paused=True)
 
     # Clients
 
@@ -194,6 +203,17 @@ class World:
             edit = intent.Edit(deployment, name, "", "tenant", known.version + 1 if known else 1, "")
             self.after(self.rng.uniform(0, 0.4), partial(self._acknowledge, edit, build, placement))
 
+    def _set_paused(self, name: str, *, paused: bool) -> None:
+        if paused:
+            self.after(self.rng.uniform(1, 12), partial(self._set_paused, name, paused=False))
+        known = self.leader and self.leader.state.named(name)
+        if not paused and (self.leader is None or (known and known.paused)):
+            self.after(0.2, partial(self._set_paused, name, paused=False))
+        if known and known.paused != paused:
+            self.leader.publish(
+                intent.pause(self.leader.situation(self.now_s), name, "tenant", paused=paused)
+            )
+
     def propose(
         self, situation: Situation, name: str, build: Build, avoid: frozenset[str]
     ) -> Placement | Refusal:
@@ -228,8 +248,16 @@ class World:
         if leader := self.leader:
             for name, avoid in wanted_moves(leader.situation(self.now_s)).items():
                 situation = leader.situation(self.now_s)
-                old = situation.state.releases[situation.state.deployments[name].target]
-                outcome = self.propose(situation, name, old.build, avoid)
+                state, deployment = situation.state, situation.state.deployments[name]
+                old = state.next_release(deployment)
+                outcome = place(
+                    self.network,
+                    old.chain,
+                    occupancy_for_a_move(situation, deployment),
+                    previous=intent.placed(old),
+                    serving=intent.placed(state.release(deployment.serving)),
+                    avoid=avoid,
+                )
                 if isinstance(outcome, Placement):
                     outcome = intent.rearrange(situation, old, old.build, outcome, "Copies move.")
                 leader.publish(

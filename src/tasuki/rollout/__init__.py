@@ -4,7 +4,7 @@ from tasuki.rollout import forecast, intent, tenancy
 from tasuki.rollout.configs import changed_nodes, node_configs
 from tasuki.rollout.facts.jobs import Charges, RouteJob, Router, route_here
 from tasuki.rollout.facts.observer import Observed, Observer
-from tasuki.rollout.facts.room import copies_of, occupancy, releases_of
+from tasuki.rollout.facts.room import copies_of, occupancy, occupancy_for_a_move, releases_of
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import (
     KEPT_EVENTS,
@@ -67,6 +67,7 @@ __all__ = [
     "maintenance_progress",
     "node_configs",
     "occupancy",
+    "occupancy_for_a_move",
     "owner_of",
     "packet_counts",
     "releases_of",

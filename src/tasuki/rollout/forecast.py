@@ -72,7 +72,8 @@ def suppose_moved(draft: Situation, deployment: Deployment, old: Release, placem
     state = draft.state
     release = replace(old, serial=state.next_serial(), placement=placement, created_s=draft.now_s)
     state.releases[release.serial] = release
-    draft.update_deployment(deployment, target=release.serial, serving=release.serial)
+    target = deployment.target if state.is_held(deployment) else release.serial
+    draft.update_deployment(deployment, target=target, interim=None, serving=release.serial)
     for segment, program, copy in copies_of(release):
         pipeline = state.node(copy.switch).pipeline
         segments = (*pipeline.segments, LoadedSegment(segment.id, program, copy.layout))

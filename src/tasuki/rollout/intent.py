@@ -112,13 +112,19 @@ def _retarget(
         # Nothing that a switch could tell apart has changed, so no switch hears of it.
         state.releases[target.serial] = replace(target, version=version, build=build)
         return ()
-    others, serving = occupancy(situation, besides=deployment.id), placed(state.release(deployment.serving))
-    if reasons := gate(situation.fabric, build.chain, placement, others, serving=serving):
-        return reasons
     release = Release(state.next_serial(), version, build, placement, situation.now_s)
+    if reasons := _faults(situation, deployment, release, after=state.release(deployment.serving)):
+        return reasons
     state.releases[release.serial] = release
-    situation.update_deployment(deployment, target=release.serial, stuck=())
+    situation.update_deployment(deployment, target=release.serial, interim=None, stuck=())
     return ()
+
+
+def _faults(
+    situation: Situation, deployment: Deployment, release: Release, *, after: Release | None
+) -> tuple[Reason, ...]:
+    others = occupancy(situation, besides=deployment.id)
+    return gate(situation.fabric, release.chain, release.placement, others, serving=placed(after))
 
 
 def _remember(situation: Situation, edit: Edit, metadata_bytes: int) -> None:
@@ -143,36 +149,55 @@ def rearrange(
 ) -> State | Refusal:
     """Runs the same version from other switches, or from a better split."""
     situation = given.draft()
-    deployment = next((d for d in situation.state.deployments.values() if d.target == old.serial), None)
-    if deployment is None or deployment.version != old.version:
+    state = situation.state
+    deployment = _bound_for(state, old)
+    if deployment is None:
         raise ConflictError(f"{old.chain.name} changed while it was being placed again.")
-    if reasons := _retarget(situation, deployment, old.version, build, placement):
-        return Refusal(reasons)
+    if not state.is_held(deployment):
+        if reasons := _retarget(situation, deployment, old.version, build, placement):
+            return Refusal(reasons)
+    else:
+        interim = Release(state.next_serial(), old.version, build, placement, situation.now_s)
+        if reasons := _faults(situation, deployment, interim, after=state.release(deployment.serving)):
+            return Refusal(reasons)
+        # The version that waits was acknowledged, so it must still be able to take over.
+        if reasons := _faults(situation, deployment, state.target(deployment), after=interim):
+            return note_stuck(given, old, Refusal(reasons))
+        state.releases[interim.serial] = interim
+        situation.update_deployment(deployment, interim=interim.serial, stuck=())
     situation.record("rearranged", why, deployment=deployment.id, version=old.version)
-    return situation.state
+    return state
+
+
+def _bound_for(state: State, release: Release) -> Deployment | None:
+    """The deployment whose next release it still is, and of the same version."""
+    for deployment in state.deployments.values():
+        found = state.next_release(deployment)
+        if found and (found.serial, found.version) == (release.serial, release.version):
+            return deployment
+    return None
 
 
 def note_stuck(given: Situation, old: Release, refusal: Refusal) -> State:
     situation = given.draft()
-    for deployment in given.state.deployments.values():
-        if deployment.target == old.serial:
-            situation.update_deployment(deployment, stuck=refusal.reasons, stuck_s=situation.now_s)
+    if deployment := _bound_for(situation.state, old):
+        situation.update_deployment(deployment, stuck=refusal.reasons, stuck_s=situation.now_s)
     return situation.state
 
 
 def delete(given: Situation, name: str, author: str) -> State:
     situation = given.draft()
     deployment = find(situation.state, name)
-    situation.update_deployment(deployment, target=None, paused=False)
+    situation.update_deployment(deployment, target=None, interim=None, paused=False)
     situation.record("deleted", f"{name} is deleted.", deployment=deployment.id, author=author)
     return situation.state
 
 
 def pause(given: Situation, name: str, author: str, *, paused: bool) -> State:
-    """A paused deployment stays on the release that serves. Its routes are still repaired."""
+    """A paused deployment stays on the version that serves. Its copies and routes are still repaired."""
     situation = given.draft()
     deployment, kind = find(situation.state, name), "paused" if paused else "resumed"
-    situation.update_deployment(deployment, paused=paused)
+    situation.update_deployment(deployment, paused=paused, interim=deployment.interim if paused else None)
     situation.record(kind, f"The rollout of {name} is {kind}.", deployment=deployment.id, author=author)
     return situation.state
 

@@ -127,7 +127,7 @@ def _forget(state: State) -> None:
             for generation in remaining:
                 del state.generations[generation.number]
             state.versions = {k: v for k, v in state.versions.items() if v.deployment != deployment.id}
-    used = {serial for d in state.deployments.values() for serial in (d.target, d.serving)}
+    used = {serial for d in state.deployments.values() for serial in (d.target, d.interim, d.serving)}
     used.update(generation.release for generation in state.generations.values())
     for serial in state.releases.keys() - used:
         del state.releases[serial]

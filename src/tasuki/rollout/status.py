@@ -47,7 +47,7 @@ def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: 
     target = situation.state.release(deployment.target)
     if target is None:
         return "its routes to close"
-    if deployment.paused and deployment.serving != deployment.target:
+    if situation.state.is_held(deployment):
         return "someone to resume it"
     if lacking := _lacking(situation, target, naming_others=naming_others):
         return lacking

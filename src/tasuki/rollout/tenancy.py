@@ -1,10 +1,10 @@
 """Tenants, and what is theirs.
 
 A deployment named `TENANT.NAME` belongs to that tenant, and no two tenants share a VNI. So nothing that
-one tenant may ask for can collide with what another has, and no answer need give the other away.
+one tenant may ask for can collide with what another may, and no answer need give the other away.
 """
 
-from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError
+from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, QuotaError
 from tasuki.fabric import Service
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, State, Tenant
@@ -38,6 +38,12 @@ def check_rights(tenant: Tenant, service: Service) -> None:
         if not any(first <= port.vni <= last for first, last in tenant.vni_ranges):
             allowed = ", ".join(f"{first}-{last}" for first, last in tenant.vni_ranges)
             raise ForbiddenError(f"Port {port.port} has VNI {port.vni}, and yours are {allowed}.")
+
+
+def check_quota(state: State, tenant: str, rights: Tenant, name: str, coming: set[str]) -> None:
+    held, most = coming.union(d.name for d in deployments_of(state, tenant)), rights.most_deployments
+    if name not in held and len(held) >= most:
+        raise QuotaError(f"{tenant} may have {most} deployments. Delete one, or ask the operator.")
 
 
 def put_tenant(given: Situation, name: str, tenant: Tenant, author: str) -> State:

@@ -48,7 +48,7 @@ def history(session: "Session", name: Name) -> None:
 @app.command()
 @remote
 def pause(session: "Session", name: Name) -> None:
-    """Stay on the version that serves. New ones are acknowledged and wait; routes are still repaired.
+    """Stay on the version that serves. New ones are acknowledged and wait; repairs and drains go on.
 
     Example:
       tasuki rollout pause firewall

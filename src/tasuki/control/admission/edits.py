@@ -1,10 +1,11 @@
 """The way of an edit up to its acknowledgement. Solvers only propose: the gate decides, in the leader."""
 
 import asyncio
+import contextlib
 import secrets
 import time
 import weakref
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import islice
@@ -24,8 +25,10 @@ from tasuki.rollout import (
     Receipt,
     Situation,
     State,
+    Tenant,
     intent,
     occupancy,
+    occupancy_for_a_move,
     releases_of,
     switches_to_avoid,
     tenancy,
@@ -49,10 +52,11 @@ log = structlog.get_logger()
 
 @dataclass(frozen=True, slots=True)
 class Caller:
-    """`tenant` is None for the operator."""
+    """`tenant` and `rights` are None for the operator."""
 
     name: str
     tenant: str | None = None
+    rights: Tenant | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,6 +71,7 @@ class Admission:
         self._solvers = solvers
         self._deliver_to_networks = deliver_to_networks
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._under_way: dict[str, str | None] = {}
 
     async def submit(
         self,
@@ -86,9 +91,10 @@ class Admission:
                 return receipt
             if base_version not in (None, edit.version - 1):
                 raise ConflictError(f"{request.name} is at version {edit.version - 1}, not {base_version}.")
-            await self._check(edit, request)
-            store = partial(self._store, edit, request)
-            outcome = await self.first_that_fits(edit.deployment, edit.version, request, caller.tenant, store)
+            with self._within_quota(request.name, caller):
+                await self._check(edit, request, caller)
+                store, tenant = partial(self._store, edit, request), caller.tenant
+                outcome = await self.first_that_fits(edit.deployment, edit.version, request, tenant, store)
             if isinstance(outcome, Refusal):
                 return outcome
             version = outcome.versions[version_key(edit.deployment, edit.version)]
@@ -101,7 +107,7 @@ class Admission:
             return placement if isinstance(placement, Refusal) else Proposal(compiled, placement)
 
         edit = self._edit(request, caller)
-        await self._check(edit, request)
+        await self._check(edit, request, caller)
         return await self.first_that_fits(edit.deployment, edit.version, request, caller.tenant, propose)
 
     def _edit(self, request: Request, caller: Caller) -> intent.Edit:
@@ -151,8 +157,22 @@ class Admission:
                 return await self._solvers.run(longer)
             return compiled
 
-    async def _check(self, edit: intent.Edit, request: Request) -> None:
+    @contextlib.contextmanager
+    def _within_quota(self, name: str, caller: Caller) -> Iterator[None]:
+        """Deployments that are still being placed count too, or requests side by side would all pass."""
+        if caller.tenant and caller.rights:
+            coming = {other for other, tenant in self._under_way.items() if tenant == caller.tenant}
+            tenancy.check_quota(self._leader.state, caller.tenant, caller.rights, name, coming)
+        self._under_way[name] = caller.tenant
+        try:
+            yield
+        finally:
+            del self._under_way[name]
+
+    async def _check(self, edit: intent.Edit, request: Request, caller: Caller) -> None:
         """Waits for a VNI that is being released, so that to delete and apply again just works."""
+        if caller.rights:
+            tenancy.check_rights(caller.rights, request.service)
         check_deliveries(request.service, self._deliver_to_networks)
         deadline_s = time.monotonic() + RELEASE_WAIT_S
         while True:
@@ -227,15 +247,20 @@ class Admission:
         seed: int = 0,
         loosely: bool = False,
     ) -> Placement | Refusal:
-        """Unless told what to avoid, it moves copies off absent switches only if there is room."""
+        """A move says what to avoid. An edit moves copies off absent switches only if there is room."""
         situation = self._leader.situation()
         state = situation.state
         known = state.deployments.get(deployment)
         absent = switches_to_avoid(situation)
+        if known and avoid is not None:
+            previous, room = state.next_release(known), partial(occupancy_for_a_move, situation, known)
+        else:
+            previous = state.release(known.target) if known else None
+            room = partial(occupancy, situation, besides=deployment)
         job = PlaceJob(
             chain,
-            await asyncio.to_thread(occupancy, situation, besides=deployment),
-            previous=intent.placed(state.release(known.target)) if known else None,
+            await asyncio.to_thread(room),
+            previous=intent.placed(previous),
             serving=intent.placed(state.release(known.serving)) if known else None,
             avoid=absent if avoid is None else avoid,
             seed=seed,

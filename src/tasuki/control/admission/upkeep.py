@@ -59,20 +59,20 @@ class Upkeep:
                 situation = self._leader.situation()
                 for name, avoid in wanted_moves(situation).items():
                     deployment = situation.state.deployments[name]
-                    target = situation.state.release(deployment.target)
-                    if target and name not in self._moving:
+                    old = situation.state.next_release(deployment)
+                    if old and name not in self._moving:
                         self._moving.add(name)
-                        tasks.create_task(_busy(self._moving, name, self._move(deployment, target, avoid)))
+                        tasks.create_task(_busy(self._moving, name, self._move(deployment, old, avoid)))
                 if chosen := self._next_to_improve(situation):
                     self._improving.add(name := chosen[0].id)
                     tasks.create_task(_busy(self._improving, name, self._improve(situation, *chosen)))
 
     async def _move(self, deployment: Deployment, old: Release, avoid: frozenset[str]) -> None:
-        """If the segments fit nowhere else it splits again, but not on every retry."""
+        """If the segments fit nowhere else it splits again, but not on every retry, nor an old version."""
         why = "Copies move off switches that are dead, blocked or under maintenance."
         move = partial(self._rearrange, deployment, old, why=why, avoid=avoid)
         outcome = await move(Compiled(old.build, {}))
-        if isinstance(outcome, Refusal) and not deployment.stuck:
+        if isinstance(outcome, Refusal) and not deployment.stuck and old.serial == deployment.target:
             request = await self._request(deployment, old)
             outcome = await self._admission.first_that_fits(deployment.id, old.version, request, None, move)
         if isinstance(outcome, Refusal):

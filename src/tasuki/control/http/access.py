@@ -104,7 +104,7 @@ def _tenant(state: State, token: str) -> Caller:
     hashed = digest(token.encode())
     for name, tenant in state.tenants.items():
         if hmac.compare_digest(tenant.token_sha256, hashed):
-            return Caller(name, name)
+            return Caller(name, name, tenant)
     raise _unknown_token()
 
 

@@ -10,8 +10,7 @@ from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.metrics import RequestMetrics
 from tasuki.control.office import Seat
-from tasuki.errors import QuotaError
-from tasuki.rollout import State, tenancy
+from tasuki.rollout import State
 
 MOST_REQUESTS_AT_ONCE = 8
 KEPT_REFUSALS = 50
@@ -26,7 +25,6 @@ class Desk:
             lambda: deque(maxlen=KEPT_REFUSALS)
         )
         self._requests: Counter[str | None] = Counter()
-        self._submissions: dict[str, list[str]] = defaultdict(list)
 
     @contextlib.contextmanager
     def serving(self, tenant: str | None) -> Iterator[None]:
@@ -38,19 +36,6 @@ class Desk:
             yield
         finally:
             self._requests[tenant] -= 1
-
-    @contextlib.contextmanager
-    def submitting(self, state: State, tenant: str, name: str, most: int) -> Iterator[None]:
-        """Deployments that are still being placed count too, or requests side by side would all pass."""
-        under_way = self._submissions[tenant]
-        held = {deployment.name for deployment in tenancy.deployments_of(state, tenant)}.union(under_way)
-        if name not in held and len(held) >= most:
-            raise QuotaError(f"{tenant} may have {most} deployments. Delete one, or ask the operator.")
-        under_way.append(name)
-        try:
-            yield
-        finally:
-            under_way.remove(name)
 
     def note_refusal(self, tenant: str | None, refusal: api.Refusal) -> None:
         """Each tenant has its own list, so that none can crowd out another's."""

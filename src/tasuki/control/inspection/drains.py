@@ -7,7 +7,7 @@ from tasuki import api
 from tasuki.control import views
 from tasuki.control.admission import PlaceJob, Solvers
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout import Situation, forecast, intent, occupancy, tenancy, wanted_moves
+from tasuki.rollout import Situation, forecast, intent, occupancy_for_a_move, tenancy, wanted_moves
 
 
 async def plan_maintenance(
@@ -37,10 +37,9 @@ async def _move_copies(solvers: Solvers, draft: Situation) -> tuple[list[str], d
     moved, stuck = [], {}
     for key, avoid in wanted_moves(draft).items():
         deployment = draft.state.deployments[key]
-        if deployment.paused:
+        if (old := draft.state.next_release(deployment)) is None:
             continue
-        old = draft.state.target(deployment)
-        others = await asyncio.to_thread(occupancy, draft, besides=key)
+        others = await asyncio.to_thread(occupancy_for_a_move, draft, deployment)
         async with solvers.placing:
             placed = intent.placed(old)
             placement = await solvers.place(PlaceJob(old.chain, others, placed, placed, avoid))

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from functools import lru_cache
 
 from tasuki.fabric import StageUse, stage_use, sum_stage_use
@@ -21,8 +22,8 @@ def copies_of(release: Release) -> Iterator[tuple[ChainSegment, str, Copy]]:
 
 
 def releases_of(state: State, deployment: Deployment) -> list[Release]:
-    """The releases that hold room: the one that serves, then the one that is to."""
-    serials = dict.fromkeys((deployment.serving, deployment.target))
+    """The releases that hold room: the one that serves first, and the target last."""
+    serials = dict.fromkeys((deployment.serving, deployment.interim, deployment.target))
     return [state.releases[serial] for serial in serials if serial is not None]
 
 
@@ -30,11 +31,7 @@ def wanted_segments(state: State) -> dict[str, dict[str, LoadedSegment]]:
     """What each switch would be loaded with now. A retired segment stays until that happens anyway."""
     wanted: dict[str, dict[str, LoadedSegment]] = defaultdict(dict)
     for deployment in state.deployments.values():
-        serving = state.release(deployment.serving)
-        target = serving if deployment.paused else state.release(deployment.target)
-        if target is None and deployment.target is not None:
-            continue
-        for switch, segment in _wanted_by(serving, target):
+        for switch, segment in _wanted_by(state.release(deployment.serving), state.next_release(deployment)):
             wanted[switch][segment.id] = segment
     return wanted
 
@@ -112,6 +109,13 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
         pinned=frozenset(_pinned(situation)),
         littered=littered(state),
     )
+
+
+def occupancy_for_a_move(situation: Situation, deployment: Deployment) -> Occupancy:
+    """A version that is held back keeps its room, so its switches take no new copy."""
+    state, others = situation.state, occupancy(situation, besides=deployment.id)
+    kept = _hosts(state.target(deployment)) if state.is_held(deployment) else frozenset()
+    return replace(others, pinned=others.pinned | kept)
 
 
 @cached_while_alive

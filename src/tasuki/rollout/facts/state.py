@@ -72,7 +72,8 @@ class Deployment:
     """`target` and `serving` are serials of releases. A deleted deployment has no target.
 
     `id` differs between two deployments that had the same name. `stuck` says why its copies could
-    not be moved off some switches when that was last tried, at `stuck_s`.
+    not be moved off some switches when that was last tried, at `stuck_s`. While a pause holds the target
+    back, the serving version may still have to move, and `interim` is the release that it moves to.
     """
 
     id: str
@@ -85,6 +86,7 @@ class Deployment:
     paused: bool = False
     stuck: tuple[Reason, ...] = ()
     stuck_s: float = 0.0
+    interim: int | None = None
 
 
 class Stage(enum.Enum):
@@ -275,6 +277,18 @@ class State:
         if deployment.target is None:
             raise NotFoundError(f"{deployment.name} is deleted.")
         return self.releases[deployment.target]
+
+    def is_held(self, deployment: Deployment) -> bool:
+        """A pause holds back another version, and no move of the one that serves."""
+        if not deployment.paused:
+            return False
+        serving = self.release(deployment.serving)
+        return serving is None or serving.version != self.target(deployment).version
+
+    def next_release(self, deployment: Deployment) -> Release | None:
+        """The release that is to serve next, or to go on serving."""
+        held = self.is_held(deployment)
+        return self.release((deployment.interim or deployment.serving) if held else deployment.target)
 
     def generations_of(self, deployment: str) -> list[Generation]:
         """Oldest first."""

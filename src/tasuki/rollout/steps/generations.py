@@ -42,11 +42,11 @@ def _is_ready(situation: Situation, node: str, generation: Generation) -> bool:
 
 
 def _is_void(situation: Situation, deployment: Deployment, pending: Generation) -> bool:
-    nodes = pending.routing.entries
+    state, nodes = situation.state, pending.routing.entries
+    release = state.release(pending.release)
     return (
-        pending.release
-        not in (deployment.serving, deployment.serving if deployment.paused else deployment.target)
-        or would_abandon_packets(situation, deployment, situation.state.release(pending.release))
+        release not in (state.release(deployment.serving), state.next_release(deployment))
+        or would_abandon_packets(situation, deployment, release)
         or situation.now_s > pending.created_s + INSTALL_TIMEOUT_S
         or not all(map(situation.up, nodes))
         or not all(map(situation.in_service, pending.routing.lasting))

@@ -3,7 +3,7 @@
 from functools import partial
 
 from tasuki.fabric import Refusal
-from tasuki.rollout.facts.room import copies_of, releases_of
+from tasuki.rollout.facts.room import copies_of
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment
 from tasuki.rollout.steps.routes import propose, release_to_run
@@ -33,7 +33,7 @@ def wanted_moves(situation: Situation) -> dict[str, frozenset[str]]:
         return {}
     down = situation.observed.down.keys() & situation.fabric.switches.keys()
     for deployment in sorted(situation.state.deployments.values(), key=partial(_is_whole, situation)):
-        target = situation.state.release(deployment.target)
+        target = situation.state.next_release(deployment)
         if target is None or (deployment.stuck and situation.now_s < deployment.stuck_s + RETRY_AFTER_S):
             continue
         unreachable = {
@@ -66,18 +66,18 @@ def awaited_by_maintenance(situation: Situation) -> set[str]:
         copy.switch
         for deployment in state.deployments.values()
         if _can_move(situation, deployment)
-        for release in releases_of(state, deployment)
+        for release in filter(None, (state.release(deployment.serving), state.next_release(deployment)))
         for _, _, copy in copies_of(release)
     }
 
 
 def _can_move(situation: Situation, deployment: Deployment) -> bool:
-    return not (deployment.stuck or deployment.paused or _is_cut_off_from_target(situation, deployment))
+    return not (deployment.stuck or _is_cut_off_from_target(situation, deployment))
 
 
 def _is_cut_off_from_target(situation: Situation, deployment: Deployment) -> bool:
     """Its new copies are ready, but the same maintenance may have taken the only ways to them."""
-    target = situation.state.release(deployment.target)
+    target = situation.state.next_release(deployment)
     if target is None or situation.now_s < target.created_s + GIVE_UP_AFTER_S:
         return False
     if situation.state.pending(deployment.id) or release_to_run(situation, deployment) == deployment.serving:

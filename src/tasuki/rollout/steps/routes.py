@@ -26,12 +26,14 @@ _NO_ROUTES = Routing(
 
 
 def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
-    """The target once it can take over, and until then the release that serves."""
-    target = situation.state.release(deployment.target)
-    if target is None or target.serial == deployment.serving:
-        return deployment.target
+    """The next release once it can take over, and until then the one that serves."""
+    target = situation.state.next_release(deployment)
+    if target is None:
+        return None
+    if target.serial == deployment.serving:
+        return target.serial
     ready = all(situation.hosts(target)) and _has_a_bank(situation.state, deployment, target)
-    if deployment.paused or not ready or _awaits_a_copy(situation, target):
+    if not ready or _awaits_a_copy(situation, target):
         return deployment.serving
     return deployment.serving if would_abandon_packets(situation, deployment, target) else target.serial
 

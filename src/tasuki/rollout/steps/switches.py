@@ -71,7 +71,7 @@ def _start_loading(situation: Situation, switch: str, segments: Mapping[str, Loa
         message = f"{switch} holds only retired segments, and is being emptied."
         situation.record("reprogramming", message, switches=(switch,))
     for deployment in state.deployments.values():
-        target = state.release(deployment.target)
+        target = state.next_release(deployment)
         if target and any(segment.id in added for segment in target.chain.segments):
             details = {"deployment": deployment.id, "version": target.version, "switches": (switch,)}
             situation.record("reprogramming", f"{switch} is empty, and is being reprogrammed.", **details)

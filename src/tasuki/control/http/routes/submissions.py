@@ -1,7 +1,6 @@
 """New versions, and dry runs of them."""
 
 import asyncio
-import contextlib
 import time
 from typing import Annotated
 
@@ -13,7 +12,7 @@ from tasuki.control.http.access import SubmissionRoute, Visit, Visiting
 from tasuki.control.http.openapi import DEPLOYMENT_BODY
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Refusal
-from tasuki.rollout import intent, tenancy, version_key
+from tasuki.rollout import intent, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=SubmissionRoute)
 
@@ -76,12 +75,8 @@ async def plan_deployment(name: Name, request: Request, visit: Visiting) -> api.
 
 
 async def _read(visit: Visit, name: str, body: bytes) -> admission.Request:
-    wanted = await asyncio.to_thread(
-        admission.read_request, visit.full_name(name), body, visit.situation.fabric
-    )
-    if visit.tenant:
-        tenancy.check_rights(visit.state.tenants[visit.tenant], wanted.service)
-    return wanted
+    fabric = visit.situation.fabric
+    return await asyncio.to_thread(admission.read_request, visit.full_name(name), body, fabric)
 
 
 def _own_key(visit: Visit, key: str | None) -> str | None:
@@ -99,15 +94,9 @@ async def _submit(
     restores: int | None = None,
 ) -> api.Acknowledgement:
     wanted, office, caller = await _read(visit, name, body), visit.office, visit.caller
-    with contextlib.ExitStack() as stack:
-        if caller.tenant:
-            rights, state = visit.state.tenants[caller.tenant], office.leader.state
-            stack.enter_context(
-                visit.desk.submitting(state, caller.tenant, wanted.name, rights.most_deployments)
-            )
-        outcome = await office.admission.submit(
-            wanted, caller, idempotency_key=_own_key(visit, key), base_version=base_version, restores=restores
-        )
+    outcome = await office.admission.submit(
+        wanted, caller, idempotency_key=_own_key(visit, key), base_version=base_version, restores=restores
+    )
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)
         refusal = api.Refusal(at_s=time.time(), deployment=wanted.name, author=caller.name, reasons=reasons)

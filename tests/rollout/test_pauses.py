@@ -1,0 +1,62 @@
+"""A pause holds back a new version, and neither a repair nor a drain."""
+
+import pytest
+
+from tasuki.rollout import hosts_of, intent, maintenance_progress
+from tests.rollout.scenario import Scenario, small_clos
+
+each_case = pytest.mark.parametrize(
+    ("serving", "waiting"), [("x", None), ("x", "y"), ("xy", "xz"), ("X", None), ("X", "Y")]
+)
+
+
+def paused_cluster(serving: str, waiting: str | None) -> Scenario:
+    cluster = Scenario(small_clos(pods=3, spines=3))
+    cluster.deploy("a", serving)
+    cluster.change(intent.pause, "a", "tenant", paused=True)
+    if waiting:
+        assert cluster.submit("a", waiting) is None
+    return cluster
+
+
+def hosts(cluster: Scenario) -> set[str]:
+    return set(hosts_of(cluster.situation, cluster.deployment("a")))
+
+
+def first_copies(cluster: Scenario) -> list[str]:
+    serving = cluster.leader.state.release(cluster.deployment("a").serving)
+    return [copy.switch for copy in serving.placement.copies[0]]
+
+
+def resume(cluster: Scenario) -> None:
+    assert cluster.deployment("a").live_version == 1
+    cluster.change(intent.pause, "a", "tenant", paused=False)
+    cluster.until(lambda: cluster.deployment("a").live_version == cluster.deployment("a").version)
+
+
+@each_case
+def test_a_paused_deployment_outlives_all_its_first_hosts(serving, waiting):
+    cluster = paused_cluster(serving, waiting)
+    for switch in first_copies(cluster):
+        cluster.wiring.kill(switch)
+        cluster.wait(20)
+        assert switch not in hosts(cluster)
+    first = len(cluster.promises.packets)
+    cluster.wait(3)
+    sent = cluster.promises.packets[first:]
+    resume(cluster)
+    cluster.wait(1)
+    assert sent
+    assert all(packet.delivered for packet in sent)
+
+
+@each_case
+def test_a_paused_deployment_makes_way_for_a_drain(serving, waiting):
+    cluster = paused_cluster(serving, waiting)
+    cluster.change(
+        intent.request_maintenance, "m", tuple(first_copies(cluster)), "operator", allow_drops=False
+    )
+    request = cluster.leader.state.maintenance["m"]
+    cluster.until(lambda: maintenance_progress(cluster.situation, request).state == "ready")
+    resume(cluster)
+    cluster.expect_nothing_lost()
