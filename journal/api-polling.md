@@ -23,7 +23,7 @@ the figures.
 
 Both stay. Callers could always share a confirmation, but a read of SQLite is over before the next poll comes,
 so few did. A fixed pause would have slowed every lone caller, such as the CLI, so only a crowd waits. The
-short cut calls the same two functions as the route does, and leaves every error to the route.
+short cut calls the same two functions as the route does, and answers errors with the same handler.
 
 On `kestrel`, with both, a poll cost 1,163 µs at a load of 115. That is no fair comparison with anything above,
 and it has not been measured on a quiet machine.

@@ -19,7 +19,7 @@ threads and frees nothing. With it off, the load is faster too.
 
 We keep the last row. The thread ends with its work, so an idle switch has none. A helper process would remove
 the last 69 ms, but the switch needs the parsed rows itself, to check that two banks fit together and to answer
-P4Runtime reads. I did not build it.
+P4Runtime reads. I did not build it then. [A fork](memory-of-a-switch.md) has since taken the thread's place, to save memory.
 
 Nothing that packets use is touched until the load has passed every check. The switch then asks again whether the
 writer is still its primary, since seconds may have gone by, and applies the whole write in one turn of its loop.

@@ -119,7 +119,7 @@ So a switch now keeps documents and compiled words, and a *loader* parses: a for
 
 | minutes after the deployments were loaded | 0 | 2.5 | 5 | 7.5 | 10 |
 |---|---|---|---|---|---|
-| all switches, MB: before (3688775) | 15,507 | 16,107 | 16,419 | 16,519 | 16,640 |
+| all switches, MB: before | 15,507 | 16,107 | 16,419 | 16,519 | 16,640 |
 | after (5c6366b) | 12,765 | 13,105 | 13,362 | 13,454 | 13,516 |
 | switches over 15 MB: before | 325 | 446 | 522 | 554 | 575 |
 | after | 0 | 0 | 0 | 0 | 0 |

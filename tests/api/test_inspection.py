@@ -152,6 +152,21 @@ def test_a_dry_run_of_a_drain_foretells_what_is_blocked(rig):
     eventually(lambda: len(rig.client.wait_until_drained("m").drained) == len(planned.drained))
 
 
+def test_a_version_that_a_pause_holds_back_holds_up_no_drain(rig):
+    host = rig.deploy("held", vni := rig.vni()).hosts[0]
+    rig.client.pause("held")
+    rig.client.apply("held", body(vni, mark=8))
+    wanted = api.MaintenanceRequest(switches=[host])
+    assert rig.client.plan_drain("m", wanted).moved == ("held",)
+    rig.client.drain("m", wanted)
+    assert rig.client.wait_until_drained("m").drained == (host,)
+    moved = rig.client.deployment("held")
+    assert (moved.live_version, host in moved.hosts) == (1, False)
+    rig.client.resume("held")
+    rig.client.wait_until_live("held", 2)
+    eventually(lambda: host not in rig.client.deployment("held").hosts)
+
+
 def test_the_explanation_accounts_for_every_byte_added(rig):
     deployed = rig.deploy("explained", rig.vni())
     shown = rig.client.explain("explained")
