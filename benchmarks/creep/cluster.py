@@ -68,10 +68,9 @@ class Cluster:
         self.now_s += seconds
         if self.now_s % SHORTEN_EVERY_S < seconds:
             self._shorten_next()
-        for name, avoid in wanted_moves(self.situation).items():
-            old = self.state.target(self.state.deployments[name])
-            if not self.rearrange(old.build, avoid):
-                self.publish(intent.note_stuck(self.situation, old, Refusal(())))
+        for move in wanted_moves(self.situation).values():
+            if not self.rearrange(move.old.build, move.avoid):
+                self.publish(intent.note_stuck(self.situation, move.old, Refusal(())))
         self.settle()
 
     def settle(self) -> None:

@@ -31,4 +31,4 @@ def test_a_deployment_with_no_path_moves_first_and_off_every_switch_that_is_down
     cluster.wait(2)
     moves = wanted_moves(cluster.leader.situation(cluster.now_s + REBUILD_AFTER_S - 3))
     assert list(moves) == ["b", "a"]
-    assert second in moves["b"]
+    assert second in moves["b"].avoid

@@ -2,7 +2,9 @@
 
 import pytest
 
-from tasuki.rollout import hosts_of, intent, maintenance_progress
+from tasuki.errors import ConflictError
+from tasuki.fabric import Reason, Refusal
+from tasuki.rollout import copies_of, hosts_of, intent, maintenance_progress
 from tests.rollout.scenario import Scenario, small_clos
 
 each_case = pytest.mark.parametrize(
@@ -60,3 +62,32 @@ def test_a_paused_deployment_makes_way_for_a_drain(serving, waiting):
     cluster.until(lambda: maintenance_progress(cluster.situation, request).state == "ready")
     resume(cluster)
     cluster.expect_nothing_lost()
+
+
+def test_the_room_of_a_version_that_is_held_back_moves_off_drained_switches_too():
+    cluster = paused_cluster("x", "y")
+
+    def reserved() -> set[str]:
+        return {copy.switch for _, _, copy in copies_of(cluster.leader.state.target(cluster.deployment("a")))}
+
+    drained = reserved()
+    cluster.change(intent.request_maintenance, "m", tuple(sorted(drained)), "operator", allow_drops=False)
+    cluster.until(lambda: reserved().isdisjoint(drained))
+    resume(cluster)
+    cluster.expect_nothing_lost()
+
+
+def test_another_split_of_the_serving_version_does_not_slip_in_ahead_of_one_that_is_held_back():
+    cluster = paused_cluster("x", "y")
+    serving = cluster.leader.state.release(cluster.deployment("a").serving)
+    with pytest.raises(ConflictError):
+        intent.rearrange(cluster.situation, serving, cluster.build("a", "z"), serving.placement, "Better.")
+
+
+def test_why_the_serving_version_could_not_move_is_forgotten_on_resuming():
+    cluster = paused_cluster("x", "y")
+    serving = cluster.leader.state.release(cluster.deployment("a").serving)
+    cluster.change(intent.note_stuck, serving, Refusal((Reason("sram", "No room."),)))
+    assert cluster.deployment("a").stuck
+    resume(cluster)
+    assert not cluster.deployment("a").stuck

@@ -3,7 +3,6 @@
 import struct
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from itertools import pairwise
 
 from tasuki.fabric import Port, Switch, overuse, stage_use
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, Binding, NodeRoutes, Pipeline
@@ -43,6 +42,7 @@ class Sighting:
 class Packet:
     deployment: str
     endpoint: str
+    vni: int
     to_port: int
     oldest_allowed: int
     trail: list[tuple[str, str]] = field(default_factory=list)
@@ -70,7 +70,7 @@ class Promises:
             self._segments[segment.id] = segment.needs, segment is build.chain.segments[-1]
 
     def datagram(self, deployment: str, port: Port, to_port: int) -> bytes:
-        self.packets.append(Packet(deployment, port.endpoint, to_port, self.live[deployment]))
+        self.packets.append(Packet(deployment, port.endpoint, port.vni, to_port, self.live[deployment]))
         return record(0, struct.pack("!II12xI", 1 << 27, port.vni << 8, len(self.packets) - 1))
 
     def _packet(self, frame: bytes) -> Packet:
@@ -184,16 +184,22 @@ class Promises:
         """`unknown_vni` excuses only packets that met an endpoint's outage before it ever had the port."""
         refused, served = Counter(), set()
         for packet in self.packets:
-            so_far = [
-                b for version, b in self.stored[packet.deployment].items() if version <= packet.oldest_allowed
-            ]
-            moves = sum(a.chain.service.ports != b.chain.service.ports for a, b in pairwise(so_far))
-            port = packet.at_endpoint and packet.at_endpoint.boot, packet.deployment, moves
+            port = packet.at_endpoint and packet.at_endpoint.boot, packet.deployment, self._laid_in(packet)
             if packet.delivered or packet.at_first_switch:
                 served.add(port)
             elif packet.met_an_outage and port not in served and not self._is_beyond_counting(packet):
                 refused[packet.deployment] += 1
         expect(uncounted <= refused, NO_DROPS, f"{uncounted - refused} are not counted against their tenant")
+
+    def _laid_in(self, packet: Packet) -> int:
+        """The version that put its port at its endpoint. Ports laid together vouch for each other."""
+        versions, since = self.stored[packet.deployment], packet.oldest_allowed
+        while since > 1 and any(
+            (port.endpoint, port.vni) == (packet.endpoint, packet.vni)
+            for port in versions[since - 1].chain.service.ports
+        ):
+            since -= 1
+        return since
 
     def _check_registers(self, state: State, *, nodes_failed: bool) -> None:
         for register, values in self.seen.items():

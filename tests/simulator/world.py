@@ -12,12 +12,12 @@ from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Network, Placement, place
 from tasuki.rollout import (
     Build,
+    Move,
     Situation,
     State,
     intent,
     maintenance_progress,
     occupancy,
-    occupancy_for_a_move,
     switches_to_avoid,
     waiting_for,
     wanted_moves,
@@ -198,7 +198,7 @@ class World:
         else:
             build = tenants.first_build(self.rng, self.fabric, deployment, name)
         self.promises.propose(build)
-        placement = self.propose(situation, deployment, build, switches_to_avoid(situation))
+        placement = self.propose(situation, deployment, build)
         if isinstance(placement, Placement):
             edit = intent.Edit(deployment, name, "", "tenant", known.version + 1 if known else 1, "")
             self.after(self.rng.uniform(0, 0.4), partial(self._acknowledge, edit, build, placement))
@@ -215,16 +215,17 @@ class World:
             )
 
     def propose(
-        self, situation: Situation, name: str, build: Build, avoid: frozenset[str]
+        self, situation: Situation, name: str, build: Build, move: Move | None = None
     ) -> Placement | Refusal:
         state, known = situation.state, situation.state.deployments.get(name)
         return place(
             self.network,
             build.chain,
             occupancy(situation, besides=name),
-            previous=known and intent.placed(state.release(known.target)),
+            previous=known and intent.placed(move.old if move else state.release(known.target)),
+            successor=move and intent.placed(move.successor),
             serving=known and intent.placed(state.release(known.serving)),
-            avoid=avoid,
+            avoid=move.avoid if move else switches_to_avoid(situation),
         )
 
     def decide(
@@ -246,18 +247,9 @@ class World:
 
     def _move_copies(self) -> None:
         if leader := self.leader:
-            for name, avoid in wanted_moves(leader.situation(self.now_s)).items():
-                situation = leader.situation(self.now_s)
-                state, deployment = situation.state, situation.state.deployments[name]
-                old = state.next_release(deployment)
-                outcome = place(
-                    self.network,
-                    old.chain,
-                    occupancy_for_a_move(situation, deployment),
-                    previous=intent.placed(old),
-                    serving=intent.placed(state.release(deployment.serving)),
-                    avoid=avoid,
-                )
+            for name, move in wanted_moves(leader.situation(self.now_s)).items():
+                situation, old = leader.situation(self.now_s), move.old
+                outcome = self.propose(situation, name, old.build, move)
                 if isinstance(outcome, Placement):
                     outcome = intent.rearrange(situation, old, old.build, outcome, "Copies move.")
                 leader.publish(

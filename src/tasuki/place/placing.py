@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -20,6 +21,7 @@ from tasuki.place.hosts import (
     succeed_in_turns,
     switch_prices,
 )
+from tasuki.place.interim import place_ahead_of
 from tasuki.place.model import Chain, Copy, Occupancy, Outage, Placed, Placement, Routing
 from tasuki.place.network import FAR, Network, Vector, View
 from tasuki.place.routes import Traffic, lay_home
@@ -41,6 +43,7 @@ def place(
     *,
     previous: Placed | None = None,
     serving: Placed | None = None,
+    successor: Placed | None = None,
     avoid: frozenset[str] = frozenset(),
     seed: int = 0,
     loosely: bool = False,
@@ -49,8 +52,11 @@ def place(
 
     Copies in `previous` or `serving` stay where they are, unless they are in `avoid` or no routes
     within the limits exist with them. Placed `loosely`, they also move wherever that shortens the
-    routes. Routes cross `avoid` only if there is no other way.
+    routes. Routes cross `avoid` only if there is no other way. A `successor` must be able to follow it.
     """
+    if successor:
+        again = partial(place, network, chain, previous=previous, serving=serving, avoid=avoid)
+        return place_ahead_of(successor, network.fabric, chain, occupancy, again)
     for old_chain, old in filter(None, [] if loosely else [previous or serving]):
         hosts = (copy.switch for copies in old.copies for copy in copies)
         if old_chain == chain and avoid.isdisjoint([*hosts, *old.route_entries]):

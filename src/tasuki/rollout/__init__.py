@@ -4,7 +4,7 @@ from tasuki.rollout import forecast, intent, tenancy
 from tasuki.rollout.configs import changed_nodes, node_configs
 from tasuki.rollout.facts.jobs import Charges, RouteJob, Router, route_here
 from tasuki.rollout.facts.observer import Observed, Observer
-from tasuki.rollout.facts.room import copies_of, occupancy, occupancy_for_a_move, releases_of
+from tasuki.rollout.facts.room import copies_of, occupancy, releases_of
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import (
     KEPT_EVENTS,
@@ -27,7 +27,7 @@ from tasuki.rollout.facts.state import (
 from tasuki.rollout.planner import step, store_is_behind
 from tasuki.rollout.status import MaintenanceProgress, hosts_of, maintenance_progress, waiting_for
 from tasuki.rollout.steps.accounts import add_cells, owner_of, packet_counts
-from tasuki.rollout.steps.moves import switches_to_avoid, wanted_moves
+from tasuki.rollout.steps.moves import Move, switches_to_avoid, wanted_moves
 from tasuki.rollout.steps.repairs import (
     Damage,
     LossMemory,
@@ -46,6 +46,7 @@ __all__ = [
     "LossMemory",
     "Maintenance",
     "MaintenanceProgress",
+    "Move",
     "Observed",
     "Observer",
     "Receipt",
@@ -67,7 +68,6 @@ __all__ = [
     "maintenance_progress",
     "node_configs",
     "occupancy",
-    "occupancy_for_a_move",
     "owner_of",
     "packet_counts",
     "releases_of",

@@ -72,8 +72,12 @@ def suppose_moved(draft: Situation, deployment: Deployment, old: Release, placem
     state = draft.state
     release = replace(old, serial=state.next_serial(), placement=placement, created_s=draft.now_s)
     state.releases[release.serial] = release
-    target = deployment.target if state.is_held(deployment) else release.serial
-    draft.update_deployment(deployment, target=target, interim=None, serving=release.serial)
+    is_to_serve = old is state.next_release(deployment)
+    if old.serial == deployment.target:
+        draft.update_deployment(deployment, target=release.serial)
+    if not is_to_serve:
+        return
+    draft.update_deployment(deployment, interim=None, serving=release.serial)
     for segment, program, copy in copies_of(release):
         pipeline = state.node(copy.switch).pipeline
         segments = (*pipeline.segments, LoadedSegment(segment.id, program, copy.layout))

@@ -150,37 +150,45 @@ def rearrange(
     """Runs the same version from other switches, or from a better split."""
     situation = given.draft()
     state = situation.state
-    deployment = _bound_for(state, old)
-    if deployment is None:
+    deployment = _owner(state, old)
+    if deployment is None or (old.serial != deployment.target and build != old.build):
         raise ConflictError(f"{old.chain.name} changed while it was being placed again.")
-    if not state.is_held(deployment):
-        if reasons := _retarget(situation, deployment, old.version, build, placement):
-            return Refusal(reasons)
-    else:
-        interim = Release(state.next_serial(), old.version, build, placement, situation.now_s)
-        if reasons := _faults(situation, deployment, interim, after=state.release(deployment.serving)):
-            return Refusal(reasons)
-        # The version that waits was acknowledged, so it must still be able to take over.
-        if reasons := _faults(situation, deployment, state.target(deployment), after=interim):
-            return note_stuck(given, old, Refusal(reasons))
-        state.releases[interim.serial] = interim
-        situation.update_deployment(deployment, interim=interim.serial, stuck=())
+    move = _retarget if old.serial == deployment.target else _set_interim
+    if reasons := move(situation, deployment, old.version, build, placement):
+        return Refusal(reasons)
     situation.record("rearranged", why, deployment=deployment.id, version=old.version)
     return state
 
 
-def _bound_for(state: State, release: Release) -> Deployment | None:
-    """The deployment whose next release it still is, and of the same version."""
+def _set_interim(
+    situation: Situation, deployment: Deployment, version: int, build: Build, placement: Placement
+) -> tuple[Reason, ...]:
+    """The version that is held back was acknowledged, so it must still be able to take over."""
+    state = situation.state
+    interim = Release(state.next_serial(), version, build, placement, situation.now_s)
+    for before, release in (
+        (state.release(deployment.serving), interim),
+        (interim, state.target(deployment)),
+    ):
+        if reasons := _faults(situation, deployment, release, after=before):
+            return reasons
+    state.releases[interim.serial] = interim
+    situation.update_deployment(deployment, interim=interim.serial, stuck=())
+    return ()
+
+
+def _owner(state: State, release: Release) -> Deployment | None:
+    """The deployment whose target or next release it still is, and of the same version."""
     for deployment in state.deployments.values():
-        found = state.next_release(deployment)
-        if found and (found.serial, found.version) == (release.serial, release.version):
-            return deployment
+        for found in (state.release(deployment.target), state.next_release(deployment)):
+            if found and (found.serial, found.version) == (release.serial, release.version):
+                return deployment
     return None
 
 
 def note_stuck(given: Situation, old: Release, refusal: Refusal) -> State:
     situation = given.draft()
-    if deployment := _bound_for(situation.state, old):
+    if deployment := _owner(situation.state, old):
         situation.update_deployment(deployment, stuck=refusal.reasons, stuck_s=situation.now_s)
     return situation.state
 
@@ -197,7 +205,8 @@ def pause(given: Situation, name: str, author: str, *, paused: bool) -> State:
     """A paused deployment stays on the version that serves. Its copies and routes are still repaired."""
     situation = given.draft()
     deployment, kind = find(situation.state, name), "paused" if paused else "resumed"
-    situation.update_deployment(deployment, paused=paused, interim=deployment.interim if paused else None)
+    if paused != deployment.paused:
+        situation.update_deployment(deployment, paused=paused, interim=None, stuck=())
     situation.record(kind, f"The rollout of {name} is {kind}.", deployment=deployment.id, author=author)
     return situation.state
 

@@ -22,13 +22,13 @@ from tasuki.fabric import Refusal, Service
 from tasuki.place import Chain, Occupancy, Placement, split_limits
 from tasuki.rollout import (
     Build,
+    Move,
     Receipt,
     Situation,
     State,
     Tenant,
     intent,
     occupancy,
-    occupancy_for_a_move,
     releases_of,
     switches_to_avoid,
     tenancy,
@@ -222,12 +222,12 @@ class Admission:
         build: Build,
         commit: Callable[[Placement, Situation], State | Refusal],
         *,
-        avoid: frozenset[str] | None = None,
+        move: Move | None = None,
     ) -> State | Refusal:
         """Tries again whenever the gate finds that another deployment took the room first."""
         async with self._solvers.placing:
             for attempt in range(MOST_CONFLICTS):
-                placement = await self.place(deployment, build.chain, avoid=avoid, seed=attempt)
+                placement = await self.place(deployment, build.chain, move=move, seed=attempt)
                 if isinstance(placement, Refusal):
                     return placement
                 outcome = await self._leader.change(partial(commit, placement))
@@ -243,7 +243,7 @@ class Admission:
         deployment: str,
         chain: Chain,
         *,
-        avoid: frozenset[str] | None = None,
+        move: Move | None = None,
         seed: int = 0,
         loosely: bool = False,
     ) -> Placement | Refusal:
@@ -252,24 +252,21 @@ class Admission:
         state = situation.state
         known = state.deployments.get(deployment)
         absent = switches_to_avoid(situation)
-        if known and avoid is not None:
-            previous, room = state.next_release(known), partial(occupancy_for_a_move, situation, known)
-        else:
-            previous = state.release(known.target) if known else None
-            room = partial(occupancy, situation, besides=deployment)
+        previous = move.old if move else state.release(known.target if known else None)
         job = PlaceJob(
             chain,
-            await asyncio.to_thread(room),
+            await asyncio.to_thread(occupancy, situation, besides=deployment),
             previous=intent.placed(previous),
+            successor=intent.placed(move.successor if move else None),
             serving=intent.placed(state.release(known.serving)) if known else None,
-            avoid=absent if avoid is None else avoid,
+            avoid=move.avoid if move else absent,
             seed=seed,
             loosely=loosely,
         )
         placement = await self._solvers.place(job)
         if isinstance(placement, Refusal):
             log.info("no placement", deployment=deployment, why=placement.reasons[0].message)
-            if absent and avoid is None:
+            if absent and move is None:
                 return await self._solvers.place(replace(job, avoid=frozenset()))
         return placement
 

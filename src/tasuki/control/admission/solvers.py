@@ -47,6 +47,7 @@ class PlaceJob:
     avoid: frozenset[str]
     seed: int = 0
     loosely: bool = False
+    successor: tuple[Chain, Placement] | None = None
 
 
 class Solvers:
@@ -147,6 +148,7 @@ def _place(encoded: bytes) -> bytes | Refusal:
         job.occupancy,
         previous=job.previous,
         serving=job.serving,
+        successor=job.successor,
         avoid=job.avoid,
         seed=job.seed,
         loosely=job.loosely,

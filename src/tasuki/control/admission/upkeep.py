@@ -22,6 +22,7 @@ from tasuki.fabric import Refusal
 from tasuki.place import Occupancy, Placement, split_limits
 from tasuki.rollout import (
     Deployment,
+    Move,
     Release,
     Situation,
     State,
@@ -57,24 +58,23 @@ class Upkeep:
                 if self._leader.frozen or not self._leader.has_heard_of_all:
                     continue
                 situation = self._leader.situation()
-                for name, avoid in wanted_moves(situation).items():
-                    deployment = situation.state.deployments[name]
-                    old = situation.state.next_release(deployment)
-                    if old and name not in self._moving:
+                for name, move in wanted_moves(situation).items():
+                    if name not in self._moving:
                         self._moving.add(name)
-                        tasks.create_task(_busy(self._moving, name, self._move(deployment, old, avoid)))
+                        moving = self._move(situation.state.deployments[name], move)
+                        tasks.create_task(_busy(self._moving, name, moving))
                 if chosen := self._next_to_improve(situation):
                     self._improving.add(name := chosen[0].id)
                     tasks.create_task(_busy(self._improving, name, self._improve(situation, *chosen)))
 
-    async def _move(self, deployment: Deployment, old: Release, avoid: frozenset[str]) -> None:
-        """If the segments fit nowhere else it splits again, but not on every retry, nor an old version."""
-        why = "Copies move off switches that are dead, blocked or under maintenance."
-        move = partial(self._rearrange, deployment, old, why=why, avoid=avoid)
-        outcome = await move(Compiled(old.build, {}))
-        if isinstance(outcome, Refusal) and not deployment.stuck and old.serial == deployment.target:
+    async def _move(self, deployment: Deployment, move: Move) -> None:
+        """If the latest version fits nowhere else it splits again, but not on every retry."""
+        old, why = move.old, "Copies move off switches that are dead, blocked or under maintenance."
+        fit = partial(self._rearrange, deployment, old, why=why, move=move)
+        outcome = await fit(Compiled(old.build, {}))
+        if isinstance(outcome, Refusal) and not (deployment.stuck or move.successor):
             request = await self._request(deployment, old)
-            outcome = await self._admission.first_that_fits(deployment.id, old.version, request, None, move)
+            outcome = await self._admission.first_that_fits(deployment.id, old.version, request, None, fit)
         if isinstance(outcome, Refusal):
             await self._leader.change(partial(intent.note_stuck, old=old, refusal=outcome))
 
@@ -85,13 +85,13 @@ class Upkeep:
         new: Compiled,
         *,
         why: str,
-        avoid: frozenset[str] | None = None,
+        move: Move | None = None,
     ) -> State | Refusal:
         def commit(placement: Placement, situation: Situation) -> State | Refusal:
             return intent.rearrange(situation, old, new.build, placement, why)
 
         async with self._placing, self._leader.blobs.holding(new.blobs, self._leader.state):
-            return await self._admission.place_and_commit(deployment.id, new.build, commit, avoid=avoid)
+            return await self._admission.place_and_commit(deployment.id, new.build, commit, move=move)
 
     async def _request(self, deployment: Deployment, release: Release) -> Request:
         version = self._leader.state.versions.get(version_key(deployment.id, release.version))
@@ -138,7 +138,7 @@ class Upkeep:
             return
         async with self._placing, self._solvers.placing:
             new = await self._admission.place(
-                name, old.chain, avoid=switches_to_avoid(situation), loosely=True
+                name, old.chain, move=Move(old, switches_to_avoid(situation)), loosely=True
             )
         if isinstance(new, Placement) and (why := shortening(old, new)):
             await self._leader.change(

@@ -7,7 +7,7 @@ from tasuki import api
 from tasuki.control import views
 from tasuki.control.admission import PlaceJob, Solvers
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout import Situation, forecast, intent, occupancy_for_a_move, tenancy, wanted_moves
+from tasuki.rollout import Situation, forecast, intent, occupancy, tenancy, wanted_moves
 
 
 async def plan_maintenance(
@@ -35,14 +35,13 @@ async def plan_maintenance(
 async def _move_copies(solvers: Solvers, draft: Situation) -> tuple[list[str], dict[str, tuple[Reason, ...]]]:
     """One deployment after another, so that each finds the room that the last has left."""
     moved, stuck = [], {}
-    for key, avoid in wanted_moves(draft).items():
-        deployment = draft.state.deployments[key]
-        if (old := draft.state.next_release(deployment)) is None:
-            continue
-        others = await asyncio.to_thread(occupancy_for_a_move, draft, deployment)
+    for key, move in wanted_moves(draft).items():
+        deployment, old = draft.state.deployments[key], move.old
+        others = await asyncio.to_thread(occupancy, draft, besides=key)
+        placed, successor = intent.placed(old), intent.placed(move.successor)
         async with solvers.placing:
-            placed = intent.placed(old)
-            placement = await solvers.place(PlaceJob(old.chain, others, placed, placed, avoid))
+            job = PlaceJob(old.chain, others, placed, placed, move.avoid, successor=successor)
+            placement = await solvers.place(job)
         if isinstance(placement, Refusal):
             stuck[deployment.name] = placement.reasons
             draft.update_deployment(deployment, stuck=placement.reasons)

@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import replace
 from functools import lru_cache
 
 from tasuki.fabric import StageUse, stage_use, sum_stage_use
@@ -109,13 +108,6 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
         pinned=frozenset(_pinned(situation)),
         littered=littered(state),
     )
-
-
-def occupancy_for_a_move(situation: Situation, deployment: Deployment) -> Occupancy:
-    """A version that is held back keeps its room, so its switches take no new copy."""
-    state, others = situation.state, occupancy(situation, besides=deployment.id)
-    kept = _hosts(state.target(deployment)) if state.is_held(deployment) else frozenset()
-    return replace(others, pinned=others.pinned | kept)
 
 
 @cached_while_alive

@@ -1,17 +1,28 @@
 """Which deployments need copies on other switches: for maintenance, after a failure, or to get unstuck."""
 
+from collections.abc import Iterator
+from dataclasses import dataclass
 from functools import partial
 
 from tasuki.fabric import Refusal
 from tasuki.rollout.facts.room import copies_of
 from tasuki.rollout.facts.situation import Situation
-from tasuki.rollout.facts.state import Deployment
+from tasuki.rollout.facts.state import Deployment, Release, State
 from tasuki.rollout.steps.routes import propose, release_to_run
 
 REBUILD_AFTER_S = 8.0
 """A switch that is back sooner is reprogrammed with what it had, which disturbs nobody."""
 GIVE_UP_AFTER_S = 3.0
 RETRY_AFTER_S = 10.0
+
+
+@dataclass(frozen=True, slots=True)
+class Move:
+    """A release to place again, off some switches. A `successor` waits behind it for the end of a pause."""
+
+    old: Release
+    avoid: frozenset[str]
+    successor: Release | None = None
 
 
 def switches_to_avoid(situation: Situation) -> frozenset[str]:
@@ -22,8 +33,8 @@ def switches_to_avoid(situation: Situation) -> frozenset[str]:
     return situation.state.under_maintenance().union(dead)
 
 
-def wanted_moves(situation: Situation) -> dict[str, frozenset[str]]:
-    """For each deployment that should be placed again, the switches that it should keep off.
+def wanted_moves(situation: Situation) -> dict[str, Move]:
+    """For each deployment that should be placed again, its move.
 
     Those that are dropping packets come first. One that moves anyway leaves every switch that is down, since
     the news of one failure comes over several seconds.
@@ -33,18 +44,31 @@ def wanted_moves(situation: Situation) -> dict[str, frozenset[str]]:
         return {}
     down = situation.observed.down.keys() & situation.fabric.switches.keys()
     for deployment in sorted(situation.state.deployments.values(), key=partial(_is_whole, situation)):
-        target = situation.state.next_release(deployment)
-        if target is None or (deployment.stuck and situation.now_s < deployment.stuck_s + RETRY_AFTER_S):
+        if deployment.stuck and situation.now_s < deployment.stuck_s + RETRY_AFTER_S:
             continue
-        unreachable = {
-            copy.switch
-            for segment, _, copy in copies_of(target)
-            if copy.switch in avoid
-            or (_stays_blocked(situation, copy.switch) and segment.id not in situation.loaded(copy.switch))
-        }
-        if unreachable:
-            moves[deployment.id] = avoid | unreachable | down
+        for old, successor in _movable(situation.state, deployment):
+            if unreachable := _unreachable(situation, old, avoid):
+                moves[deployment.id] = Move(old, avoid | unreachable | down, successor)
+                break
     return moves
+
+
+def _movable(state: State, deployment: Deployment) -> Iterator[tuple[Release, Release | None]]:
+    """Each with its successor. A target that is held back moves only while the serving version does not."""
+    coming, target = state.next_release(deployment), state.release(deployment.target)
+    if coming and coming is not target:
+        yield coming, target
+    if target and deployment.interim in (None, deployment.serving):
+        yield target, None
+
+
+def _unreachable(situation: Situation, release: Release, avoid: frozenset[str]) -> set[str]:
+    return {
+        copy.switch
+        for segment, _, copy in copies_of(release)
+        if copy.switch in avoid
+        or (_stays_blocked(situation, copy.switch) and segment.id not in situation.loaded(copy.switch))
+    }
 
 
 def _is_whole(situation: Situation, deployment: Deployment) -> bool:
