@@ -5,7 +5,7 @@ from collections.abc import Callable
 from tasuki.fabric import ArrayNeed, Demand, Fabric, Needs, Port, Refusal, Service, TableNeed
 from tasuki.forwarding import Register
 from tasuki.place import Chain, ChainSegment, Placement
-from tasuki.rollout import Build, Deployment, Situation, State, intent
+from tasuki.rollout import Build, Deployment, Situation, State, intent, switches_to_avoid
 from tasuki.workload import clos
 from tests.simulator.tenants import MODEL
 from tests.simulator.world import Weather, World
@@ -44,7 +44,7 @@ class Scenario(World):
     def submit(self, name: str, segments: str, **options) -> Refusal | None:
         build = self.build(name, segments, **options)
         self.promises.propose(build)
-        placement = self.propose(self.situation, name, build)
+        placement = self.propose(self.situation, name, build, switches_to_avoid(self.situation))
         if isinstance(placement, Refusal):
             return placement
         self.acknowledge(name, build, placement)

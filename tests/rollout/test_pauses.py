@@ -91,3 +91,16 @@ def test_why_the_serving_version_could_not_move_is_forgotten_on_resuming():
     assert cluster.deployment("a").stuck
     resume(cluster)
     assert not cluster.deployment("a").stuck
+
+
+def test_a_held_version_that_cannot_move_does_not_keep_the_serving_one_from_moving():
+    cluster = paused_cluster("x", "y")
+    held = cluster.leader.state.target(cluster.deployment("a"))
+    cluster.change(
+        intent.request_maintenance, "m", tuple(first_copies(cluster)), "operator", allow_drops=True
+    )
+    cluster.change(intent.note_stuck, held, Refusal((Reason("sram", "No room."),)))
+    request = cluster.leader.state.maintenance["m"]
+    cluster.until(lambda: maintenance_progress(cluster.situation, request).state == "ready")
+    resume(cluster)
+    cluster.expect_nothing_lost()

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig, NodeReport, Pipeline
 from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
-from tasuki.forwarding.packets import split_records
+from tasuki.forwarding.packets import PacketLoop, split_records
 from tests.simulator.promises import Promises, Sighting
 
 FENCE_S = 0.9
@@ -48,12 +48,26 @@ class Session:
     ended_by: set[str] = field(default_factory=set)
 
 
+class WatchedLoop(PacketLoop):
+    """Tells which VNIs it has a rule for."""
+
+    def __init__(self, budget_bytes: int) -> None:
+        super().__init__(budget_bytes)
+        self.vnis: set[int] = set()
+
+    def set_ingress(self, vni, rule, /) -> None:
+        super().set_ingress(vni, rule)
+        (self.vnis.discard if rule is None else self.vnis.add)(vni)
+
+
 class Process:
     """One boot of one node."""
 
     def __init__(self, name: str, boot: str, fabric: Fabric, promises: Promises) -> None:
         self.name, self.boot, self.fabric, self.promises = name, boot, fabric, promises
-        self.machine = NodeMachine(name, fabric, segments=self._runner, new_cells=Cells)
+        self.machine = NodeMachine(
+            name, fabric, segments=self._runner, new_cells=Cells, new_loop=self._new_loop
+        )
         self.sessions: dict[str, Session] = {}
         self.silent_since_s: dict[str, float] = {}
         self.datagrams: list[bytes] = []
@@ -63,6 +77,10 @@ class Process:
         self.loading: tuple[float, NodeConfig] | None = None
         self.epoch = self.revision = self._sequence = 0
         self._last_report: tuple = ()
+
+    def _new_loop(self, budget_bytes: int) -> WatchedLoop:
+        self.loop = WatchedLoop(budget_bytes)
+        return self.loop
 
     def _runner(self, binding, cells) -> Segment:
         self.promises.check_loaded(self.name, self.pipeline, binding)
@@ -177,7 +195,7 @@ class Wiring:
 
     def _receive(self, process: Process) -> None:
         while process.datagrams:
-            self.promises.entered(process.datagrams[0], process.sighting())
+            self.promises.entered(process.datagrams[0], process.sighting(), process.loop.vnis)
             process.machine.enter(process.datagrams.pop(0))
             process.stirred = True
         for neighbour, session in list(process.sessions.items()):

@@ -48,6 +48,7 @@ class Packet:
     trail: list[tuple[str, str]] = field(default_factory=list)
     delivered: bool = False
     met_an_outage: bool = False  # Its endpoint had been killed, or taken for dead, before taking it in.
+    had_port: bool = False  # Its endpoint knew its VNI then.
     at_endpoint: Sighting | None = None
     at_first_switch: Sighting | None = None
 
@@ -76,8 +77,9 @@ class Promises:
     def _packet(self, frame: bytes) -> Packet:
         return self.packets[int.from_bytes(frame[-4:])]
 
-    def entered(self, datagram: bytes, sighting: Sighting) -> None:
+    def entered(self, datagram: bytes, sighting: Sighting, known_vnis: set[int]) -> None:
         packet = self._packet(datagram)
+        packet.had_port = packet.vni in known_vnis
         packet.at_endpoint, packet.met_an_outage = sighting, packet.endpoint in self.taken_for_dead
 
     def arrived(self, records: Records, sighting: Sighting) -> None:
@@ -187,7 +189,9 @@ class Promises:
             port = packet.at_endpoint and packet.at_endpoint.boot, packet.deployment, self._laid_in(packet)
             if packet.delivered or packet.at_first_switch:
                 served.add(port)
-            elif packet.met_an_outage and port not in served and not self._is_beyond_counting(packet):
+            elif packet.had_port or port in served or self._is_beyond_counting(packet):
+                continue
+            elif packet.met_an_outage:
                 refused[packet.deployment] += 1
         expect(uncounted <= refused, NO_DROPS, f"{uncounted - refused} are not counted against their tenant")
 

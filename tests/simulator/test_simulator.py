@@ -91,7 +91,7 @@ class SwapsEntriesInPlace(World):
 
 
 class HasNoGate(World):
-    def propose(self, situation, name, build, move=None):
+    def propose(self, situation, name, build, avoid, move=None):
         return place(self.network, build.chain, Occupancy())
 
     def decide(self, situation, edit, build, placement):

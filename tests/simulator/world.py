@@ -198,7 +198,7 @@ class World:
         else:
             build = tenants.first_build(self.rng, self.fabric, deployment, name)
         self.promises.propose(build)
-        placement = self.propose(situation, deployment, build)
+        placement = self.propose(situation, deployment, build, switches_to_avoid(situation))
         if isinstance(placement, Placement):
             edit = intent.Edit(deployment, name, "", "tenant", known.version + 1 if known else 1, "")
             self.after(self.rng.uniform(0, 0.4), partial(self._acknowledge, edit, build, placement))
@@ -215,7 +215,7 @@ class World:
             )
 
     def propose(
-        self, situation: Situation, name: str, build: Build, move: Move | None = None
+        self, situation: Situation, name: str, build: Build, avoid: frozenset[str], move: Move | None = None
     ) -> Placement | Refusal:
         state, known = situation.state, situation.state.deployments.get(name)
         return place(
@@ -225,7 +225,7 @@ class World:
             previous=known and intent.placed(move.old if move else state.release(known.target)),
             successor=move and intent.placed(move.successor),
             serving=known and intent.placed(state.release(known.serving)),
-            avoid=move.avoid if move else switches_to_avoid(situation),
+            avoid=avoid,
         )
 
     def decide(
@@ -249,7 +249,7 @@ class World:
         if leader := self.leader:
             for name, move in wanted_moves(leader.situation(self.now_s)).items():
                 situation, old = leader.situation(self.now_s), move.old
-                outcome = self.propose(situation, name, old.build, move)
+                outcome = self.propose(situation, name, old.build, move.avoid, move)
                 if isinstance(outcome, Placement):
                     outcome = intent.rearrange(situation, old, old.build, outcome, "Copies move.")
                 leader.publish(

@@ -189,7 +189,9 @@ def _owner(state: State, release: Release) -> Deployment | None:
 def note_stuck(given: Situation, old: Release, refusal: Refusal) -> State:
     situation = given.draft()
     if deployment := _owner(situation.state, old):
-        situation.update_deployment(deployment, stuck=refusal.reasons, stuck_s=situation.now_s)
+        situation.update_deployment(
+            deployment, stuck=refusal.reasons, stuck_s=situation.now_s, stuck_release=old.serial
+        )
     return situation.state
 
 

@@ -72,7 +72,7 @@ class Upkeep:
         old, why = move.old, "Copies move off switches that are dead, blocked or under maintenance."
         fit = partial(self._rearrange, deployment, old, why=why, move=move)
         outcome = await fit(Compiled(old.build, {}))
-        if isinstance(outcome, Refusal) and not (deployment.stuck or move.successor):
+        if isinstance(outcome, Refusal) and not (deployment.is_stuck_on(old) or move.successor):
             request = await self._request(deployment, old)
             outcome = await self._admission.first_that_fits(deployment.id, old.version, request, None, fit)
         if isinstance(outcome, Refusal):

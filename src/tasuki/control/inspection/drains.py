@@ -44,7 +44,7 @@ async def _move_copies(solvers: Solvers, draft: Situation) -> tuple[list[str], d
             placement = await solvers.place(job)
         if isinstance(placement, Refusal):
             stuck[deployment.name] = placement.reasons
-            draft.update_deployment(deployment, stuck=placement.reasons)
+            draft.update_deployment(deployment, stuck=placement.reasons, stuck_release=old.serial)
         else:
             moved.append(deployment.name)
             forecast.suppose_moved(draft, deployment, old, placement)

@@ -71,9 +71,9 @@ class Release:
 class Deployment:
     """`target` and `serving` are serials of releases. A deleted deployment has no target.
 
-    `id` differs between two deployments that had the same name. `stuck` says why its copies could
-    not be moved off some switches when that was last tried, at `stuck_s`. While a pause holds the target
-    back, the serving version may still have to move, and `interim` is the release that it moves to.
+    `id` differs between two deployments that had the same name. `stuck` says why the copies of
+    `stuck_release` could not be moved off some switches when that was last tried, at `stuck_s`. While a
+    pause holds the target back, the serving version may have to move, and `interim` is where it moves to.
     """
 
     id: str
@@ -86,7 +86,11 @@ class Deployment:
     paused: bool = False
     stuck: tuple[Reason, ...] = ()
     stuck_s: float = 0.0
+    stuck_release: int | None = None
     interim: int | None = None
+
+    def is_stuck_on(self, release: Release | None) -> bool:
+        return bool(self.stuck and release and release.serial == self.stuck_release)
 
 
 class Stage(enum.Enum):

@@ -44,11 +44,10 @@ def wanted_moves(situation: Situation) -> dict[str, Move]:
         return {}
     down = situation.observed.down.keys() & situation.fabric.switches.keys()
     for deployment in sorted(situation.state.deployments.values(), key=partial(_is_whole, situation)):
-        if deployment.stuck and situation.now_s < deployment.stuck_s + RETRY_AFTER_S:
-            continue
         for old, successor in _movable(situation.state, deployment):
             if unreachable := _unreachable(situation, old, avoid):
-                moves[deployment.id] = Move(old, avoid | unreachable | down, successor)
+                if not deployment.is_stuck_on(old) or situation.now_s >= deployment.stuck_s + RETRY_AFTER_S:
+                    moves[deployment.id] = Move(old, avoid | unreachable | down, successor)
                 break
     return moves
 
@@ -96,7 +95,8 @@ def awaited_by_maintenance(situation: Situation) -> set[str]:
 
 
 def _can_move(situation: Situation, deployment: Deployment) -> bool:
-    return not (deployment.stuck or _is_cut_off_from_target(situation, deployment))
+    is_stuck = deployment.is_stuck_on(situation.state.next_release(deployment))
+    return not (is_stuck or _is_cut_off_from_target(situation, deployment))
 
 
 def _is_cut_off_from_target(situation: Situation, deployment: Deployment) -> bool:
