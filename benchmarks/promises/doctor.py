@@ -89,6 +89,19 @@ def _lose_after_copies_moved(record: Record) -> Record:
     return doctored
 
 
+def _lose_amid_an_edit(record: Record) -> Record:
+    """The failed switches held a segment of a version that came before the failure, and did not serve yet."""
+    doctored = _lose("switch", 2)(record)
+    fault = record.notes["fault"][0]
+    at, edit = fault["at"] + 1, {"what": "acknowledged", "deployment": "probe.pulse", "switches": []}
+    record.notes["copies"] = [
+        {"name": "probe.pulse", "loaded": [fault["names"], []], "asked": at, "ended": at}
+    ]
+    record.notes["event"] = [e for e in record.notes["event"] if not edit.items() <= e.items()]
+    record.notes["event"].append(edit | {"at_s": fault["at"] - 1})
+    return doctored
+
+
 def _lose_before_a_failure(count: int, seen_after_s: float) -> Lie:
     """A packet is sent 2 s after `count` switches fail, and 3 s before another does."""
 
@@ -250,6 +263,7 @@ MORE_LIES: dict[str, list[Lie]] = {
         _lose_between_readings(60),
         _lose_between_readings(-60, 60),
         _lose_after_copies_moved,
+        _lose_amid_an_edit,
         _lose_before_a_failure(2, seen_after_s=1.9),
         _lose_before_a_failure(2, seen_after_s=4.1),
         _lose_past_failed_hosts,

@@ -120,13 +120,35 @@ class Excuses:
         return reach
 
     def _hosts_between(self, stream: int, start: float, end: float) -> list[list[str]]:
+        described = self._record.setup["streams"][stream]
+        whole = self._hosts_by_whole_readings(described, start, end)
+        return whole + self._hosts_amid_an_edit(described, start, end)
+
+    def _hosts_amid_an_edit(self, described: Note, start: float, end: float) -> list[list[str]]:
+        """A reading is of the latest version, which may lack a segment yet, and then does not serve.
+
+        But a segment whose copies had all failed before that version existed is one that it inherited.
+        Such a reading lapses `RECALL_S` after it was taken.
+        """
+        name, found = described["name"], []
+        edits = [
+            e for e in self._record.notes["event"] if e["what"] == "acknowledged" and e["deployment"] == name
+        ]
+        for seen in self.copies[name]:
+            if max(start, end - READING_S - RECALL_S) < seen["ended"] < end and not all(seen["loaded"]):
+                edited = max((e["at_s"] for e in edits if e["at_s"] < seen["asked"]), default=-math.inf)
+                earlier = (f for f in self.failures if f["struck"] < edited and seen["ended"] < f["until"])
+                failed = {switch for failure in earlier for switch in failure["names"]}
+                found += [h for h in seen["loaded"] if len(h) >= described["copies"] and failed.issuperset(h)]
+        return found
+
+    def _hosts_by_whole_readings(self, described: Note, start: float, end: float) -> list[list[str]]:
         """Each segment's copies, as read then. A reading lapses `RECALL_S` after the next.
 
         Readings of one deployment may be far apart. If none came, the next stands in for the segments of
         which it shows every copy, unless the last one before showed others, or they may have been elsewhere
         meanwhile. That takes two placements, the first version's included.
         """
-        described = self._record.setup["streams"][stream]
         whole = [seen for seen in self.copies[described["name"]] if all(seen["loaded"])]
         if within := [seen for seen in whole if start < seen["ended"] < end]:
             old = sum(seen["ended"] < end - READING_S - RECALL_S for seen in within)
