@@ -89,17 +89,29 @@ def _lose_after_copies_moved(record: Record) -> Record:
     return doctored
 
 
-def _lose_amid_an_edit(record: Record) -> Record:
-    """The failed switches held a segment of a version that came before the failure, and did not serve yet."""
-    doctored = _lose("switch", 2)(record)
-    fault = record.notes["fault"][0]
-    at, edit = fault["at"] + 1, {"what": "acknowledged", "deployment": "probe.pulse", "switches": []}
-    record.notes["copies"] = [
-        {"name": "probe.pulse", "loaded": [fault["names"], []], "asked": at, "ended": at}
-    ]
-    record.notes["event"] = [e for e in record.notes["event"] if not edit.items() <= e.items()]
-    record.notes["event"].append(edit | {"at_s": fault["at"] - 1})
-    return doctored
+def _lose_amid_an_edit(*events: tuple[float, str, int], lasting_s: float = 2, spare: bool = False) -> Lie:
+    """A reading of a version that lacks a segment shows another on the failed switches. All is lost.
+
+    Version 1 serves. Each of `events` is a time from the failure, a kind and a version. With `spare`, only
+    one packet is lost. An edit just after the failure, and nothing else, would be no lie.
+    """
+
+    def lie(record: Record) -> Record:
+        doctored = _lose("switch", 2, lasting_s)(record)
+        fault = record.notes["fault"][0]
+        at = fault["at"] + 0.4
+        record.notes["copies"] = [
+            {"name": "probe.pulse", "loaded": [fault["names"], []], "asked": at, "ended": at}
+        ]
+        record.notes["event"] = [
+            {"what": what, "at_s": fault["at"] + after_s, "deployment": "probe.pulse", "version": version}
+            for after_s, what, version in ((-5, "flipped", 1), *events)
+        ]
+        packets = record.sent[doctored.received["serial"]]
+        later = (packets["stream"] == len(record.setup["streams"]) - 2) & (packets["at"] > fault["at"])
+        return doctored if spare else replace(doctored, received=doctored.received[~later])
+
+    return lie
 
 
 def _lose_before_a_failure(count: int, seen_after_s: float) -> Lie:
@@ -263,7 +275,13 @@ MORE_LIES: dict[str, list[Lie]] = {
         _lose_between_readings(60),
         _lose_between_readings(-60, 60),
         _lose_after_copies_moved,
-        _lose_amid_an_edit,
+        _lose_amid_an_edit((-1, "acknowledged", 2)),
+        _lose_amid_an_edit((-1, "acknowledged", 2), (0.1, "acknowledged", 3)),
+        _lose_amid_an_edit((-2, "acknowledged", 2), (-1, "flipped", 1), (0.1, "acknowledged", 3)),
+        _lose_amid_an_edit((-1, "rearranged", 1), (0.1, "acknowledged", 2)),
+        _lose_amid_an_edit((0.1, "acknowledged", 2), (0.5, "flipped", 2)),
+        _lose_amid_an_edit((0.1, "acknowledged", 2), lasting_s=17),
+        _lose_amid_an_edit((0.1, "acknowledged", 2), spare=True),
         _lose_before_a_failure(2, seen_after_s=1.9),
         _lose_before_a_failure(2, seen_after_s=4.1),
         _lose_past_failed_hosts,

@@ -17,6 +17,7 @@ READING_S = 3  # Hosts seen this long after a packet was sent may already have b
 
 LEADERLESS_ROLES = ("leader", "store", "control")
 LOADING_EVENTS = ("reprogramming", "reprogrammed", "restarted")
+ROLLOUT_EVENTS = ("acknowledged", "rearranged", "flipped")
 
 AT_CRASH = "within 1 s of a failure"
 NO_PATH = "with no path left"
@@ -66,6 +67,10 @@ class Excuses:
         self.copies = defaultdict(list)
         for note in record.notes["copies"]:
             self.copies[note["name"]].append(note)
+        self._rollouts = defaultdict(list)
+        for event in record.notes["event"]:
+            if event["what"] in ROLLOUT_EVENTS:
+                self._rollouts[event["deployment"]].append(event)
         self._loadings = [e for e in record.notes["event"] if e["what"] in LOADING_EVENTS]
         self._out_of_service = cache(self._find_out_of_service)
         self._islands, self._reach = cache(self._find_islands), cache(self._find_reach)
@@ -120,27 +125,43 @@ class Excuses:
         return reach
 
     def _hosts_between(self, stream: int, start: float, end: float) -> list[list[str]]:
-        described = self._record.setup["streams"][stream]
-        whole = self._hosts_by_whole_readings(described, start, end)
-        return whole + self._hosts_amid_an_edit(described, start, end)
+        whole = self._hosts_by_whole_readings(self._record.setup["streams"][stream], start, end)
+        return whole + self._hosts_amid_an_edit(stream, end - READING_S)
 
-    def _hosts_amid_an_edit(self, described: Note, start: float, end: float) -> list[list[str]]:
+    def _hosts_amid_an_edit(self, stream: int, at: float) -> list[list[str]]:
         """A reading is of the latest version, which may lack a segment yet, and then does not serve.
 
-        But a segment whose copies had all failed before that version existed is one that it inherited.
-        Such a reading lapses `RECALL_S` after it was taken.
+        But a segment whose copies had all failed before that version existed is one that it inherited: from
+        the serving version, if nothing else was under way then, and no packet has got through since.
+        Such a reading lapses `CRASH_S` after the next flip, or `RECALL_S` after it was taken.
         """
-        name, found = described["name"], []
-        edits = [
-            e for e in self._record.notes["event"] if e["what"] == "acknowledged" and e["deployment"] == name
-        ]
+        described, found = self._record.setup["streams"][stream], []
+        name, lately = described["name"], at - CRASH_S
+        edits = [e["at_s"] for e in self._rollouts[name] if e["what"] == "acknowledged"]
         for seen in self.copies[name]:
-            if max(start, end - READING_S - RECALL_S) < seen["ended"] < end and not all(seen["loaded"]):
-                edited = max((e["at_s"] for e in edits if e["at_s"] < seen["asked"]), default=-math.inf)
+            if at - RECALL_S < seen["ended"] < at + READING_S and not all(seen["loaded"]):
+                edited = max((edit for edit in edits if edit < seen["asked"]), default=-math.inf)
                 earlier = (f for f in self.failures if f["struck"] < edited and seen["ended"] < f["until"])
-                failed = {switch for failure in earlier for switch in failure["names"]}
-                found += [h for h in seen["loaded"] if len(h) >= described["copies"] and failed.issuperset(h)]
+                failed = {s for f in earlier if self._served(name, f["struck"], lately) for s in f["names"]}
+                lost = [h for h in seen["loaded"] if len(h) >= described["copies"] and failed.issuperset(h)]
+                if lost and not self._got_through(stream, edited, max(seen["ended"], lately)):
+                    found += lost
         return found
+
+    def _served(self, name: str, start: float, end: float) -> bool:
+        """What was placed last before `start` had been flipped to by then, and still served at `end`."""
+        before = [event for event in self._rollouts[name] if event["at_s"] < start]
+        if not before or before[-1]["what"] != "flipped":
+            return False
+        newer = (e for e in before if e["what"] == "acknowledged" and e["version"] > before[-1]["version"])
+        flips = (e for e in self._rollouts[name] if e["what"] == "flipped" and start <= e["at_s"] < end)
+        return not any(newer) and not any(flips)
+
+    def _got_through(self, stream: int, start: float, end: float) -> bool:
+        sent, received = self._record.sent, self._record.received
+        serials = received["serial"][(start < received["at"]) & (received["at"] < end)]
+        packets = sent[serials[serials < len(sent)]]
+        return bool(((packets["stream"] == stream) & (start < packets["at"])).any())
 
     def _hosts_by_whole_readings(self, described: Note, start: float, end: float) -> list[list[str]]:
         """Each segment's copies, as read then. A reading lapses `RECALL_S` after the next.
