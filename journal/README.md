@@ -32,6 +32,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [How the planner orders a rollout](planning-rollouts.md)
 - [One round trip for each step of a rollout](one-write-for-each-step.md)
 - [Keeping a flow in order across a flip](order-across-a-flip.md)
+- [What a pause holds back](pausing-a-rollout.md)
 - [Where an edit's time goes](where-an-edits-time-goes.md)
 
 ## Failures
