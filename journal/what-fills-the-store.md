@@ -116,3 +116,6 @@ cycles through six requests for each deployment, and never drifts further. A rea
 
 The file is 7% smaller, but reaches its mark later, and a backup would make more calls. The pieces stay as they were.
 Nor did we grow the file at the start, which would flatten the figure and save nothing.
+
+**What is left is the mark, and it settles.** In a soak of 90 minutes etcd used 44.6, 45.6, 45.8, 46.1 and 45.9 MB by fifths, in files of 60.0, 62.0, 63.1,
+63.5 and 63.6 MB. A soak of an hour with a quarter as many of the workload's edits was still filling: 42.3 to 45.4 MB, in files of 54.6 to 61.4.
