@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from tasuki.emulator.device import loading
-from tasuki.emulator.device.aside import Loader
+from tasuki.emulator.device.worker import Loader
 from tests.control.domain.rig import bank, nodes_in_this_process
 
 STEPS = [loading.stages_used, loading.segment_image, loading.bank_image, loading.fit_together]

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from tasuki.emulator.device import loading
-from tasuki.emulator.device.aside import Loader
+from tasuki.emulator.device.worker import Loader
 from tasuki.errors import InputError, UnavailableError
 
 LONG_S = 600

@@ -3,7 +3,7 @@
 import asyncio
 import threading
 
-from tasuki.emulator.device.aside import OneAtATime
+from tasuki.emulator.device.worker import OneAtATime
 from tests.support.waiting import until
 
 
@@ -16,7 +16,7 @@ async def test_a_reader_that_leaves_keeps_its_turn_until_its_work_ends():
         events.append("first ended")
 
     first, second, third = (
-        asyncio.create_task(readers.aside(*work))
+        asyncio.create_task(readers.in_worker(*work))
         for work in [(slow_work,), (events.append, "second"), (events.append, "third")]
     )
     await until(lambda: events)

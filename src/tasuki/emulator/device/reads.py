@@ -24,15 +24,15 @@ _MOST_CAPTURED_PACKETS = 50_000
 
 async def schema(device: Device) -> Schema:
     """Made afresh for each reader, since readers are rare and a switch's memory is scarce."""
-    return Schema(device.name, await device.readers.aside(_programs, device.tables))
+    return Schema(device.name, await device.readers.in_worker(_programs, device.tables))
 
 
 async def entities(device: Device, wanted: p4r.Entity) -> Iterator[p4r.Entity]:
     match wanted.WhichOneof("entity"):
         case "table_entry":
             banks = {segment: device.newest_entries(segment) for segment in device.tables.segments}
-            programs = await device.readers.aside(_programs, device.tables)
-            entries = await device.readers.aside(_entries, programs, banks)
+            programs = await device.readers.in_worker(_programs, device.tables)
+            entries = await device.readers.in_worker(_entries, programs, banks)
             rows = _table_entries(Schema(device.name, programs), entries, wanted.table_entry)
             return (p4r.Entity(table_entry=entry) for entry in rows)
         case "counter_entry":

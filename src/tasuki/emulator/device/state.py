@@ -14,11 +14,11 @@ from collections.abc import Callable, Iterator, Mapping
 import structlog
 
 from tasuki.emulator import engine
-from tasuki.emulator.device.aside import Loader, OneAtATime, aside
 from tasuki.emulator.device.heap import shrink_soon
 from tasuki.emulator.device.reporter import Reporter
 from tasuki.emulator.device.routes import check_room, new_routes
 from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
+from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric
@@ -116,7 +116,7 @@ class Device:
             self._require_current(change.boot, change.revision)
             with self._reporting_rejection(change.revision, authorise):
                 load = functools.partial(self.tables.after, change, self._loader)
-                tables = await aside(load) if change.add_banks else load()
+                tables = await in_worker(load) if change.add_banks else load()
                 kept = {g: routes for g, routes in self.routes.items() if g not in change.remove_generations}
                 added = new_routes(change, kept)
                 self._check_routes(kept | added, tables)
@@ -145,7 +145,7 @@ class Device:
             with self._reporting_rejection(config.revision, authorise):
                 if self._model is None:
                     raise InputError(f"{self.name} is an endpoint, and has no pipeline.")
-                fitting = await aside(check_pipeline, config, self._model, self.tables, self._loader)
+                fitting = await in_worker(check_pipeline, config, self._model, self.tables, self._loader)
                 authorise()
                 self._empty()
                 self._outage = asyncio.create_task(self._sit_out(fitting, self._model.reprogram_ms / 1000))
@@ -164,7 +164,7 @@ class Device:
 
     async def _sit_out(self, fitting: FittingPipeline, outage_s: float) -> None:
         log.info("reprogramming", pipeline=fitting.pipeline.number, segments=list(fitting.programs))
-        compiling = asyncio.create_task(aside(compile_pipeline, fitting, self._loader))
+        compiling = asyncio.create_task(in_worker(compile_pipeline, fitting, self._loader))
         await asyncio.sleep(outage_s)
         try:
             self.tables = await compiling

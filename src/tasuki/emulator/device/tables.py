@@ -12,7 +12,7 @@ from tasuki import p4
 from tasuki.digests import digest
 from tasuki.emulator import engine
 from tasuki.emulator.device import loading
-from tasuki.emulator.device.aside import Loader
+from tasuki.emulator.device.worker import Loader
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import StageUse, SwitchModel
 from tasuki.forwarding import Binding, Pipeline

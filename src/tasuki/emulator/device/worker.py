@@ -27,7 +27,7 @@ _RECURSION_LIMIT = 5000
 _LONGEST_STEP_S = 120.0
 
 
-async def aside(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+async def in_worker(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
     """Runs in a thread that ends with the work: packets move meanwhile, and an idle switch has no thread."""
     pool = ThreadPoolExecutor(1)
     result = pool.submit(work, *arguments)
@@ -46,10 +46,10 @@ class OneAtATime:
     def __init__(self) -> None:
         self._turn = asyncio.Lock()
 
-    async def aside(self, work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+    async def in_worker(self, work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """A thread cannot be cancelled, so the turn lasts as long as the work, even if the caller leaves."""
         await self._turn.acquire()
-        working = asyncio.create_task(aside(work, *arguments))
+        working = asyncio.create_task(in_worker(work, *arguments))
         working.add_done_callback(lambda _: self._turn.release())
         return await asyncio.shield(working)
 
@@ -73,7 +73,7 @@ class Loader:
         self._dismissal: threading.Timer | None = None
 
     def run(self, work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
-        """Blocks, so call it `aside`. Returns or raises what `work` does, which must have no other effect."""
+        """Returns or raises what `work` does, which must have no other effect. Blocks: use `in_worker`."""
         with self._in_use:
             if self._dismissal:
                 self._dismissal.cancel()
