@@ -146,7 +146,7 @@ def main() -> None:
     for number in range(TENANTS):
         submit(network, bookings, draw_chain(rng, network.fabric, number), figures)
     print(figures, summary(bookings), sep="\n")
-    print(reroute(network, bookings, "home routes", lambda _: frozenset()))
+    print(reroute(network, bookings, "primary paths", lambda _: frozenset()))
     drained = frozenset(rng.sample(network.switches, DRAINED))
     print(reroute(network, bookings, f"{DRAINED} switches drained", lambda _: drained))
 

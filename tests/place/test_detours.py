@@ -34,7 +34,7 @@ def hand_overs(routing):
     return {(path[0], path[-1]): path for export, path in streams(routing) if export.hand_over}
 
 
-def test_home_routes_are_kept_where_they_are_usable():
+def test_primary_paths_are_kept_where_they_are_usable():
     placement = placed(FABRIC, STATEFUL)
     assert carrying_routes(routed(FABRIC, STATEFUL, placement).routes) == carrying_routes(placement.routes)
     uplink = placement.routes[0].path[0]

@@ -75,7 +75,7 @@ def test_a_copy_to_avoid_is_replaced_and_the_rest_stay():
         }
 
 
-def test_home_routes_of_a_cut_off_rack_use_its_switches_and_no_other_to_avoid():
+def test_primary_paths_of_a_cut_off_rack_use_its_switches_and_no_other_to_avoid():
     avoid = frozenset([*FABRIC.endpoints["pod0-rack0"].switches, "pod0-agg0"])
     placement = placed(FABRIC, CHAIN, avoid=avoid)
     assert avoid.isdisjoint(sum(hosts_of(placement), ())) and "pod0-agg0" not in placement.route_entries

@@ -59,9 +59,9 @@ class Route:
 
 @dataclass(frozen=True, slots=True)
 class Placement:
-    """The steady state: each segment's copies, owner first, and the home routes between them.
+    """The steady state: each segment's copies, owner first, and the primary paths between them.
 
-    `load` and `route_entries` stay reserved during a detour, so that coming home always fits.
+    `load` and `route_entries` stay reserved during a detour, so that returning to them always fits.
     `route_entries` is room for two generations. The i-th routes with a share of all the pairs that
     start at one port are the same as far as the last segment, since only it knows where a packet goes.
     """

@@ -24,7 +24,7 @@ from tasuki.place.hosts import (
 from tasuki.place.interim import place_ahead_of
 from tasuki.place.model import Chain, Copy, Occupancy, Outage, Placed, Placement, Routing
 from tasuki.place.network import FAR, Network, Vector, View
-from tasuki.place.routes import Traffic, lay_home
+from tasuki.place.routes import Traffic, lay_primary
 
 _ATTEMPTS = 6
 _GENERATIONS = 2
@@ -147,7 +147,7 @@ class _Search:
         hops = max(fewest_hops(view, chain, hosts).values(), default=0)
         if hops > (chain.service.max_hops or FAR):
             return None, [blockers.of_hops(chain, hops)]
-        routing = lay_home(view, chain, hosts, occupancy, previous=self._previous, serving=self._serving)
+        routing = lay_primary(view, chain, hosts, occupancy, previous=self._previous, serving=self._serving)
         placement = _placement(self._network, copies, routing)
         faults = routing.stranded or (
             *transition_faults(chain, placement, self._serving),
@@ -188,7 +188,7 @@ class _Search:
         if "max_hops" in codes and not tactics.hops_bind:
             return replace(tactics, hops_bind=True)
         if "link_capacity" in codes and tactics.chains <= self._links_filled > 1:
-            # Lanes that found no short way with room may have been stopped by the hop limit.
+            # ECMP paths that found no short way with room may have been stopped by the hop limit.
             chains = max(tactics.chains + 1, min(self._links_filled, _MOST_CHAINS))
             return replace(tactics, chains=chains, hops_bind=self._chain.service.max_hops is not None)
         # The switches at fault get dearer, and if none of them is a host, so do the hosts.

@@ -181,7 +181,7 @@ class Chooser:
         return np.where(taken, np.inf, self._new_price(segment) + self._scale * _SAME_DOMAIN * same_domain)
 
     def _add_spare(self, segment: int) -> bool:
-        """Near the hosts before and after, so that an escape is short."""
+        """Near the hosts before and after, so that a bypass is short."""
         arrival, departure = self._mean_ends
         if segment:
             arrival = self._view.hops_from_all(self._copies[segment - 1][0].switch)

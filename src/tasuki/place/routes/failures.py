@@ -6,9 +6,9 @@ from dataclasses import dataclass
 
 from tasuki.forwarding import Deliver, Run
 from tasuki.place.model import TOLERANCE_MBPS, Route
-from tasuki.place.routes.graph import Graph, Way
+from tasuki.place.routes.graph import Graph, NextHops
 from tasuki.place.routes.paths import Link, Loads, add_load
-from tasuki.place.routes.traffic import Lane, Traffic
+from tasuki.place.routes.traffic import EcmpPath, Traffic
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,17 +25,17 @@ class Failures:
     indispensable: frozenset[str]
 
 
-def try_failures(graph: Graph, traffic: Traffic, lanes: Iterable[tuple[Lane, Way]]) -> Failures:
+def try_failures(graph: Graph, traffic: Traffic, ecmp_paths: Iterable[tuple[EcmpPath, NextHops]]) -> Failures:
     shifted: dict[str, Loads] = defaultdict(dict)
     on_all_routes: dict[tuple[int, int], set[str]] = {}
     backups = []
-    for lane, way in lanes:
-        for route in lane.routes():
+    for ecmp_path, next_hops in ecmp_paths:
+        for route in ecmp_path.routes():
             mbps = route.share * traffic.mbps[route.from_port][route.to_port]
             needed = on_all_routes.setdefault((route.from_port, route.to_port), set(route.path))
             needed.intersection_update(route.path)
             for dead in dict.fromkeys(route.path):
-                backup, arrives = _walk(graph, way, route, dead)
+                backup, arrives = _walk(graph, next_hops, route, dead)
                 add_load(shifted[dead], route.path, -mbps)
                 add_load(shifted[dead], backup.path, mbps)
                 if arrives and dead in needed:
@@ -46,8 +46,8 @@ def try_failures(graph: Graph, traffic: Traffic, lanes: Iterable[tuple[Lane, Way
     )
 
 
-def _walk(graph: Graph, way: Way, route: Route, dead: str) -> tuple[Route, bool]:
-    visits = list(graph.walk(way, route.to_port, len(route.runs) - 1, dead))
+def _walk(graph: Graph, next_hops: NextHops, route: Route, dead: str) -> tuple[Route, bool]:
+    visits = list(graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead))
     arrives = bool(visits) and isinstance(visits[-1].action, Deliver)
     path = tuple([vertex.node for vertex in visits[: len(visits) - arrives]])
     runs = tuple([at for at, vertex in enumerate(visits) if isinstance(vertex.action, Run)])

@@ -1,7 +1,7 @@
 """The entries of a generation, built from the egress backwards.
 
 An entry can name only entries that were added before it, so the graph is acyclic however it is used.
-Equal entries are stored once, which is how lanes and backups come to share the ends of their paths.
+Equal entries are stored once, which is how ECMP paths and backups come to share the ends of their paths.
 """
 
 from collections import defaultdict
@@ -11,10 +11,10 @@ from typing import NamedTuple
 from tasuki.forwarding import Action, Entry, Forward, Hop, Ingress, Run
 from tasuki.place.routes.paths import Path
 
-Way = tuple[int, ...]
+NextHops = tuple[int, ...]
 """A next vertex, and then its backups."""
 
-Ways = tuple[tuple[int, Way], ...]
+NextHopGroups = tuple[tuple[int, NextHops], ...]
 
 _FORWARD = Forward()
 
@@ -22,7 +22,7 @@ _FORWARD = Forward()
 class Vertex(NamedTuple):
     node: str
     action: Action
-    ways: Ways
+    groups: NextHopGroups
     watched: bool = False
 
 
@@ -31,15 +31,15 @@ class Graph:
         self.vertices: list[Vertex] = []
         self._numbers: dict[Vertex, int] = {}
 
-    def add(self, node: str, action: Action, ways: Ways = ()) -> int:
-        vertex = Vertex(node, action, ways)
+    def add(self, node: str, action: Action, groups: NextHopGroups = ()) -> int:
+        vertex = Vertex(node, action, groups)
         number = self._numbers.setdefault(vertex, len(self.vertices))
         if number == len(self.vertices):
             self.vertices.append(vertex)
         return number
 
-    def forward(self, node: str, way: Way) -> int:
-        return self.add(node, _FORWARD, ((0, way),))
+    def forward(self, node: str, next_hops: NextHops) -> int:
+        return self.add(node, _FORWARD, ((0, next_hops),))
 
     def follow(self, path: Path, end: int) -> int:
         """The vertex on `path[1]` that leads along the path, with no backups, to `end` on its last node."""
@@ -63,7 +63,7 @@ class Graph:
         }
         for number in reversed(range(len(self.vertices))):
             if number in reached:
-                reached.update(way[0] for _, way in self.vertices[number].ways if way)
+                reached.update(next_hops[0] for _, next_hops in self.vertices[number].groups if next_hops)
         return sorted(reached)
 
     def carrying(self) -> set[str]:
@@ -75,19 +75,19 @@ class Graph:
             for v in self.vertices
         )
 
-    def walk(self, way: Way, to_port: int, last_segment: int, dead: str) -> Iterator[Vertex]:
+    def walk(self, next_hops: NextHops, to_port: int, last_segment: int, dead: str) -> Iterator[Vertex]:
         """Where a packet goes while one switch is dead. It ends at an endpoint unless it is dropped."""
         while True:
-            for number in way:
+            for number in next_hops:
                 if (vertex := self.vertices[number]).node != dead:
                     break
             else:
                 return
             yield vertex
             if isinstance(vertex.action, Run) and vertex.action.segment == last_segment:
-                way = dict(vertex.ways)[to_port]
+                next_hops = dict(vertex.groups)[to_port]
             else:
-                way = vertex.ways[0][1] if vertex.ways else ()
+                next_hops = vertex.groups[0][1] if vertex.groups else ()
 
     def entries(self) -> dict[str, tuple[Entry, ...]]:
         hops: list[Hop] = []
@@ -96,14 +96,16 @@ class Graph:
         for vertex in self.vertices:
             hops.append(Hop(vertex.node, counts[vertex.node]))
             counts[vertex.node] += 1
-            for successor in _successors(vertex.ways):
+            for successor in _successors(vertex.groups):
                 sources[successor].append(vertex.node)
         entries: dict[str, list[Entry]] = defaultdict(list)
         for vertex, senders in zip(self.vertices, sources, strict=True):
-            ways = {port: tuple([hops[number] for number in way]) for port, way in vertex.ways}
-            entries[vertex.node].append(Entry(vertex.action, ways, tuple(senders), vertex.watched))
+            groups = {
+                port: tuple([hops[number] for number in next_hops]) for port, next_hops in vertex.groups
+            }
+            entries[vertex.node].append(Entry(vertex.action, groups, tuple(senders), vertex.watched))
         return {node: tuple(rows) for node, rows in entries.items()}
 
 
-def _successors(ways: Ways) -> Iterable[int]:
-    return {number for _, way in ways for number in way}
+def _successors(groups: NextHopGroups) -> Iterable[int]:
+    return {number for _, next_hops in groups for number in next_hops}

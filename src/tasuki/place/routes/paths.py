@@ -15,12 +15,12 @@ Path = tuple[str, ...]
 Link = tuple[str, str]
 Loads = dict[Link, float]
 
-# Tolls, in hops. The first three only choose among paths of one length.
-_NEW_SWITCH_TOLL = 0.2
-_IDLE_SWITCH_TOLL = 0.1
-_SCATTER_TOLL = 0.05
-_CROWDED_SWITCH_TOLL = 6.0
-_GREED = 1 + _NEW_SWITCH_TOLL + _IDLE_SWITCH_TOLL + _SCATTER_TOLL
+# Link metrics, in hops. The first three only choose among paths of one length.
+_NEW_SWITCH_METRIC = 0.2
+_IDLE_SWITCH_METRIC = 0.1
+_SCATTER_METRIC = 0.05
+_CROWDED_SWITCH_METRIC = 6.0
+_GREED = 1 + _NEW_SWITCH_METRIC + _IDLE_SWITCH_METRIC + _SCATTER_METRIC
 """With distances weighted so, a search that meets no obstacle goes straight to its goal."""
 
 
@@ -94,7 +94,7 @@ class Pathfinder:
         self._entries_wanted = 2 * (len(chain.service.ports) + len(chain.segments))
         self._salt = zlib.crc32(chain.name.encode())
         self._known: dict[Link, list[Path]] = defaultdict(list)
-        self._tolls: dict[str, float] = {}
+        self._metrics: dict[str, float] = {}
 
     def remember(self, path: Path) -> None:
         known = self._known[path[0], path[-1]]
@@ -115,11 +115,11 @@ class Pathfinder:
         admits: Callable[[Link], bool] | None = None,
         *,
         slack_hops: int = 0,
-        patience: int = FAR,
+        most_visits: int = FAR,
     ) -> Path | None:
         """A path of one link or more. It may be `slack_hops` longer than need be, to stay in the footprint.
 
-        The search gives up after looking beyond `patience` switches.
+        The search gives up after looking beyond `most_visits` switches.
         """
         fewest = self.view.hops(start, goal)
         if fewest >= FAR or goal in obstacles.nodes:
@@ -136,7 +136,7 @@ class Pathfinder:
             query = _Query(start, goal, obstacles, admits)
             near = near or self._search(query, self.footprint, FAR)
             if near is None or len(near) - 1 > fewest + slack_hops:
-                far = self._search(query, None, patience)
+                far = self._search(query, None, most_visits)
                 near = min(filter(None, (near, far)), key=len, default=None)
             if near:
                 self.remember(near)
@@ -148,7 +148,7 @@ class Pathfinder:
         """A path that crosses the draining switches only where there is no other way."""
         return self.find(start, goal, Obstacles(draining), slack_hops=slack_hops) or self.find(start, goal)
 
-    def _search(self, query: "_Query", within: set[str] | None, patience: int) -> Path | None:
+    def _search(self, query: "_Query", within: set[str] | None, most_visits: int) -> Path | None:
         view, goal, banned = self.view, query.goal, query.obstacles.nodes
         last_steps = {node for node in view.beside(goal) if query.allows((node, goal))}
         last_steps -= banned - {query.start}
@@ -157,7 +157,7 @@ class Pathfinder:
         index, distances = view.network.index, view.distances(goal)
         heap: list[tuple[float, float, Path]] = [(0.0, 0.0, (query.start,))]
         closed = {goal, *banned} - {query.start}
-        while heap and last_steps and patience:
+        while heap and last_steps and most_visits:
             _, cost, path = heapq.heappop(heap)
             node = path[-1]
             if node in closed or (len(path) > 1 and not query.allows((path[-2], node))):
@@ -165,23 +165,23 @@ class Pathfinder:
             if node in last_steps and query.allows((node, goal)):
                 return (*path, goal)
             closed.add(node)
-            patience -= 1
+            most_visits -= 1
             steps = view.beside(node) if within is None else view.beside(node) & within
             for step in steps - closed:
-                reached = cost + 1 + self._toll(step)
+                reached = cost + 1 + self._link_metric(step)
                 heapq.heappush(heap, (reached + _GREED * distances[index[step]], reached, (*path, step)))
         return None
 
-    def _toll(self, switch: str) -> float:
-        if switch not in self._tolls:
+    def _link_metric(self, switch: str) -> float:
+        if switch not in self._metrics:
             # Idle switches are kept clear for edits. The scatter spreads deployments over equal paths.
-            toll = 0.0 if switch in self._occupancy.stages else _IDLE_SWITCH_TOLL
-            toll += _SCATTER_TOLL * (zlib.crc32(switch.encode()) * (self._salt | 1) % 1009) / 1009
+            metric = 0.0 if switch in self._occupancy.stages else _IDLE_SWITCH_METRIC
+            metric += _SCATTER_METRIC * (zlib.crc32(switch.encode()) * (self._salt | 1) % 1009) / 1009
             limit = self.view.network.fabric.switches[switch].model.route_entries
             if limit - self._occupancy.route_entries.get(switch, 0) < self._entries_wanted:
-                toll += _CROWDED_SWITCH_TOLL
-            self._tolls[switch] = toll
-        return self._tolls[switch] + (0.0 if switch in self.footprint else _NEW_SWITCH_TOLL)
+                metric += _CROWDED_SWITCH_METRIC
+            self._metrics[switch] = metric
+        return self._metrics[switch] + (0.0 if switch in self.footprint else _NEW_SWITCH_METRIC)
 
 
 @dataclass(frozen=True, slots=True)

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 
 from tasuki.forwarding import Deliver
 from tasuki.place.model import PickUp
-from tasuki.place.routes.graph import Graph, Way
+from tasuki.place.routes.graph import Graph, NextHops
 from tasuki.place.routes.paths import Pathfinder
 
 
@@ -15,7 +15,7 @@ def pick_up(
     endpoints: Mapping[int, str],
     pickups: Iterable[PickUp],
 ) -> None:
-    """Each route joins a lane or ends at a port. It has no backups: if it breaks, packets park again."""
+    """Each joins an ECMP path or ends at a port. It has no backups: if it breaks, packets park again."""
     carrying = graph.carrying_vertices()
     for pickup in pickups:
         if isinstance(pickup.goal, Deliver):
@@ -23,10 +23,12 @@ def pick_up(
             goals = [] if endpoint in finder.view.absent else [graph.add(endpoint, pickup.goal)]
         else:
             goals = [number for number in carrying if graph.vertices[number].action == pickup.goal]
-        graph.add(pickup.node, pickup.resume, ((0, _way(graph, finder, draining, pickup.node, goals)),))
+        graph.add(pickup.node, pickup.resume, ((0, _next_hops(graph, finder, draining, pickup.node, goals)),))
 
 
-def _way(graph: Graph, finder: Pathfinder, draining: frozenset[str], start: str, goals: list[int]) -> Way:
+def _next_hops(
+    graph: Graph, finder: Pathfinder, draining: frozenset[str], start: str, goals: list[int]
+) -> NextHops:
     for goal in sorted(goals, key=lambda goal: finder.view.hops(start, graph.vertices[goal].node)):
         node = graph.vertices[goal].node
         if path := finder.find_round(start, node, draining):

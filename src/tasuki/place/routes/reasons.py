@@ -7,14 +7,14 @@ from tasuki.place.model import TOLERANCE_MBPS, Chain, Load, Occupancy
 from tasuki.place.network import FAR, View
 from tasuki.place.routes.failures import Failures
 from tasuki.place.routes.registers import Hosts
-from tasuki.place.routes.traffic import Lane
+from tasuki.place.routes.traffic import EcmpPath
 
 
 def stranded_pairs(
-    view: View, chain: Chain, hosts: Sequence[Hosts], lanes: Mapping[int, Sequence[Lane]]
+    view: View, chain: Chain, hosts: Sequence[Hosts], ecmp_paths: Mapping[int, Sequence[EcmpPath]]
 ) -> Iterator[Reason]:
     for source in chain.service.ports:
-        last_hosts = {lane.legs[-1][-1] for lane in lanes[source.port]}
+        last_hosts = {ecmp_path.legs[-1][-1] for ecmp_path in ecmp_paths[source.port]}
         for target in chain.service.ports:
             if not last_hosts or any(view.hops(host, target.endpoint) >= FAR for host in last_hosts):
                 why = _why_stranded(view, hosts, source.endpoint, target.endpoint)

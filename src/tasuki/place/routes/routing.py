@@ -1,4 +1,4 @@
-"""Puts lanes, backups and register routes together into a generation."""
+"""Puts ECMP paths, backups and register routes together into a generation."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain as concatenate
@@ -8,44 +8,44 @@ from tasuki.place.model import Chain, Load, Occupancy, Outage, PickUp, Placed, R
 from tasuki.place.network import Network, View
 from tasuki.place.routes import reasons, registers
 from tasuki.place.routes.backups import Protector
+from tasuki.place.routes.ecmp import EcmpRouter
 from tasuki.place.routes.failures import Failures, try_failures
 from tasuki.place.routes.graph import Graph
-from tasuki.place.routes.lanes import LaneLayer
 from tasuki.place.routes.paths import Ledger, Loads, Pathfinder
 from tasuki.place.routes.pickups import pick_up
 from tasuki.place.routes.registers import Holders, Stream
-from tasuki.place.routes.traffic import Lane, Traffic, lanes_of, loads_by_port
+from tasuki.place.routes.traffic import EcmpPath, Traffic, ecmp_paths_of, loads_by_port
 
 
 def route(
     network: Network,
     chain: Chain,
     hosts: tuple[tuple[str, ...], ...],
-    home: tuple[Route, ...],
+    primary: tuple[Route, ...],
     occupancy: Occupancy,
     *,
     outage: Outage,
     holders: Holders,
     pickups: Sequence[PickUp] = (),
 ) -> Routing:
-    """Keeps each home route that is usable, and detours the rest. Its flaws are listed, never raised.
+    """Keeps each primary path that is usable, and detours the rest. Its flaws are listed, never raised.
 
     `hosts` are each segment's usable copies, preferred first, and `holders` the live nodes that have
     each register's cells, the present owner first.
     """
     traffic = Traffic(chain)
-    home_lanes = lanes_of(home, traffic)
+    primary_paths = ecmp_paths_of(primary, traffic)
     view = network.without(outage)
-    # A detour that fits beside the home routes can be entered, and left, one port at a time.
+    # A detour that fits beside the primary paths can be entered, and left, one port at a time.
     draft = _Draft(view, chain, hosts, occupancy, holders)
-    draft.lay(home_lanes, known=home_lanes, before=loads_by_port(home_lanes, traffic))
-    if draft.is_overloaded and draft.lanes != home_lanes:
+    draft.lay(primary_paths, known=primary_paths, before=loads_by_port(primary_paths, traffic))
+    if draft.is_overloaded and draft.ecmp_paths != primary_paths:
         draft = _Draft(view, chain, hosts, occupancy, holders)
-        draft.lay(home_lanes, known=home_lanes, before={})
+        draft.lay(primary_paths, known=primary_paths, before={})
     return draft.finish(outage, pickups)
 
 
-def lay_home(
+def lay_primary(
     view: View,
     chain: Chain,
     hosts: tuple[tuple[str, ...], ...],
@@ -56,13 +56,15 @@ def lay_home(
 ) -> Routing:
     """Routes for a new placement, within `max_hops`, that fit beside those of the `serving` version."""
     known = [
-        lane for old, at in filter(None, (previous, serving)) for lane in lanes_of(at.routes, Traffic(old))
+        ecmp_path
+        for old, at in filter(None, (previous, serving))
+        for ecmp_path in ecmp_paths_of(at.routes, Traffic(old))
     ]
     draft = _Draft(view, chain, hosts, occupancy, {})
     before: dict[int, Loads] = {}
     if serving:
         traffic = Traffic(serving[0])
-        before = loads_by_port(lanes_of(serving[1].routes, traffic), traffic)
+        before = loads_by_port(ecmp_paths_of(serving[1].routes, traffic), traffic)
         before[_WRITES] = dict(serving[1].load)
         for link, mbps in concatenate.from_iterable(
             load.items() for p, load in before.items() if p != _WRITES
@@ -91,7 +93,7 @@ class _Draft:
         self._finder = Pathfinder(view, chain, occupancy)
         self._streams: list[Stream] = []
         self._load: Loads = {}
-        self.lanes: list[Lane] = []
+        self.ecmp_paths: list[EcmpPath] = []
 
     @property
     def is_overloaded(self) -> bool:
@@ -99,14 +101,14 @@ class _Draft:
 
     def lay(
         self,
-        kept: Iterable[Lane],
+        kept: Iterable[EcmpPath],
         *,
-        known: Iterable[Lane],
+        known: Iterable[EcmpPath],
         before: Mapping[int, Load],
         max_hops: int | None = None,
     ) -> None:
         """Lays all that carries load while nothing fails."""
-        for path in (path for lane in known for path in lane.paths()):
+        for path in (path for ecmp_path in known for path in ecmp_path.paths()):
             if self._finder.is_intact(path):
                 self._finder.remember(path)
         for hosts in self._hosts:
@@ -116,12 +118,12 @@ class _Draft:
         ledger = Ledger(self._capacity_mbps, self._occupancy)
         ports_before = {port: load for port, load in before.items() if port != _WRITES}
         self._replicate(ledger, ports_before, before.get(_WRITES, {}))
-        layer = LaneLayer(
+        layer = EcmpRouter(
             self._finder, ledger, self._traffic, [hosts.active for hosts in self._hosts], max_hops
         )
-        self.lanes = layer.lay(kept, ports_before)
-        for lane in self.lanes:
-            self._charge(lane.load(self._traffic))
+        self.ecmp_paths = layer.lay(kept, ports_before)
+        for ecmp_path in self.ecmp_paths:
+            self._charge(ecmp_path.load(self._traffic))
 
     def _replicate(self, ledger: Ledger, ports_before: Mapping[int, Load], writes_before: Load) -> None:
         """Register writes are routed first, since they cannot be spread, but round the ports' old loads."""
@@ -144,8 +146,11 @@ class _Draft:
 
     def finish(self, outage: Outage, pickups: Sequence[PickUp]) -> Routing:
         graph = Graph()
-        lanes = {port: [lane for lane in self.lanes if lane.port == port] for port in self._traffic.endpoints}
-        failures = self._protect(graph, lanes)
+        ecmp_paths = {
+            port: [ecmp_path for ecmp_path in self.ecmp_paths if ecmp_path.port == port]
+            for port in self._traffic.endpoints
+        }
+        failures = self._protect(graph, ecmp_paths)
         for stream in self._streams:
             stream.add_to(graph)
         registers.keep_cells(graph, self._chain, self._hosts)
@@ -166,19 +171,22 @@ class _Draft:
                 for register in segment.registers
                 if hosts.active
             },
-            routes=(*(route for lane in self.lanes for route in lane.routes()), *failures.backups),
+            routes=(
+                *(route for ecmp_path in self.ecmp_paths for route in ecmp_path.routes()),
+                *failures.backups,
+            ),
             load=self._load,
             spare_load=failures.spare_load,
-            stranded=tuple(reasons.stranded_pairs(self._view, self._chain, self._hosts, lanes)),
+            stranded=tuple(reasons.stranded_pairs(self._view, self._chain, self._hosts, ecmp_paths)),
             warnings=tuple(warnings),
         )
 
-    def _protect(self, graph: Graph, lanes: Mapping[int, Sequence[Lane]]) -> Failures:
+    def _protect(self, graph: Graph, ecmp_paths: Mapping[int, Sequence[EcmpPath]]) -> Failures:
         ledger = Ledger(self._capacity_mbps, self._occupancy)
         ledger.add(self._load)
         protector = Protector(graph, self._finder, ledger, self._traffic, self._hosts)
-        ways = [zip(own, protector.add_port(port, own), strict=True) for port, own in lanes.items()]
-        return try_failures(graph, self._traffic, concatenate.from_iterable(ways))
+        groups = [zip(own, protector.add_port(port, own), strict=True) for port, own in ecmp_paths.items()]
+        return try_failures(graph, self._traffic, concatenate.from_iterable(groups))
 
     def _take_over(self, graph: Graph, outage: Outage, pickups: Sequence[PickUp]) -> list[Reason]:
         """Adds the routes that close by themselves, once older cells and packets have crossed."""

@@ -1,4 +1,4 @@
-"""A deployment's demand, and the lanes that carry it."""
+"""A deployment's demand, and the ECMP paths that carry it."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
@@ -27,7 +27,7 @@ class Traffic:
 
 
 @dataclass(frozen=True, slots=True)
-class Lane:
+class EcmpPath:
     """The way of one share of a port's packets while nothing fails.
 
     Leg i ends at the host of segment i, and leg 0 starts at the port's endpoint. A tail leads from
@@ -57,28 +57,28 @@ class Lane:
             yield Route(self.port, to_port, self.share, visits + tail[1:-1], runs)
 
 
-def lanes_of(routes: Iterable[Route], traffic: Traffic) -> list[Lane]:
-    """The inverse of `Lane.routes`."""
+def ecmp_paths_of(routes: Iterable[Route], traffic: Traffic) -> list[EcmpPath]:
+    """The inverse of `EcmpPath.routes`."""
     seen: Counter[tuple[int, int]] = Counter()
     groups: dict[tuple[int, int], list[Route]] = defaultdict(list)
     for route in routes:
         if route.share:
             groups[route.from_port, seen[route.from_port, route.to_port]].append(route)
             seen[route.from_port, route.to_port] += 1
-    lanes = []
+    ecmp_paths = []
     for (port, _), group in groups.items():
         first = group[0]
         nodes = (traffic.endpoints[port], *first.path)
         legs = tuple(nodes[a + 1 : b + 2] for a, b in pairwise((-1, *first.runs)))
         tails = {r.to_port: (*r.path[r.runs[-1] :], traffic.endpoints[r.to_port]) for r in group}
-        lanes.append(Lane(port, first.share, legs, tails))
-    return lanes
+        ecmp_paths.append(EcmpPath(port, first.share, legs, tails))
+    return ecmp_paths
 
 
-def loads_by_port(lanes: Iterable[Lane], traffic: Traffic) -> dict[int, Loads]:
+def loads_by_port(ecmp_paths: Iterable[EcmpPath], traffic: Traffic) -> dict[int, Loads]:
     loads: dict[int, Loads] = {}
-    for lane in lanes:
-        load = loads.setdefault(lane.port, {})
-        for link, mbps in lane.load(traffic).items():
+    for ecmp_path in ecmp_paths:
+        load = loads.setdefault(ecmp_path.port, {})
+        for link, mbps in ecmp_path.load(traffic).items():
             load[link] = load.get(link, 0.0) + mbps
     return loads

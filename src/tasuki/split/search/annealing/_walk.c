@@ -31,7 +31,7 @@ typedef struct { const int64_t *at; Py_ssize_t bytes; } Scale;
 
 typedef struct {
     int units, values, classes, slots;
-    /* Terrain */
+    /* Adjacency */
     const Model *model;
     const Unit *unit;
     const Value *value;

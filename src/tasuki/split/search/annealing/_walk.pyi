@@ -1,3 +1,3 @@
 def run(
-    terrain: tuple[bytes, ...], prices: tuple[bytes, ...], start: bytes, moves: int, seed: int, /
+    adjacency: tuple[bytes, ...], prices: tuple[bytes, ...], start: bytes, moves: int, seed: int, /
 ) -> tuple[bytes, int, bytes, int]: ...

@@ -5,20 +5,20 @@ from collections.abc import Iterable, Sequence
 from itertools import accumulate, chain
 
 from tasuki.split.search.annealing import _walk
+from tasuki.split.search.annealing.adjacency import Adjacency
 from tasuki.split.search.annealing.prices import Prices
-from tasuki.split.search.annealing.terrain import Terrain
 from tasuki.split.search.annealing.walk import Walked
 from tasuki.split.search.graph import Assignment
 
 
 class NativeWalk:
-    def __init__(self, terrain: Terrain) -> None:
-        self._terrain = _encode_terrain(terrain)
+    def __init__(self, adjacency: Adjacency) -> None:
+        self._adjacency = _encode_adjacency(adjacency)
 
     def __call__(self, prices: Prices, start: Assignment, moves: int, seed: int) -> Walked:
         state = _flat([2 * slot + (unit in start.repeated) for unit, slot in enumerate(start.segment_of)])
         last, last_worst_bits, best, best_rank = _walk.run(
-            self._terrain, _encode_prices(prices), state, moves, seed
+            self._adjacency, _encode_prices(prices), state, moves, seed
         )
         return Walked(_assignment(last), last_worst_bits, _assignment(best), best_rank)
 
@@ -28,8 +28,8 @@ def _assignment(state: bytes) -> Assignment:
     return Assignment(tuple([c >> 1 for c in codes]), frozenset([u for u, c in enumerate(codes) if c & 1]))
 
 
-def _encode_terrain(terrain: Terrain) -> tuple[bytes, ...]:
-    graph = terrain.graph
+def _encode_adjacency(adjacency: Adjacency) -> tuple[bytes, ...]:
+    graph = adjacency.graph
     model, values, overhead_bits = graph.model, graph.problem.values, graph.problem.overhead_bits
     touches: list[list[int]] = [[] for _ in graph.units]
     for number, value in enumerate(values):
@@ -37,7 +37,7 @@ def _encode_terrain(terrain: Terrain) -> tuple[bytes, ...]:
             touches[unit].append(number)
     per_stage = (model.tables_per_stage, model.sram_blocks_per_stage, model.tcam_blocks_per_stage)
     units = (
-        (unit.sram_blocks, unit.tcam_blocks, terrain.span[i], terrain.total_sram[i], graph.repeatable[i])
+        (unit.sram_blocks, unit.tcam_blocks, adjacency.span[i], adjacency.total_sram[i], graph.repeatable[i])
         for i, unit in enumerate(graph.units)
     )
     return (
@@ -45,12 +45,12 @@ def _encode_terrain(terrain: Terrain) -> tuple[bytes, ...]:
         _flat(*units),
         _flat(*((v.bits, v.classes % (1 << len(overhead_bits)), v.needed_at_end) for v in values)),
         _flat(overhead_bits),
-        _ragged(terrain.predecessors),
-        _ragged(terrain.successors),
-        _ragged([list(chain(*edges)) for edges in terrain.after]),
-        _ragged(terrain.arrays),
+        _ragged(adjacency.predecessors),
+        _ragged(adjacency.successors),
+        _ragged([list(chain(*edges)) for edges in adjacency.after]),
+        _ragged(adjacency.arrays),
         _ragged(graph.consumers),
-        _ragged([list(chain(*links)) for links in terrain.links]),
+        _ragged([list(chain(*links)) for links in adjacency.links]),
         _ragged(touches),
         _ragged([value.writers for value in values]),
         _ragged([value.readers for value in values]),

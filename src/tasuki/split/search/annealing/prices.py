@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tasuki.split.result import Limits
-from tasuki.split.search.annealing.terrain import MAX_SLOTS
+from tasuki.split.search.annealing.adjacency import MAX_SLOTS
 from tasuki.split.search.graph import Graph
 
 NO_CUT = (-1,)
@@ -81,7 +81,7 @@ def closed(kept: Kept) -> Kept:
     return kept._replace(cost=_CLOSED_COST * _FIXED_POINT)
 
 
-class Tariff:
+class CostModel:
     """Gives the prices for one problem. A worst cut above `usual_bits` is creep, and ranks worse."""
 
     def __init__(self, graph: Graph, limits: Limits, segments: int, usual_bits: int | None = None) -> None:
@@ -100,16 +100,18 @@ class Tariff:
         # Being concave, this draws units out of a small segment, which a price for its existence cannot.
         self._relative_size = np.sqrt(np.arange(len(graph.units) + 1) * segments / len(graph.units))
 
-    def prices(self, worst_bits: int, temperature: float, thrift: float, kept: tuple[Kept, ...]) -> Prices:
-        """For a walk whose worst cut is now `worst_bits`. `thrift` scales what it pays for segments."""
+    def prices(
+        self, worst_bits: int, temperature: float, segment_weight: float, kept: tuple[Kept, ...]
+    ) -> Prices:
+        """For a walk whose worst cut is now `worst_bits`. `segment_weight` scales the cost of segments."""
         softness_bits = _SOFTNESS_BITS + _SOFTNESS_SHARE * worst_bits
         bits = self._bits[: 2 * worst_bits + _PRICED_BITS]
         excess_bits = softness_bits * np.logaddexp(0, (bits - worst_bits + _AIM_BELOW_BITS) / softness_bits)
         cut_cost = _EXCESS_BIT_COST * excess_bits + _ANY_BIT_COST * bits
-        count_cost = thrift * _SEGMENT_COST * self._counts + _OVER_LENGTH_COST * self._over_length
+        count_cost = segment_weight * _SEGMENT_COST * self._counts + _OVER_LENGTH_COST * self._over_length
         return Prices(
             cut_cost=_fixed(cut_cost - cut_cost[0]),
-            size_cost=_fixed(thrift * _SIZE_COST * self._relative_size),
+            size_cost=_fixed(segment_weight * _SIZE_COST * self._relative_size),
             count_cost=_fixed(count_cost),
             worst_rank=self._worst_rank,
             count_rank=self._count_rank,

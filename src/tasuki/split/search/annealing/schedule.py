@@ -13,10 +13,10 @@ from dataclasses import dataclass, replace
 from itertools import count
 
 from tasuki.split.result import Limits
+from tasuki.split.search.annealing.adjacency import MAX_CLASSES, MAX_SLOTS, MAX_STAGES, adjacency_of
 from tasuki.split.search.annealing.edits import Mended, mend
 from tasuki.split.search.annealing.native import NativeWalk
-from tasuki.split.search.annealing.prices import TOTAL_RANK_BITS, Kept, Tariff, closed
-from tasuki.split.search.annealing.terrain import MAX_CLASSES, MAX_SLOTS, MAX_STAGES, terrain_of
+from tasuki.split.search.annealing.prices import TOTAL_RANK_BITS, CostModel, Kept, closed
 from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.orders import cut_source_order, fill_in_order
 from tasuki.split.search.problem import Solution, Start
@@ -30,9 +30,9 @@ _WINDOW_WIDTHS = (0, 1, 2, 3, 5)
 _MOVES_PER_STRETCH = 8000
 _LEAST_STRETCHES = 6
 _PATIENCE_RUNS = 8
-_THRIFTS = (1.0, 0.3, 0.5, 1.0, 2.0, 0.3)
-_THRIFT_IF_TOO_LONG = 16
-_THRIFT_IF_OVER_BUDGET = 1 / 8
+_WEIGHTS = (1.0, 0.3, 0.5, 1.0, 2.0, 0.3)
+_WEIGHT_IF_TOO_LONG = 16
+_WEIGHT_IF_OVER_BUDGET = 1 / 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,10 +106,10 @@ class _Search:
     ) -> None:
         self._graph, self._limits, self._effort = graph, limits, effort
         self._random = random.Random(effort.seed)
-        self._walk = NativeWalk(terrain_of(graph))
+        self._walk = NativeWalk(adjacency_of(graph))
         self._best, self._best_rank = origin, 1 << 63
         self.solution = graph.solution(origin)
-        self._tariff = Tariff(graph, limits, len(self.solution.segments), usual_bits)
+        self._cost_model = CostModel(graph, limits, len(self.solution.segments), usual_bits)
 
     def run_until_stale(self, origin: Assignment, kept: tuple[Kept, ...] | None) -> None:
         """Hot runs from the origin find new orders. Between them, warm runs polish the best."""
@@ -120,9 +120,9 @@ class _Search:
             rank = self._best_rank >> TOTAL_RANK_BITS
             moves_per_unit = min(_MOST_MOVES_PER_UNIT, _FIRST_MOVES_PER_UNIT << number // 2)
             if number % 2:
-                self.run(self._best, moves_per_unit // 2, _WARM, self._thrift(number), kept)
+                self.run(self._best, moves_per_unit // 2, _WARM, self._segment_weight(number), kept)
             else:
-                self.run(origin, moves_per_unit, _HOT, self._thrift(number), kept)
+                self.run(origin, moves_per_unit, _HOT, self._segment_weight(number), kept)
             stale_runs = 0 if self._best_rank >> TOTAL_RANK_BITS < rank else stale_runs + 1
 
     def rescue(self, kept: tuple[Kept, ...] | None) -> None:
@@ -136,7 +136,7 @@ class _Search:
         state: Assignment,
         moves_per_unit: int,
         heat: float,
-        thrift: float,
+        segment_weight: float,
         kept: tuple[Kept, ...] | None,
     ) -> None:
         """Without `kept`, the segments are spaced out again and again, so that new ones can form between."""
@@ -150,7 +150,9 @@ class _Search:
             stretch_by_clock = int(stretches * (now_s - began_s) / (deadline_s - began_s))
             progress = max(stretch, stretch_by_clock) / (stretches - 1)
             state, slots = (state, kept) if kept else _spaced_out(state)
-            prices = self._tariff.prices(worst_bits, heat * (_COLD / heat) ** progress, thrift, slots)
+            prices = self._cost_model.prices(
+                worst_bits, heat * (_COLD / heat) ** progress, segment_weight, slots
+            )
             walked = self._walk(prices, state, moves // stretches, self._random.getrandbits(64))
             state, worst_bits = walked.last, walked.last_worst_bits
             if walked.best_rank < self._best_rank:
@@ -158,13 +160,13 @@ class _Search:
         if self._best is not best:
             self.solution = self._graph.solution(self._best)
 
-    def _thrift(self, run_number: int) -> float:
+    def _segment_weight(self, run_number: int) -> float:
         """Runs differ in what they pay for a segment, so that splits of several lengths are seen."""
-        thrift = _THRIFTS[run_number % len(_THRIFTS)]
+        segment_weight = _WEIGHTS[run_number % len(_WEIGHTS)]
         if not run_number or within(self._limits, self.solution):
-            return thrift
+            return segment_weight
         too_long = len(self.solution.segments) > (self._limits.max_segments or MAX_SLOTS)
-        return thrift * _THRIFT_IF_TOO_LONG if too_long else thrift * _THRIFT_IF_OVER_BUDGET
+        return segment_weight * _WEIGHT_IF_TOO_LONG if too_long else segment_weight * _WEIGHT_IF_OVER_BUDGET
 
     def _is_over(self) -> bool:
         effort, solution = self._effort, self.solution

@@ -16,8 +16,8 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tasuki.fabric.cost import members
+from tasuki.split.search.annealing.adjacency import Adjacency
 from tasuki.split.search.annealing.prices import NO_CUT, TOTAL_RANK_BITS, Kept, Prices, Scale
-from tasuki.split.search.annealing.terrain import Terrain
 from tasuki.split.search.graph import Assignment, values_on
 
 _RELUCTANCE = 32
@@ -41,13 +41,13 @@ class _Score(NamedTuple):
     worst_bits: int
 
 
-def walk(terrain: Terrain, prices: Prices, start: Assignment, moves: int, seed: int) -> Walked:
+def walk(adjacency: Adjacency, prices: Prices, start: Assignment, moves: int, seed: int) -> Walked:
     dice = _Dice(seed)
-    state = best = _State(terrain, prices.kept, start)
+    state = best = _State(adjacency, prices.kept, start)
     score = state.score(prices)
     best_rank = score.rank
     for _ in range(moves):
-        moved = _State(terrain, prices.kept, state.assignment())
+        moved = _State(adjacency, prices.kept, state.assignment())
         if not moved.move(dice):
             continue
         gained = {s for now, old in zip(moved.runs, state.runs, strict=True) for s in members(now & ~old)}
@@ -56,7 +56,7 @@ def walk(terrain: Terrain, prices: Prices, start: Assignment, moves: int, seed: 
         next_score = moved.score(prices)
         if next_score.cost - score.cost > prices.allowances[dice.draw(len(prices.allowances))]:
             continue
-        if all(_packs(terrain, moved.units_in(slot)) for slot in gained):
+        if all(_packs(adjacency, moved.units_in(slot)) for slot in gained):
             state, score = moved, next_score
             if score.rank < best_rank:
                 best, best_rank = state, score.rank
@@ -75,9 +75,9 @@ class _Dice:
 
 
 class _State:
-    def __init__(self, terrain: Terrain, kept: Sequence[Kept], assignment: Assignment) -> None:
-        self._terrain = terrain
-        self._graph = terrain.graph
+    def __init__(self, adjacency: Adjacency, kept: Sequence[Kept], assignment: Assignment) -> None:
+        self._adjacency = adjacency
+        self._graph = adjacency.graph
         self._kept, self._slots = kept, len(kept)
         self._slot_of = list(assignment.segment_of)
         self._repeated = set(assignment.repeated)
@@ -92,7 +92,8 @@ class _State:
     def overfull(self, slot: int) -> bool:
         model, units = self._graph.model, self.units_in(slot)
         return (
-            sum(self._terrain.total_sram[unit] for unit in units) > model.stages * model.sram_blocks_per_stage
+            sum(self._adjacency.total_sram[unit] for unit in units)
+            > model.stages * model.sram_blocks_per_stage
             or sum(self._graph.units[u].tcam_blocks for u in units)
             > model.stages * model.tcam_blocks_per_stage
         )
@@ -138,7 +139,7 @@ class _State:
 
     def _choose_target(self, unit: int, dice: _Dice) -> int:
         """The slot of a linked unit, any slot, or the segment before or behind."""
-        kind, links = dice.draw(6), self._terrain.links[unit]
+        kind, links = dice.draw(6), self._adjacency.links[unit]
         if kind < 3 and links:
             return self._slot_of[links[dice.draw(len(links))][0]]
         if kind < 4:
@@ -148,7 +149,7 @@ class _State:
         return next((slot for slot in slots if self.units_in(slot)), slots.start)
 
     def _shift(self, seed: int, target: int, dice: _Dice) -> bool:
-        terrain, model, slot_of = self._terrain, self._graph.model, self._slot_of
+        adjacency, model, slot_of = self._adjacency, self._graph.model, self._slot_of
         reluctance = _RELUCTANCE << dice.draw(_RELUCTANCE_LEVELS)
         # Large groups take longest and mostly fail, so most moves give up well short of a whole switch.
         sram_left = model.stages * model.sram_blocks_per_stage >> dice.draw(_SIZE_LEVELS)
@@ -158,13 +159,13 @@ class _State:
         direction = 1 if target > source else -1
         group, slot_of[seed] = [seed], target
         for unit in group:
-            if (sram_left := sram_left - terrain.total_sram[unit]) < 0:
+            if (sram_left := sram_left - adjacency.total_sram[unit]) < 0:
                 return False
-            for other in (terrain.successors if direction > 0 else terrain.predecessors)[unit]:
+            for other in (adjacency.successors if direction > 0 else adjacency.predecessors)[unit]:
                 if (target - slot_of[other]) * direction > 0:
                     group.append(other)
                     slot_of[other] = target
-            for other, weight in terrain.links[unit] if unit not in self._repeated else ():
+            for other, weight in adjacency.links[unit] if unit not in self._repeated else ():
                 on_the_way = slot_of[other] in range(source, target, direction)
                 if on_the_way and other not in self._repeated and dice.draw(reluctance) < weight:
                     group.append(other)
@@ -175,9 +176,9 @@ class _State:
     def _toggle_with_inputs(self, unit: int, dice: _Dice) -> None:
         """Repeating a unit may only pay once what it reads is repeated too."""
         if unit in self._repeated:
-            self._slot_of[unit] = min(self._slot_of[later] for later in self._terrain.successors[unit])
+            self._slot_of[unit] = min(self._slot_of[later] for later in self._adjacency.successors[unit])
         self._repeated ^= {unit}
-        while unit in self._repeated and (inputs := self._terrain.predecessors[unit]) and dice.draw(2):
+        while unit in self._repeated and (inputs := self._adjacency.predecessors[unit]) and dice.draw(2):
             unit = inputs[dice.draw(len(inputs))]
             if self._graph.repeatable[unit]:
                 self._repeated.add(unit)
@@ -188,24 +189,24 @@ def _read(scale: Scale, index: int) -> int:
     return int(scale[min(index, len(scale) - 1)])
 
 
-def _packs(terrain: Terrain, units: Sequence[int]) -> bool:
+def _packs(adjacency: Adjacency, units: Sequence[int]) -> bool:
     """One forward pass, longest chain first. `fabric.pack` starts the same way, and then tries harder."""
-    model = terrain.graph.model
+    model = adjacency.graph.model
     chain = dict.fromkeys(units, 0)
     for unit in reversed(units):
-        chain[unit] += max(0, terrain.span[unit] - 1)
-        for earlier, gap in terrain.after[unit]:
+        chain[unit] += max(0, adjacency.span[unit] - 1)
+        for earlier, gap in adjacency.after[unit]:
             if earlier in chain:
                 chain[earlier] = max(chain[earlier], chain[unit] + gap)
-    room = _Room(terrain)
+    room = _Room(adjacency)
     if max(chain.values()) > model.stages or not all(
-        room.take_array(a) for u in units for a in terrain.arrays[u]
+        room.take_array(a) for u in units for a in adjacency.arrays[u]
     ):
         return False
     last_stage: dict[int, int] = {}
     for unit in sorted(units, key=lambda unit: -chain[unit]):
-        earliest = max((last_stage[a] + gap for a, gap in terrain.after[unit] if a in chain), default=0)
-        table = terrain.graph.units[unit]
+        earliest = max((last_stage[a] + gap for a, gap in adjacency.after[unit] if a in chain), default=0)
+        table = adjacency.graph.units[unit]
         last = room.take_table(earliest, table.sram_blocks, table.tcam_blocks) if table.staged else earliest
         if last is None:
             return False
@@ -214,8 +215,8 @@ def _packs(terrain: Terrain, units: Sequence[int]) -> bool:
 
 
 class _Room:
-    def __init__(self, terrain: Terrain) -> None:
-        model = terrain.graph.model
+    def __init__(self, adjacency: Adjacency) -> None:
+        model = adjacency.graph.model
         self._tables = [model.tables_per_stage] * model.stages
         self._sram = [model.sram_blocks_per_stage] * model.stages
         self._tcam = [model.tcam_blocks_per_stage] * model.stages

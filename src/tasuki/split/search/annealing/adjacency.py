@@ -16,7 +16,7 @@ _MOST_LINKS_PER_VALUE = 256
 
 
 @dataclass(frozen=True, slots=True)
-class Terrain:
+class Adjacency:
     """Each list has an item for each unit.
 
     `span` is the fewest stages that it takes. `arrays` are the blocks of the arrays of which it is the
@@ -34,7 +34,7 @@ class Terrain:
     links: list[list[tuple[int, int]]]
 
 
-def terrain_of(graph: Graph) -> Terrain:
+def adjacency_of(graph: Graph) -> Adjacency:
     units = graph.units
     first_users = {array: index for index, unit in reversed(list(enumerate(units))) for array in unit.arrays}
     arrays = [[a.sram_blocks for a in unit.arrays if first_users[a] == i] for i, unit in enumerate(units)]
@@ -43,7 +43,7 @@ def terrain_of(graph: Graph) -> Terrain:
     for index, earlier_units in enumerate(predecessors):
         for earlier in earlier_units:
             successors[earlier].append(index)
-    return Terrain(
+    return Adjacency(
         graph,
         span=[least_stages(u.sram_blocks, u.tcam_blocks, graph.model) if u.staged else 0 for u in units],
         arrays=arrays,

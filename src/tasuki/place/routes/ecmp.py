@@ -1,4 +1,4 @@
-"""Lays each port's traffic over copies and links, in as many lanes as capacity calls for."""
+"""Lays each port's traffic over copies and links, in as many ECMP paths as capacity calls for."""
 
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -9,13 +9,13 @@ from operator import itemgetter
 from tasuki.place.model import Load
 from tasuki.place.network import FAR
 from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Path, Pathfinder, add_load
-from tasuki.place.routes.traffic import Lane, Traffic
+from tasuki.place.routes.traffic import EcmpPath, Traffic
 
-_LANE_FILL = 0.4
-"""A backup takes a lane whole, so lanes are kept well under a typical link's capacity."""
+_PATH_FILL = 0.4
+"""A backup takes an ECMP path whole, so ECMP paths are kept well under a typical link's capacity."""
 
-_MOST_EVEN_LANES = 16
-_MOST_LANES = 64
+_MOST_EVEN_PATHS = 16
+_MOST_PATHS = 64
 _NOTHING = 1e-12
 _IDLE_PAIR_MBPS = 1e-6
 
@@ -26,12 +26,12 @@ _ATTEMPTS = (
     (Margin(), 0.25),
     (Margin(), 0.001),
 )
-"""From generous to desperate: how full links may get, and the least part of a share worth a lane."""
+"""From generous to desperate: how full links may get, and the least part of a share worth an ECMP path."""
 
 _Hops = Callable[[str, str], int]
 
 
-class LaneLayer:
+class EcmpRouter:
     """`hosts` are the copies that may carry traffic while nothing fails."""
 
     def __init__(
@@ -48,64 +48,69 @@ class LaneLayer:
         self._hosts = hosts
         self._max_hops = max_hops or FAR
 
-    def lay(self, kept: Iterable[Lane], before: Mapping[int, Load]) -> list[Lane]:
-        """Keeps those lanes that are still usable, and lays the rest. A port with no way gets no lane.
+    def lay(self, kept: Iterable[EcmpPath], before: Mapping[int, Load]) -> list[EcmpPath]:
+        """Keeps those paths that are still usable, and lays the rest. A port with no way gets no path.
 
         Ports flip in any order, so each is charged the larger of its new load and its load `before`.
         """
-        lanes: dict[int, list[Lane]] = {port: [] for port in self._traffic.endpoints}
-        for lane in filter(self._is_usable, kept):
-            lanes[lane.port].append(lane)
-        held = {port: self._larger(lanes.get(port, []), before.get(port, {})) for port in (*lanes, *before)}
+        ecmp_paths: dict[int, list[EcmpPath]] = {port: [] for port in self._traffic.endpoints}
+        for ecmp_path in filter(self._is_usable, kept):
+            ecmp_paths[ecmp_path.port].append(ecmp_path)
+        held = {
+            port: self._larger(ecmp_paths.get(port, []), before.get(port, {}))
+            for port in (*ecmp_paths, *before)
+        }
         for load in held.values():
             self._ledger.add(load)
-        for port in sorted(lanes, key=lambda port: -self._traffic.sent_mbps[port]):
-            if sum(lane.share for lane in lanes[port]) < 1 - _NOTHING:
+        for port in sorted(ecmp_paths, key=lambda port: -self._traffic.sent_mbps[port]):
+            if sum(ecmp_path.share for ecmp_path in ecmp_paths[port]) < 1 - _NOTHING:
                 self._ledger.add(held[port], -1)
-                lanes[port] = self._complete(port, lanes[port])
-                self._ledger.add(self._larger(lanes[port], before.get(port, {})))
-        return list(chain.from_iterable(lanes.values()))
+                ecmp_paths[port] = self._complete(port, ecmp_paths[port])
+                self._ledger.add(self._larger(ecmp_paths[port], before.get(port, {})))
+        return list(chain.from_iterable(ecmp_paths.values()))
 
-    def _is_usable(self, lane: Lane) -> bool:
-        on_hosts = all(leg[-1] in hosts for leg, hosts in zip(lane.legs, self._hosts, strict=True))
-        if not on_hosts or not all(map(self._finder.is_intact, lane.paths())):
+    def _is_usable(self, ecmp_path: EcmpPath) -> bool:
+        on_hosts = all(leg[-1] in hosts for leg, hosts in zip(ecmp_path.legs, self._hosts, strict=True))
+        if not on_hosts or not all(map(self._finder.is_intact, ecmp_path.paths())):
             return False
-        # In a fabric that has fallen apart, a lane in another part may reach more ports.
+        # In a fabric that has fallen apart, an ECMP path in another part may reach more ports.
         view = self._finder.view
         attached = (name for name in self._traffic.endpoints.values() if view.beside(name))
-        return all(view.hops(lane.legs[-1][-1], name) < FAR for name in attached)
+        return all(view.hops(ecmp_path.legs[-1][-1], name) < FAR for name in attached)
 
-    def _larger(self, lanes: list[Lane], before: Load) -> Loads:
+    def _larger(self, ecmp_paths: list[EcmpPath], before: Load) -> Loads:
         load: Loads = {}
-        for lane in lanes:
-            for link, mbps in lane.load(self._traffic).items():
+        for ecmp_path in ecmp_paths:
+            for link, mbps in ecmp_path.load(self._traffic).items():
                 load[link] = load.get(link, 0.0) + mbps
         return load | {link: mbps for link, mbps in before.items() if mbps > load.get(link, 0.0)}
 
-    def _complete(self, port: int, lanes: list[Lane]) -> list[Lane]:
-        """Adds lanes until the shares sum to 1. What no link has room for overloads the lanes evenly."""
-        lane_mbps = _LANE_FILL * self._finder.view.network.typical_mbps
-        even_lanes = min(_MOST_EVEN_LANES, max(1, math.ceil(self._traffic.sent_mbps[port] / lane_mbps)))
-        while (left := 1 - sum(lane.share for lane in lanes)) > _NOTHING and len(lanes) < _MOST_LANES:
-            lane = self._lane_with_room(port, min(left, 1 / even_lanes), self._larger(lanes, {}))
-            if lane is None:
+    def _complete(self, port: int, ecmp_paths: list[EcmpPath]) -> list[EcmpPath]:
+        """Adds paths until the shares sum to 1. What no link has room for overloads the paths evenly."""
+        path_mbps = _PATH_FILL * self._finder.view.network.typical_mbps
+        even_paths = min(_MOST_EVEN_PATHS, max(1, math.ceil(self._traffic.sent_mbps[port] / path_mbps)))
+        while (left := 1 - sum(ecmp_path.share for ecmp_path in ecmp_paths)) > _NOTHING and len(
+            ecmp_paths
+        ) < _MOST_PATHS:
+            ecmp_path = self._path_with_room(port, min(left, 1 / even_paths), self._larger(ecmp_paths, {}))
+            if ecmp_path is None:
                 break
-            lanes = [*lanes, lane]
-        if not lanes and (forced := self._lane(port, 0.0, Margin(), {})):
+            ecmp_paths = [*ecmp_paths, ecmp_path]
+        if not ecmp_paths and (forced := self._path(port, 0.0, Margin(), {})):
             return [replace(forced, share=1.0)]
-        total = sum(lane.share for lane in lanes)
-        return [replace(lane, share=lane.share / total) for lane in lanes]
+        total = sum(ecmp_path.share for ecmp_path in ecmp_paths)
+        return [replace(ecmp_path, share=ecmp_path.share / total) for ecmp_path in ecmp_paths]
 
-    def _lane_with_room(self, port: int, share: float, laid: Load) -> Lane | None:
+    def _path_with_room(self, port: int, share: float, laid: Load) -> EcmpPath | None:
         for margin, part in _ATTEMPTS:
-            lane = self._lane(port, share * part, margin, laid)
-            if lane and all(len(route.path) <= self._max_hops for route in lane.routes()):
-                load = replace(lane, share=1.0).load(self._traffic)
+            ecmp_path = self._path(port, share * part, margin, laid)
+            if ecmp_path and all(len(route.path) <= self._max_hops for route in ecmp_path.routes()):
+                load = replace(ecmp_path, share=1.0).load(self._traffic)
                 fits = [(self._ledger.room_mbps(k, margin) - laid.get(k, 0.0)) / load[k] for k in load]
-                return replace(lane, share=max(lane.share, min([share, *fits])))
+                return replace(ecmp_path, share=max(ecmp_path.share, min([share, *fits])))
         return None
 
-    def _lane(self, port: int, share: float, margin: Margin, laid: Load) -> Lane | None:
+    def _path(self, port: int, share: float, margin: Margin, laid: Load) -> EcmpPath | None:
         """Tries the nearest copies, and chooses again when full links make a way longer than it looked."""
         lengths: dict[Link, int] = {}
 
@@ -127,7 +132,9 @@ class LaneLayer:
                 paths.append(path)
             else:
                 count = len(self._hosts)
-                return Lane(port, share, tuple(paths[:count]), dict(zip(tails, paths[count:], strict=True)))
+                return EcmpPath(
+                    port, share, tuple(paths[:count]), dict(zip(tails, paths[count:], strict=True))
+                )
         return None
 
     def _tails(self, port: int, last_host: str) -> dict[int, Link]:
@@ -152,7 +159,7 @@ class LaneLayer:
         return min(finished, key=itemgetter(0))[1] if finished else None
 
     def _finish(self, port: int, hops_so_far: int, last_host: str, hops: _Hops) -> tuple[float, ...]:
-        """A lane's flaws, worst first: the demand and the ports that it cannot reach, and its length."""
+        """A path's flaws, worst first: the demand and the ports that it cannot reach, and its length."""
         row = self._traffic.mbps[port]
         tails = {to: hops(last_host, name) for to, name in self._traffic.endpoints.items()}
         lost = [row.get(to, 0.0) for to in tails if tails[to] >= FAR]
