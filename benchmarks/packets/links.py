@@ -60,8 +60,8 @@ def routes_along(walk: list[str], number: int) -> dict[str, NodeRoutes]:
     entries = defaultdict(list)
     for i, node in enumerate(walk):
         action = Ingress(1, (1.0,)) if i == 0 else Deliver(2) if i == len(walk) - 1 else Forward()
-        ways = {} if isinstance(action, Deliver) else {0: (hops[i + 1],)}
-        entries[node].append(Entry(action, ways, tuple(walk[i - 1 : i] if i else ())))
+        groups = {} if isinstance(action, Deliver) else {0: (hops[i + 1],)}
+        entries[node].append(Entry(action, groups, tuple(walk[i - 1 : i] if i else ())))
     ports = (Port(1, walk[0], number), Port(2, walk[-1], 1 << 20, f"{HOST}:{SINK_PORT + number % HOSTS}"))
     tags = dict.fromkeys(walk, HOPS * number)
     return {n: NodeRoutes(str(number), number, tuple(e), tags, {}, ports, 1500) for n, e in entries.items()}

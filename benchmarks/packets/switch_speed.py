@@ -38,7 +38,7 @@ from tasuki.workload import RMT
 from tests.emulator.node.rig import directory_of
 from tests.support import simple_switch
 from tests.support.graphs import VNI, Graph, square
-from tests.support.lookouts import lookout_of
+from tests.support.process_probes import process_probe_of
 
 ROUNDS = 3
 OUR_PACKETS, THEIR_PACKETS, BURST_PACKETS = 1_000_000, 50_000, 500
@@ -148,8 +148,8 @@ class Line:
         await asyncio.Event().wait()
 
     async def _drive_watched(self, listening: Barrier, pid: int) -> float:
-        """With a lookout, as in a cluster. Or else the switch is fenced whenever its one core is taken."""
-        with lookout_of(self._directory) as pids:
+        """With a process probe, as in a cluster, or the switch is fenced whenever its one core is taken."""
+        with process_probe_of(self._directory) as pids:
             pids["a"] = pid
             return await self._drive(listening, Path(f"/proc/{pid}/schedstat"))
 

@@ -18,7 +18,7 @@ from tasuki.cluster.layout import drafting
 from tasuki.cluster.layout.machines import Authority
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
 from tasuki.errors import TasukiError, UnavailableError
-from tasuki.wire.lookout import Sighting, Sightings
+from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tasuki.workload import clos
 from tests.cluster.test_up import tasuki
 from tests.control.domain.rig import program
@@ -132,7 +132,7 @@ def test_several_machines_run_one_cluster_over_tls(tmp_path):
             eventually(lambda: all(map(is_listening, a.api)))  # The one that does not lead may be late.
             with pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
                 wary.deployments()
-        with closing(Sightings(a.directory())) as sightings:
+        with closing(ProcessStates(a.directory())) as process_states:
             name, switch = b.processes(Role.SWITCH).popitem()
             os.kill(switch.pid, signal.SIGSTOP)
-            eventually(lambda: sightings.of(name) is Sighting.STOPPED)
+            eventually(lambda: process_states.of(name) is ProcessState.STOPPED)

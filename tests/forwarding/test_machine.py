@@ -188,7 +188,7 @@ def test_a_new_generation_delivers_without_waiting_long_for_a_stuck_one():
     assert len(scene.delivered) == 3
 
 
-def at_a_dead_end(packets):
+def with_no_route(packets):
     """They have run on a, which has lost both its ways on. Only c can still reach b, and the port."""
     scene = Scene(stateless(1))
     scene.kill("d")
@@ -198,9 +198,9 @@ def at_a_dead_end(packets):
     return scene
 
 
-def test_packets_at_a_dead_end_are_parked_and_in_the_end_dropped_as_no_path():
-    scene = at_a_dead_end(4)
-    assert scene.progress(1)["a"].parked == {(0, 2)}
+def test_packets_with_no_route_are_buffered_and_in_the_end_dropped_as_no_path():
+    scene = with_no_route(4)
+    assert scene.progress(1)["a"].buffered == {(0, 2)}
     assert scene.counts("tenant") == {"entered": 4}
     for _ in range(round(19 / TICK_S)):
         scene.tick("a")
@@ -208,11 +208,11 @@ def test_packets_at_a_dead_end_are_parked_and_in_the_end_dropped_as_no_path():
     for _ in range(round(1 / TICK_S)):
         scene.tick("a")
     assert scene.counts("tenant") == {"entered": 4, "no_path": 4}
-    assert not scene.progress(1)["a"].parked
+    assert not scene.progress(1)["a"].buffered
     assert not scene.nodes["a"].needs_tick
 
 
-def test_what_finds_no_room_to_park_is_counted():
+def test_what_finds_no_room_to_buffer_is_counted():
     scene, room = Scene(stateless(1)), (128 << 20) // TENANT_MTU_BYTES
     scene.kill("a")
     scene.kill("c")
@@ -223,8 +223,8 @@ def test_what_finds_no_room_to_park_is_counted():
     assert scene.counts("tenant")["no_path"] == 2000
 
 
-def test_the_next_generation_resumes_parked_packets_and_takes_them_into_its_books():
-    scene, graph = at_a_dead_end(4), Graph(2)
+def test_the_next_generation_resumes_buffered_packets_and_takes_them_into_its_books():
+    scene, graph = with_no_route(4), Graph(2)
     out = graph.add("b", Forward(), {0: (graph.add("east", Deliver(2)),)})
     graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("c", Run(0, 1), {2: (out,)}),)})
     graph.add("a", Resume(1, 0, 2), {0: (graph.add("c", Forward(), {0: (out,)}),)})

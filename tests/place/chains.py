@@ -97,7 +97,7 @@ def check_graph(fabric, routing):
     onward = {}
     for node, entries in routing.entries.items():
         for number, entry in enumerate(entries):
-            onward[Hop(node, number)] = {hop for way in entry.ways.values() for hop in way}
+            onward[Hop(node, number)] = {hop for group in entry.groups.values() for hop in group}
             for hop in onward[Hop(node, number)]:
                 assert hop.node in fabric.neighbours[node]
                 assert node in fabric.switches or isinstance(entry.action, Ingress)
@@ -127,8 +127,8 @@ def trips(routing, chain, from_port, to_port, dead=()):
         e for e in routing.entries[endpoint] if isinstance(e.action, Ingress) and e.action.port == from_port
     )
     for number, share in enumerate(ingress.action.shares):
-        trip, way = Trip(share, [endpoint], []), ingress.ways[number]
-        while hop := next((h for h in way if set(dead) not in ({h.node}, {trip.nodes[-1], h.node})), None):
+        trip, group = Trip(share, [endpoint], []), ingress.groups[number]
+        while hop := next((h for h in group if set(dead) not in ({h.node}, {trip.nodes[-1], h.node})), None):
             entry = routing.entries[hop.node][hop.entry]
             trip.nodes.append(hop.node)
             if isinstance(entry.action, Run):
@@ -140,7 +140,7 @@ def trips(routing, chain, from_port, to_port, dead=()):
                 trip.arrived = True
                 break
             last = isinstance(entry.action, Run) and len(trip.runs) == len(chain.segments)
-            way = entry.ways[to_port if last else 0]
+            group = entry.groups[to_port if last else 0]
         yield trip
 
 

@@ -24,7 +24,7 @@ def streams(routing):
             entry, path = first, [node]
             while not isinstance(entry.action, Import):
                 assert entry.watched
-                (hop,) = entry.ways[0]
+                (hop,) = entry.groups[0]
                 path.append(hop.node)
                 entry = routing.entries[hop.node][hop.entry]
             yield first.action, path
@@ -53,7 +53,7 @@ def test_a_dead_link_is_not_used():
         (n, hop.node)
         for n, rows in routing.entries.items()
         for e in rows
-        for w in e.ways.values()
+        for w in e.groups.values()
         for hop in w
     ]
     assert dead.isdisjoint(map(frozenset, hops)) and not routing.stranded

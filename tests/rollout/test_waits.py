@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import NOT_DROPS
-from tasuki.forwarding.machine import parking
+from tasuki.forwarding.machine import buffering
 from tasuki.rollout import Duty, intent, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_failures import ALLOWED_S, fail, lost_since
@@ -174,7 +174,7 @@ def test_a_drain_that_waiting_packets_do_not_need_ends_after_their_wait():
 
 
 def test_new_routes_do_not_lengthen_the_time_for_which_a_packet_is_parked(monkeypatch):
-    monkeypatch.setattr(parking, "PARKING_TICKS", 40)
+    monkeypatch.setattr(buffering, "BUFFERING_TICKS", 40)
     cluster = slow_cluster()
     busy, doomed = last_uplinks(cluster)
     reprogram(cluster, busy)

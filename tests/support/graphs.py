@@ -46,10 +46,10 @@ class Graph:
         self._entries = defaultdict(list)
         self._sources = defaultdict(list)
 
-    def add(self, node, action, ways=None, *, watched=False):
-        for hop in dict.fromkeys(hop for way in (ways or {}).values() for hop in way):
+    def add(self, node, action, groups=None, *, watched=False):
+        for hop in dict.fromkeys(hop for group in (groups or {}).values() for hop in group):
             self._sources[hop].append(node)
-        self._entries[node].append((action, ways or {}, watched))
+        self._entries[node].append((action, groups or {}, watched))
         return Hop(node, len(self._entries[node]) - 1)
 
     def stream(self, path, export, registers):
@@ -63,8 +63,8 @@ class Graph:
 
     def _routes_of(self, node):
         entries = tuple(
-            Entry(action, ways, tuple(self._sources[Hop(node, i)]), watched)
-            for i, (action, ways, watched) in enumerate(self._entries[node])
+            Entry(action, groups, tuple(self._sources[Hop(node, i)]), watched)
+            for i, (action, groups, watched) in enumerate(self._entries[node])
         )
         first_tags = dict.fromkeys(self._entries, 100 * self.generation)
         ports = tuple(port for port in self._ports if port.endpoint == node)

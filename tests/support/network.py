@@ -101,7 +101,7 @@ class Network:
     def install(self, name, routes):
         for entry in routes.entries:
             segment = getattr(entry.action, "segment", None)
-            if segment is not None and 0 not in entry.ways:
+            if segment is not None and 0 not in entry.groups:
                 self._last_segments.add(routes.bindings[segment])
         self.nodes[name].install(routes)
         self.pump(name)

@@ -20,7 +20,7 @@ from tasuki.cluster.requests import GrowFabric, Reply, Request, StartProcess, St
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric, load_fabric
-from tasuki.wire.lookout import Lookout
+from tasuki.wire.process_probe import ProcessProbe
 
 if TYPE_CHECKING:
     from tasuki.cluster.etcd import Member
@@ -84,8 +84,8 @@ class Service:
                 restart=self._conduct.restart,
             )
             await self._supervisor.start_all()
-            if address := blueprint.lookout(self._machine):
-                stack.callback(Lookout(address, blueprint.secret, self._supervisor.pid_of).close)
+            if address := blueprint.process_probe(self._machine):
+                stack.callback(ProcessProbe(address, blueprint.secret, self._supervisor.pid_of).close)
                 # It is asked most when cores are short. The nursery has started, and inherits nothing.
                 priorities.go_before_nodes()
             with self._state.socket_path() as path:

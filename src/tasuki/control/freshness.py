@@ -35,7 +35,7 @@ class Freshness:
         self._was_absent = True
 
     def note_step(self, began_s: float, now_s: float, left: Damage) -> None:
-        """After an absence it waits for the repairs too, which decide on packets parked long ago."""
+        """After an absence it waits for the repairs too, which decide on packets buffered long ago."""
         self._look(now_s, lambda: left)
         self._repairs_due_s = {
             generation: min(now_s - age_s + UNCOUNTED_FOR_S, self._repairs_due_s.get(generation, math.inf))

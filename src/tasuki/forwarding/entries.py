@@ -29,18 +29,18 @@ class _Action(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Ingress(_Action, frozen=True):
-    """On an endpoint: takes a port's packets, and gives each flow way i with probability shares[i]."""
+    """On an endpoint: takes a port's packets, and gives each flow group i with probability shares[i]."""
 
     port: int
     shares: tuple[float, ...]
 
 
 class Forward(_Action, frozen=True):
-    """Passes packets, or register writes, along way 0."""
+    """Passes packets, or register writes, along group 0."""
 
 
 class Run(_Action, frozen=True):
-    """Runs a segment as if the packet came in on `in_port`, and takes the way of its output port."""
+    """Runs a segment as if the packet came in on `in_port`, and takes the group of its output port."""
 
     segment: int
     in_port: int = 0
@@ -54,15 +54,15 @@ class Deliver(_Action, frozen=True):
 
 
 class Resume(_Action, frozen=True):
-    """Passes along way 0 the packets that are parked here, at a way of an older generation's entry."""
+    """Passes along group 0 the packets that are buffered here, at a group of an older generation's entry."""
 
     generation: int
     entry: int
-    way: int
+    group: int
 
 
 class Export(_Action, frozen=True):
-    """Streams this node's cells of some registers along way 0, until nothing here can change them.
+    """Streams this node's cells of some registers along group 0, until nothing here can change them.
 
     A hand-over waits only for earlier generations. With no registers it is a witness: it sends
     nothing, and closes with the registers named in `witness_of`.
@@ -83,15 +83,15 @@ Action = Ingress | Forward | Run | Deliver | Resume | Export | Import
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):
-    """A way lists its next hop and then its backups: the first whose link is not dead is taken.
+    """A next-hop group lists its next hop and then its backups: the first whose link is not dead is taken.
 
-    A way whose hops are all dead parks its packets. One with no hops drops them as `no_path`, unless it
-    is among `NodeRoutes.waits`, and a port with no way as `no_such_port`. `sources` names each neighbour
+    A group whose hops are all dead buffers its packets. One with no hops drops them as `no_path`, unless it
+    is among `NodeRoutes.waits`, and a port with no group as `no_such_port`. `sources` names each neighbour
     once for each of its entries that can send here. `watched` marks the routes of register writes, whose
     links are probed even when idle.
     """
 
     action: Action
-    ways: Mapping[int, tuple[Hop, ...]]
+    groups: Mapping[int, tuple[Hop, ...]]
     sources: tuple[str, ...]
     watched: bool = False

@@ -42,7 +42,7 @@ class NodeRoutes:
     """One node's share of one generation. The tag of its entry i is `first_tags[node] + i`.
 
     `first_tags` holds this node and those it sends to. `ports` are those of this endpoint. `waits` has the
-    entry and the way of each way with no hops that parks its packets for a later generation.
+    entry and the group of each group with no hops that buffers its packets for a later generation.
     """
 
     deployment: str
@@ -90,9 +90,9 @@ class Progress:
     `balance` is the packets that entered the fabric here, less those delivered or dropped here.
     `took_over` names registers that a standby here has used, and `incomplete` those that were used
     here although their last writes never arrived. `admitted` is the packets that went from each endpoint
-    to its switches. Both ends count them, so that the number outlives either. `parked` has the entry and
-    the way of each dead end at which packets wait. `severed` has each neighbour whose link has died, with the
-    packets sent to it less those received from it.
+    to its switches. Both ends count them, so that the number outlives either. `buffered` has the entry and
+    the group of each place where packets are buffered. `severed` has each neighbour whose link has died,
+    with the packets sent to it less those received from it.
     """
 
     phase: Phase
@@ -101,7 +101,7 @@ class Progress:
     took_over: frozenset[str] = frozenset()
     incomplete: frozenset[str] = frozenset()
     admitted: Mapping[str, int] = field(default_factory=dict)
-    parked: frozenset[tuple[int, int]] = frozenset()
+    buffered: frozenset[tuple[int, int]] = frozenset()
     severed: Mapping[str, int] = field(default_factory=dict)
 
 

@@ -24,7 +24,7 @@ VXLAN_HEADER_BYTES = 8
 VXLAN_HAS_VNI = 0x08
 ETHERNET_HEADER_BYTES = 14
 
-# An origin is a native 32-bit word: the tag that a packet had here, shifted by this, and the way it took.
+# An origin is a native 32-bit word: the tag that a packet had here, shifted by this, and the group it took.
 ORIGIN_SHIFT = 16
 ORIGIN_BYTES = 4
 NO_TAG = -1
@@ -42,7 +42,7 @@ class Runner(Protocol):
 class Event(enum.IntEnum):
     """What the loop counts. All but the first two and the last two are drops, reported in lower case.
 
-    A packet that arrives over link n is counted as `ARRIVED + n`, and one that takes a way to outlet n as
+    A packet that arrives over link n is counted as `ARRIVED + n`, and one that takes a group to outlet n as
     `DEPARTED + n`.
     """
 
@@ -61,7 +61,7 @@ class Event(enum.IntEnum):
 
 
 class Exit(NamedTuple):
-    """Where a way leads at present. `most_bytes` leaves out the tag."""
+    """Where a group leads at present. `most_bytes` leaves out the tag."""
 
     outlet: int
     tag: int
@@ -70,9 +70,9 @@ class Exit(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Rule:
-    """For packets from the links in `sources`: run, and take the output port's way, or else take way 0.
+    """For packets from the links in `sources`: run, and take the output port's group, or else take group 0.
 
-    A way whose exit is None has no path.
+    A group whose exit is None has no path.
     """
 
     sources: frozenset[int]
@@ -83,7 +83,7 @@ class Rule:
 
 @dataclass(frozen=True, slots=True)
 class IngressRule:
-    """For a VNI: a flow takes the way whose number is how many of `bounds` are at or below its hash.
+    """For a VNI: a flow takes the group whose number is how many of `bounds` are at or below its hash.
 
     A frame longer than `most_bytes` goes to the outlet `too_big` instead, with this rule's tag.
     """
@@ -163,8 +163,8 @@ class PacketLoop:
                 if len(frame) > rule.most_bytes:
                     self._append(rule.tag, 0, Exit(rule.too_big, rule.tag), frame)
                 else:
-                    way = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
-                    self._leave(rule.tag, way, rule.exits.get(way), frame)
+                    group = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
+                    self._leave(rule.tag, group, rule.exits.get(group), frame)
 
     def take(self) -> list[tuple[int, bytes, bytes]]:
         """Empties the outlets. For each that has packets: its number, their records, and their origins."""
@@ -191,18 +191,18 @@ class PacketLoop:
         else:
             self._leave(tag, port, rule.exits[port], packet)
 
-    def _leave(self, tag: int, way: int, way_out: Exit | None, packet: bytes) -> None:
-        if way_out is None:
+    def _leave(self, tag: int, group: int, exit_: Exit | None, packet: bytes) -> None:
+        if exit_ is None:
             self._counts[tag, Event.NO_PATH] += 1
-        elif len(packet) > way_out.most_bytes:
+        elif len(packet) > exit_.most_bytes:
             self._counts[tag, Event.TOO_BIG] += 1
         else:
-            self._counts[tag, Event.DEPARTED + way_out.outlet] += 1
-            self._append(tag, way, way_out, packet)
+            self._counts[tag, Event.DEPARTED + exit_.outlet] += 1
+            self._append(tag, group, exit_, packet)
 
-    def _append(self, tag: int, way: int, way_out: Exit, packet: bytes) -> None:
-        if way_out.outlet not in self._outlets:
-            self._outlets[way_out.outlet] = bytearray(), array("I")
-        records, origins = self._outlets[way_out.outlet]
-        records += record(way_out.tag, packet)
-        origins.append(tag << ORIGIN_SHIFT | way)
+    def _append(self, tag: int, group: int, exit_: Exit, packet: bytes) -> None:
+        if exit_.outlet not in self._outlets:
+            self._outlets[exit_.outlet] = bytearray(), array("I")
+        records, origins = self._outlets[exit_.outlet]
+        records += record(exit_.tag, packet)
+        origins.append(tag << ORIGIN_SHIFT | group)

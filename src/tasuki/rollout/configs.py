@@ -51,7 +51,7 @@ def changed_nodes(before: State, after: State) -> set[str]:
 
 def _share(fabric: Fabric, release: Release, generation: Generation, node: str) -> NodeRoutes:
     entries, chain = generation.routing.entries[node], release.chain
-    peers = {hop.node for entry in entries for way in entry.ways.values() for hop in way}
+    peers = {hop.node for entry in entries for way in entry.groups.values() for hop in way}
     runs = {entry.action.segment for entry in entries if isinstance(entry.action, Run)}
     return NodeRoutes(
         deployment=generation.deployment,

@@ -30,13 +30,13 @@ class Tls:
 
 @dataclass(frozen=True, slots=True)
 class NodeAddresses:
-    """Only an endpoint has `vxlan`. All nodes of a machine have one `lookout`."""
+    """Only an endpoint has `vxlan`. All nodes of a machine have one `process_probe`."""
 
     device_id: int
     p4runtime: Address
     link: Address
     vxlan: Address | None = None
-    lookout: Address | None = None
+    process_probe: Address | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,9 +16,9 @@ _TICKS_TO_GIVE_UP = 6
 class Watch:
     """One peer's silence."""
 
-    def __init__(self, timeout: asyncio.Timeout, patience: Callable[[], int]) -> None:
+    def __init__(self, timeout: asyncio.Timeout, dead_interval: Callable[[], int]) -> None:
         self._timeout = timeout
-        self._patience = patience
+        self._dead_interval = dead_interval
         self._quiet_ticks = 0
         self._probe_due = asyncio.Event()
 
@@ -39,7 +39,7 @@ class Watch:
             self._timeout.reschedule(0)
 
     def _has_run_out(self) -> bool:
-        return self._quiet_ticks >= _TICKS_TO_GIVE_UP * self._patience()
+        return self._quiet_ticks >= _TICKS_TO_GIVE_UP * self._dead_interval()
 
 
 class Watchdog:
@@ -56,13 +56,13 @@ class Watchdog:
                     watch.tick()
 
     @contextlib.asynccontextmanager
-    async def watching(self, patience: Callable[[], int] = lambda: 1) -> AsyncIterator[Watch]:
-        """Ends the block with TimeoutError if the peer goes unheard for about 1.5 s times `patience`.
+    async def watching(self, dead_interval: Callable[[], int] = lambda: 1) -> AsyncIterator[Watch]:
+        """Ends the block with TimeoutError if the peer goes unheard for about 1.5 s times `dead_interval`.
 
         That is called at each tick from 1 s of silence on.
         """
         async with asyncio.timeout(None) as timeout:
-            watch = Watch(timeout, patience)
+            watch = Watch(timeout, dead_interval)
             self._watches.add(watch)
             try:
                 yield watch

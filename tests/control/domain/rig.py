@@ -130,10 +130,10 @@ def directory_of(nodes, controllers, tls=None) -> Directory:
     """On a loopback address drawn at random, so that tests can run side by side."""
     host = "127." + ".".join(str(random.SystemRandom().randrange(1, 255)) for _ in range(3))
     addresses = (Address(host, port) for port in itertools.count(10_000))
-    lookout = next(addresses)
+    process_probe = next(addresses)
     return Directory(
         {
-            node: NodeAddresses(n, *itertools.islice(addresses, 3), lookout=lookout)
+            node: NodeAddresses(n, *itertools.islice(addresses, 3), process_probe=process_probe)
             for n, node in enumerate(nodes, 1)
         },
         {name: next(addresses) for name in controllers},

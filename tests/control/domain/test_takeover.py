@@ -9,7 +9,7 @@ import pytest
 
 from tasuki.forwarding import Pipeline
 from tests.control.domain.rig import CONTROLLERS, NODES, Leader, bank, line_routes, segment
-from tests.support.lookouts import lookout_of
+from tests.support.process_probes import process_probe_of
 from tests.support.waiting import until
 
 FAULTS = pytest.mark.parametrize(("fail", "recover"), [("kill", "start"), ("pause", "resume")])
@@ -37,7 +37,7 @@ async def test_a_failed_node_is_reported_and_so_is_its_return(rig, leader, fail,
 
 async def test_a_silent_node_is_reported_only_once_its_machine_no_longer_sees_it_working(rig, leader):
     forget_history(leader)
-    with lookout_of(rig.directory) as pids:
+    with process_probe_of(rig.directory) as pids:
         rig.pause("s0")
         await asyncio.sleep(3)
         assert None not in leader.history["s0"]

@@ -54,7 +54,9 @@ def check_side_by_side(program, entries, packets):
         cells = {a.name: Cells(a.bits, a.size) for a in program.arrays.values() if a.kind == "register"}
         runner = segment.bind(segment.load_bank(entries), cells)
         for port in {port for port, _ in packets}:
-            loop.set_rule(port, Rule(frozenset({0}), {way: Exit(1, way) for way in range(512)}, runner, port))
+            loop.set_rule(
+                port, Rule(frozenset({0}), {group: Exit(1, group) for group in range(512)}, runner, port)
+            )
         loop.process(0, b"".join(record(port, frame) for port, frame in packets))
         outcomes.append(
             (loop.take(), {name: held.nonzero() for name, held in cells.items()}, segment.counters())

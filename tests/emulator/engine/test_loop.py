@@ -38,7 +38,9 @@ def draw_exits(random):
     def draw_exit():
         return Exit(random.choice([1, 2, 3, 1 << 17]), random.choice(TAGS), random.choice([60, 320, 0xFFFF]))
 
-    return {way: draw_exit() if random.random() < 0.8 else None for way in range(5) if random.random() < 0.8}
+    return {
+        group: draw_exit() if random.random() < 0.8 else None for group in range(5) if random.random() < 0.8
+    }
 
 
 def draw_datagram(random):

@@ -26,11 +26,13 @@ _PACKET = struct.Struct("!IIII")
 def directory_of(fabric, *, one_machine):
     """Each rig has loopback addresses of its own, so that tests can run side by side."""
     subnet, nodes = "127.{}.{}".format(*random.SystemRandom().sample(range(1, 255), 2)), {}
-    lookout = Address(f"{subnet}.1", 23000)
+    process_probe = Address(f"{subnet}.1", 23000)
     for i, name in enumerate(fabric.neighbours, 1):
         host = f"{subnet}.{1 if one_machine else i}"
         vxlan = Address(host, 22000 + i) if name in fabric.endpoints else None
-        nodes[name] = NodeAddresses(i, Address(host, 20000 + i), Address(host, 21000 + i), vxlan, lookout)
+        nodes[name] = NodeAddresses(
+            i, Address(host, 20000 + i), Address(host, 21000 + i), vxlan, process_probe
+        )
     return Directory(nodes, {}, {}, b"secret")
 
 

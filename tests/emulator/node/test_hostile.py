@@ -17,7 +17,7 @@ from tasuki.emulator.node.handshake import Handshake
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, Batch, NodeMachine, Phase
-from tasuki.forwarding.machine.parking import PARKING_TICKS
+from tasuki.forwarding.machine.buffering import BUFFERING_TICKS
 from tasuki.forwarding.messages import Bind, Close, Commit, Confirm, Unbind, Writes
 from tasuki.forwarding.packets import record
 from tests.emulator.node.rig import Packet, counting_segment
@@ -124,7 +124,7 @@ def test_a_garbled_stream_at_worst_ends_its_session_and_never_keeps_a_generation
         for neighbour in neighbours:
             machine.end_session(neighbour)
         machine.advance()
-        for _ in range(PARKING_TICKS if machine.progress()[1].parked else 0):
+        for _ in range(BUFFERING_TICKS if machine.progress()[1].buffered else 0):
             machine.tick()
         assert machine.progress()[1].phase == Phase.CLOSED
 

@@ -14,7 +14,7 @@ from tasuki.emulator.node.capacity import MOST_QUEUED_BYTES, SHORT_QUEUE_BYTES, 
 from tasuki.forwarding import NO_DEPLOYMENT, Phase
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless
-from tests.support.lookouts import lookout_of
+from tests.support.process_probes import process_probe_of
 from tests.support.waiting import until
 
 
@@ -83,7 +83,7 @@ async def test_packets_for_a_frozen_owner_are_held_and_then_go_to_the_standby(fr
 
 async def test_a_silent_neighbour_is_not_fenced_while_its_machine_sees_it_working(frozen_owner):
     rig = frozen_owner
-    with lookout_of(rig.directory):
+    with process_probe_of(rig.directory):
         await rig.traffic(40)
         await asyncio.sleep(2 * rig.fence_s)
         assert len(rig.received) == 8
@@ -94,7 +94,7 @@ async def test_a_silent_neighbour_is_not_fenced_while_its_machine_sees_it_workin
 
 async def test_a_slow_neighbour_is_fenced_once_its_machine_sees_it_stopped(frozen_owner):
     rig = frozen_owner
-    with lookout_of(rig.directory) as pids:
+    with process_probe_of(rig.directory) as pids:
         await rig.traffic(40)
         await asyncio.sleep(rig.fence_s)
         pids["b"] = rig.owner_pid

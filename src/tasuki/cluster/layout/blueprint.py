@@ -114,17 +114,17 @@ class Blueprint:
             )
         return url
 
-    def lookout(self, machine: str) -> Address | None:
+    def process_probe(self, machine: str) -> Address | None:
         """It takes UDP at the port where the machine's first node takes links, which are TCP."""
         nodes = (name for name, process in self.share(machine).items() if process.role.is_node)
         return next((self.address(name, "link") for name in nodes), None)
 
     def directory(self, state: StateFolder) -> Directory:
-        lookouts = {machine: self.lookout(machine) for machine in self.machines}
+        process_probes = {machine: self.process_probe(machine) for machine in self.machines}
         nodes = {
             name: NodeAddresses(
                 process.number,
-                lookout=lookouts[process.machine],
+                process_probe=process_probes[process.machine],
                 **{port: self.address(name, port) for port in process.ports},
             )
             for name, process in self.processes.items()

@@ -14,8 +14,8 @@ from tasuki.errors import TasukiError, UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.wire.channel import Channel
 from tasuki.wire.directory import Directory
-from tasuki.wire.lookout import Sightings
 from tasuki.wire.p4runtime.service import ElectionId, status_of
+from tasuki.wire.process_probe import ProcessStates
 from tasuki.wire.security import server_context
 from tasuki.wire.watchdog import TICK_S, Watchdog
 
@@ -48,13 +48,13 @@ class _Controller:
         self.watchdog = Watchdog()
         self._name = name
         self._directory = directory
-        self._sightings = Sightings(directory)
+        self._process_states = ProcessStates(directory)
         self._epoch = 0
         self._leader: _LeaderChannel | None = None
 
     def close(self) -> None:
         self._leave_leader()
-        self._sightings.close()
+        self._process_states.close()
 
     def _leave_leader(self) -> None:
         if self._leader is not None:
@@ -81,7 +81,7 @@ class _Controller:
         self._epoch, self._leader = epoch, channel
         log.info("following leader", epoch=epoch)
         blobs = Blobs(lambda digest: channel.send(messages.Fetch(digest)))
-        around = Surroundings(self._directory, self.watchdog, self._sightings, blobs, channel.send)
+        around = Surroundings(self._directory, self.watchdog, self._process_states, blobs, channel.send)
         async with asyncio.TaskGroup() as tasks:
             share = _Share(epoch, around, tasks)
             tasks.create_task(_beat(channel))

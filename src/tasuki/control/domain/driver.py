@@ -11,17 +11,17 @@ from tasuki.control.domain.blobs import Blobs
 from tasuki.control.domain.messages import Configure, FromController, Outranked, PackedRoutes, Report
 from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError, UnavailableError
 from tasuki.wire.directory import Directory
-from tasuki.wire.lookout import Sighting, Sightings
+from tasuki.wire.keepalive import KeepaliveSender
 from tasuki.wire.p4runtime.client import NodeClient
 from tasuki.wire.p4runtime.externs import Change, DeviceConfig, Inventory, Query
 from tasuki.wire.p4runtime.service import ElectionId
-from tasuki.wire.pulse import PulseSender
+from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tasuki.wire.watchdog import Watch, Watchdog
 
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.4
 _BLOB_RETRY_S = 0.2
-_PATIENCE_WHEN_WORKING = 40
+_DEAD_INTERVAL_WHEN_WORKING = 40
 # A hundred handshakes in one turn of the loop silence a controller for so long that it loses its nodes.
 _TLS_DIAL_GAP_S = 0.003
 
@@ -34,7 +34,7 @@ class Surroundings:
 
     directory: Directory
     watchdog: Watchdog
-    sightings: Sightings
+    process_states: ProcessStates
     blobs: Blobs
     tell_leader: Callable[[FromController], None]
     dial_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -92,7 +92,7 @@ class Driver:
             async with self._around.dial_turn:
                 await asyncio.sleep(_TLS_DIAL_GAP_S)
         client = NodeClient(self._node, self._around.directory, self._election_id)
-        async with self._around.watchdog.watching(self._patience) as watch, client.connected():
+        async with self._around.watchdog.watching(self._dead_interval) as watch, client.connected():
             await self._hear(client, watch)
             self._client = client
             self._dialled.set()
@@ -102,9 +102,13 @@ class Driver:
                 while True:
                     await self._hear(client, watch)
 
-    def _patience(self) -> int:
+    def _dead_interval(self) -> int:
         """Routes laid around a node that is only slow would cost packets, and give the rest more work."""
-        return _PATIENCE_WHEN_WORKING if self._around.sightings.of(self._node) is Sighting.WORKING else 1
+        return (
+            _DEAD_INTERVAL_WHEN_WORKING
+            if self._around.process_states.of(self._node) is ProcessState.WORKING
+            else 1
+        )
 
     async def _hear(self, client: NodeClient, watch: Watch) -> None:
         message = await client.receive()
@@ -121,14 +125,14 @@ class Driver:
 
     async def _probe(self, client: NodeClient, watch: Watch) -> None:
         directory = self._around.directory
-        pulse = PulseSender(directory.nodes[self._node].p4runtime, self._election_id, watch.heard)
-        with contextlib.closing(pulse):
+        keepalive = KeepaliveSender(directory.nodes[self._node].p4runtime, self._election_id, watch.heard)
+        with contextlib.closing(keepalive):
             while True:
                 unanswered = await watch.probe_due()
                 if unanswered or directory.tls:
                     await client.probe()
                 else:
-                    pulse.send()
+                    keepalive.send()
 
     async def _follow_configs(self, client: NodeClient) -> None:
         holdings = _Holdings(client, await client.inventory(), self._around.blobs)

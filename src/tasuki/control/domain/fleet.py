@@ -37,7 +37,7 @@ _REDIAL_S = 0.2
 _START_GRACE_S = 1.0
 _ANSWER_TIMEOUT_S = 10.0
 _STORM_S = 15.0
-_PATIENCE_WHEN_DIALLING = 4
+_DEAD_INTERVAL_WHEN_DIALLING = 4
 
 _ControllerChannel = Channel[FromController, FromLeader]
 _decode_report = msgspec.msgpack.Decoder(NodeReport).decode
@@ -200,7 +200,7 @@ class Fleet:
             self._lose(controller)
             await asyncio.sleep(_REDIAL_S)
 
-    def _patience(self, controller: str) -> int:
+    def _dead_interval(self, controller: str) -> int:
         """A takeover is work for another controller, which on a full machine then seems dead in its turn.
 
         So one that is still dialling its nodes gets longer, and each loss that follows close upon another
@@ -209,11 +209,14 @@ class Fleet:
         recent = sum(at_s > time.monotonic() - _STORM_S for at_s in self._losses_s)
         postings = filter(None, map(self._postings.get, self._unreported_since_s))
         is_dialling = any(posting.controller == controller for posting in postings)
-        return max(1 << max(0, recent - 1), _PATIENCE_WHEN_DIALLING * is_dialling)
+        return max(1 << max(0, recent - 1), _DEAD_INTERVAL_WHEN_DIALLING * is_dialling)
 
     async def _converse(self, controller: str) -> None:
-        address, patience = self._directory.controllers[controller], partial(self._patience, controller)
-        async with self._watchdog.watching(patience) as watch, asyncio.TaskGroup() as fetches:
+        address, dead_interval = (
+            self._directory.controllers[controller],
+            partial(self._dead_interval, controller),
+        )
+        async with self._watchdog.watching(dead_interval) as watch, asyncio.TaskGroup() as fetches:
             connection = _Connection(await dial(controller, address, self._directory, FromController))
             with contextlib.closing(connection.channel) as channel:
                 channel.send(messages.Lead(self._epoch))

@@ -80,7 +80,7 @@ def _carried_into(generation: Generation, split: Split) -> dict[Hop, int]:
             if isinstance(entry.action, Run)
             else reached[hop]
         )
-        for following in {each for way in entry.ways.values() for each in way} - reached.keys():
+        for following in {each for group in entry.groups.values() for each in group} - reached.keys():
             reached[following] = leaving
             waiting.append(following)
     return reached

@@ -68,23 +68,23 @@ def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:
         hop = api.Hop(
             node=at.node, tag=generation.first_tags[at.node] + at.entry if hops else None, carried=carried
         )
-        way: int | None = 0
+        group: int | None = 0
         match entry.action:
             case Ingress(shares=shares):
-                way = bisect_right(share_bounds(shares), flow_hash(frame))
+                group = bisect_right(share_bounds(shares), flow_hash(frame))
             case Run() as run:
-                hop, way, frame = _run(snapshot, state, run, hop, frame)
+                hop, group, frame = _run(snapshot, state, run, hop, frame)
         hops.append(hop)
         carried = hop.carried
         if isinstance(entry.action, Deliver):
             return ending(out_port=entry.action.port, frame=frame.hex())
         if isinstance(entry.action, Ingress) and len(frame) > snapshot.tenant_mtu_bytes:
             return ending(drop="too_big")
-        if way is None:
+        if group is None:
             return ending(drop="program")
-        if way not in entry.ways:
+        if group not in entry.groups:
             return ending(drop="no_such_port" if isinstance(entry.action, Run) else "no_path")
-        at = next((each for each in entry.ways[way] if each.node not in snapshot.down), None)
+        at = next((each for each in entry.groups[group] if each.node not in snapshot.down), None)
     return ending(drop="no_path")
 
 

@@ -22,10 +22,10 @@ from tasuki.emulator.device.arbitration import Arbiter, Client
 from tasuki.emulator.device.state import Device
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, TasukiError
 from tasuki.wire.directory import Directory
+from tasuki.wire.keepalive import KeepaliveEcho
 from tasuki.wire.p4runtime import externs, service
 from tasuki.wire.p4runtime.externs import DeviceConfig, Extern, Query
 from tasuki.wire.p4runtime.service import ElectionId
-from tasuki.wire.pulse import PulseEcho
 from tasuki.wire.security import server_context
 
 _ENTITIES_PER_RESPONSE = 500
@@ -60,7 +60,7 @@ class P4RuntimeServer:
             await self._server.start(sock=listener, ssl=server_context(tls))
             sockets.callback(self._server.close)
             if tls is None:
-                sockets.callback(PulseEcho(address, self._arbiter.primary_id).close)
+                sockets.callback(KeepaliveEcho(address, self._arbiter.primary_id).close)
             yield
 
     def __mapping__(self) -> dict[str, Handler]:

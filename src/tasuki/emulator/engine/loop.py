@@ -10,7 +10,7 @@ from tasuki.forwarding.packets import Exit, IngressRule, Records, Rule
 
 _VNI_KEY = 1 << 24
 _NO_OUTLET = -1
-_DEAD_END = Exit(_NO_OUTLET, 0)
+_NO_ROUTE = Exit(_NO_OUTLET, 0)
 
 
 class NativeLoop:
@@ -45,7 +45,7 @@ class NativeLoop:
         return self._loop.take()
 
     def take_counts(self) -> list[tuple[int, int, int]]:
-        """A tag and event come more than once if a rule was replaced, or has several ways to one outlet."""
+        """A tag and event come more than once if a rule was replaced, or has several groups to one outlet."""
         counts, self._earlier_counts = self._earlier_counts + self._loop.take_counts(), []
         return counts
 
@@ -55,4 +55,4 @@ def _words(numbers: Iterable[int]) -> bytes:
 
 
 def _exits(exits: Mapping[int, Exit | None]) -> bytes:
-    return _words(word for way, way_out in exits.items() for word in (way, *(way_out or _DEAD_END), 0, 0))
+    return _words(word for group, exit_ in exits.items() for word in (group, *(exit_ or _NO_ROUTE), 0, 0))

@@ -19,7 +19,7 @@ from tasuki.emulator.node.poller import Poller
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeMachine, Outbox
 from tasuki.wire.directory import Directory
-from tasuki.wire.lookout import Sighting, Sightings
+from tasuki.wire.process_probe import ProcessState, ProcessStates
 
 _CHECKS_PER_FENCE = 6
 _WATCHES_PER_FENCE = 2
@@ -27,7 +27,7 @@ _WATCHES_PER_FENCE = 2
 _FENCES_PER_DIAL = 3
 # With no word of it, a silent neighbour of a full machine most likely waits for a core too.
 _FENCES_WHEN_FULL = 4
-# Its own machine says that it only waits for a core. Or else it spins, so even this patience must end.
+# Its own machine says that it only waits for a core. Or else it spins, so even this dead interval must end.
 _FENCES_WHEN_WORKING = 60
 _ANSWER_TIMEOUT_S = 30
 _SHORTEST_WAIT_S = 0.001
@@ -54,7 +54,7 @@ class Links:
         self._name, self._machine, self._poller, self._pump = name, machine, poller, pump
         self._fence_s, self._catch_up_s = fence_s, catch_up_s
         self._loop = asyncio.get_running_loop()
-        self._sightings = Sightings(directory)
+        self._process_states = ProcessStates(directory)
         self.add_links(fabric, directory)
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._answers: set[asyncio.Task[None]] = set()
@@ -68,7 +68,7 @@ class Links:
 
     def add_links(self, fabric: Fabric, directory: Directory) -> None:
         self._handshake = Handshake(self._name, fabric.neighbours[self._name], directory)
-        self._sightings.directory = directory
+        self._process_states.directory = directory
         for neighbour in fabric.neighbours[self._name]:
             if neighbour not in self.by_neighbour:
                 mbps = fabric.capacity_mbps.get((self._name, neighbour))
@@ -82,7 +82,7 @@ class Links:
         for listener in self._listeners:
             self._loop.remove_reader(listener)
             listener.close()
-        self._sightings.close()
+        self._process_states.close()
         for pending in (*self._answers, self._next_check, self._next_watch, self._next_credit):
             if pending:
                 pending.cancel()
@@ -159,16 +159,16 @@ class Links:
         for link in list(self._asked):
             if link.silent_s is not None:
                 link.silent_s += check_s
-                if link.silent_s + check_s / 2 > self._fence_s * self._patience(link):
+                if link.silent_s + check_s / 2 > self._fence_s * self._dead_interval(link):
                     self._fence(link)
         self._pump()
 
-    def _patience(self, link: Link) -> int:
+    def _dead_interval(self, link: Link) -> int:
         """In fence times."""
-        sighting = self._sightings.of(link.neighbour)
-        if sighting is Sighting.WORKING:
+        process_state = self._process_states.of(link.neighbour)
+        if process_state is ProcessState.WORKING:
             return _FENCES_WHEN_WORKING
-        full = sighting is Sighting.UNKNOWN and self._poller.pace.is_machine_full(time.monotonic())
+        full = process_state is ProcessState.UNKNOWN and self._poller.pace.is_machine_full(time.monotonic())
         return (_FENCES_WHEN_FULL if full else 1) * (1 if link.session else _FENCES_PER_DIAL)
 
     def _fence(self, link: Link) -> None:

@@ -29,8 +29,10 @@ def _faults(routes: NodeRoutes, node: str, neighbours: Container[str], used: Con
         ):
             yield f"cannot resume entry {resume.entry} of generation {resume.generation}"
         yield from (f"hears from {s}, which is no neighbour" for s in entry.sources if s not in neighbours)
-        yield from (f"cannot have way {way}" for way in entry.ways if not 0 <= way < 1 << ORIGIN_SHIFT)
-        for hop in (hop for way in entry.ways.values() for hop in way):
+        yield from (
+            f"cannot have group {group}" for group in entry.groups if not 0 <= group < 1 << ORIGIN_SHIFT
+        )
+        for hop in (hop for group in entry.groups.values() for hop in group):
             if hop.node not in neighbours:
                 yield f"sends to {hop.node}, which is no neighbour"
             if not 0 <= routes.first_tags.get(hop.node, TAGS) + hop.entry < TAGS:

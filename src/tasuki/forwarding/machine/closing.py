@@ -3,14 +3,14 @@
 from collections.abc import Iterable, Mapping
 
 from tasuki.forwarding.entries import Deliver, Export, Forward, Import, Resume, Run
+from tasuki.forwarding.machine.buffering import NoRoute
 from tasuki.forwarding.machine.generation import Generation, Vertex
-from tasuki.forwarding.machine.parking import DeadEnd
 from tasuki.forwarding.machine.registers import Registers, Update
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import Close, Confirm, Writes
 
 # How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
-ORDER_PATIENCE_TICKS = 3
+ORDER_WAIT_TICKS = 3
 
 
 class Closing:
@@ -25,11 +25,11 @@ class Closing:
         self.to_examine: dict[Vertex, None] = {}
         self.behind_packets: dict[Vertex, None] = {}
         self.releasing: dict[Vertex, None] = {}
-        self.patience_ticks: dict[Vertex, int] = {}
+        self.order_wait_ticks: dict[Vertex, int] = {}
         self._traffic = traffic
         self._registers = registers
         self._deliveries: dict[Vertex, None] = {}
-        self._resuming: dict[Vertex, DeadEnd] = {}
+        self._resuming: dict[Vertex, NoRoute] = {}
 
     def wake(self, generation: Generation, held: Mapping[int, Generation]) -> None:
         """`held` are all the node's generations."""
@@ -40,8 +40,8 @@ class Closing:
                 self._export(self._registers.begin_export(vertex, action.registers))
             elif isinstance(action, Deliver):
                 self._deliveries[vertex] = None
-                self.patience_ticks[vertex] = ORDER_PATIENCE_TICKS
-            elif isinstance(action, Resume) and (end := _dead_end(generation, action, held)):
+                self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
+            elif isinstance(action, Resume) and (end := _resumed_group(generation, action, held)):
                 self._resuming[vertex] = end
             vertex.holding = isinstance(action, Run | Deliver) and self._must_wait(vertex)
             self._traffic.open(vertex)
@@ -51,10 +51,10 @@ class Closing:
         self.to_examine.update(dict.fromkeys(vertices))
 
     def settle(self) -> None:
-        parking = self._traffic.parking
-        while self.to_examine or parking.news:
-            if parking.news:
-                parking.news, self.changed = False, True
+        buffer = self._traffic.buffer
+        while self.to_examine or buffer.news:
+            if buffer.news:
+                buffer.news, self.changed = False, True
                 self.examine(self._resuming)
             vertices, self.to_examine = self.to_examine, {}
             for vertex in vertices:
@@ -62,9 +62,9 @@ class Closing:
                     self._move_on(vertex)
 
     def tick(self) -> None:
-        self.patience_ticks = {vertex: left - 1 for vertex, left in self.patience_ticks.items() if left}
-        self.examine(self.patience_ticks)
-        self._traffic.expire_parked()
+        self.order_wait_ticks = {vertex: left - 1 for vertex, left in self.order_wait_ticks.items() if left}
+        self.examine(self.order_wait_ticks)
+        self._traffic.expire_buffered()
 
     def next_turn(self) -> None:
         self.examine(self.releasing)
@@ -100,18 +100,18 @@ class Closing:
         """Marks an entry closed, and wakes those that waited for it."""
         vertex.closed = True
         self.behind_packets.pop(vertex, None)
-        self.patience_ticks.pop(vertex, None)
+        self.order_wait_ticks.pop(vertex, None)
         self._deliveries.pop(vertex, None)
         self._resuming.pop(vertex, None)
         self.examine(self._resuming)
         is_delivery = isinstance(vertex.entry.action, Deliver)
-        self.examine(self.patience_ticks if is_delivery else self._registers.sharing(vertex))
+        self.examine(self.order_wait_ticks if is_delivery else self._registers.sharing(vertex))
 
     def _must_wait(self, vertex: Vertex) -> bool:
         if not isinstance(vertex.entry.action, Deliver):
             return self._registers.must_wait(vertex)
         generation = vertex.generation
-        return self.patience_ticks.get(vertex, 0) > 0 and any(
+        return self.order_wait_ticks.get(vertex, 0) > 0 and any(
             other.entry.action == vertex.entry.action
             and other.generation.routes.deployment == generation.routes.deployment
             and other.generation.number < generation.number
@@ -124,7 +124,7 @@ class Closing:
             if vertex.holding:
                 self.releasing[vertex] = None
         if not vertex.holding:
-            self.patience_ticks.pop(vertex, None)
+            self.order_wait_ticks.pop(vertex, None)
         if vertex.has_input or vertex.held or self._is_still_resuming(vertex):
             return
         if isinstance(vertex.entry.action, Export) and self._must_wait(vertex):
@@ -136,14 +136,14 @@ class Closing:
             self._close(vertex)
 
     def _is_still_resuming(self, vertex: Vertex) -> bool:
-        """Takes what is parked. More can come until the entry at the dead end has closed."""
+        """Takes what is buffered. More can come until the entry with no route has closed."""
         if (end := self._resuming.get(vertex)) is None:
             return False
         if vertex not in self.releasing:
             self._traffic.resume(vertex, end)
-        if end in self._traffic.parking:
+        if end in self._traffic.buffer:
             self.releasing[vertex] = None
-        return end in self._traffic.parking or not end.vertex.closed
+        return end in self._traffic.buffer or not end.vertex.closed
 
     def _close(self, vertex: Vertex) -> None:
         generation, action = vertex.generation, vertex.entry.action
@@ -168,9 +168,9 @@ class Closing:
                 self._traffic.send(hop.node, writes)
 
 
-def _dead_end(generation: Generation, resume: Resume, held: Mapping[int, Generation]) -> DeadEnd | None:
+def _resumed_group(generation: Generation, resume: Resume, held: Mapping[int, Generation]) -> NoRoute | None:
     """None if the older generation has gone. Another tenant's packets can never be resumed."""
     older = held.get(resume.generation)
     if older is None or older.routes.deployment != generation.routes.deployment:
         return None
-    return DeadEnd(older.vertices[resume.entry], resume.way) if resume.entry < len(older.vertices) else None
+    return NoRoute(older.vertices[resume.entry], resume.group) if resume.entry < len(older.vertices) else None

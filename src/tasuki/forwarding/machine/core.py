@@ -196,7 +196,7 @@ class NodeMachine:
         traffic.sort_output()
         if self.settled:
             return []
-        if closing.to_examine or traffic.parking.news:
+        if closing.to_examine or traffic.buffer.news:
             closing.settle()
             self._awaited = None
         notices: list[Notice] = [*self._hang_ups, *traffic.for_hosts, *[Changed()] * closing.changed]
@@ -229,7 +229,7 @@ class NodeMachine:
         return not (
             closing.to_examine
             or closing.changed
-            or traffic.parking.news
+            or traffic.buffer.news
             or traffic.for_hosts
             or self._hang_ups
         )
@@ -242,7 +242,7 @@ class NodeMachine:
     def needs_tick(self) -> bool:
         traffic = self._traffic
         return bool(
-            self._closing.patience_ticks or traffic.parking or (traffic.unstamped and self._registers)
+            self._closing.order_wait_ticks or traffic.buffer or (traffic.unstamped and self._registers)
         )
 
     @property

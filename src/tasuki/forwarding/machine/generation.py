@@ -64,18 +64,18 @@ class Vertex:
                 return registers
         return ()
 
-    def waits(self, way: int) -> bool:
-        """Whether a way with no hops parks its packets."""
-        return (self.index, way) in self.generation.routes.waits
+    def waits(self, group: int) -> bool:
+        """Whether a group with no hops buffers its packets."""
+        return (self.index, group) in self.generation.routes.waits
 
-    def next_hop(self, way: int) -> Hop | None:
+    def next_hop(self, group: int) -> Hop | None:
         return next(
-            (hop for hop in self.entry.ways.get(way, ()) if hop.node not in self.generation.dead), None
+            (hop for hop in self.entry.groups.get(group, ()) if hop.node not in self.generation.dead), None
         )
 
     def live_hops(self) -> list[Hop]:
-        """Each distinct hop of every way, once."""
-        hops = dict.fromkeys(hop for way in self.entry.ways.values() for hop in way)
+        """Each distinct hop of every group, once."""
+        hops = dict.fromkeys(hop for group in self.entry.groups.values() for hop in group)
         return [hop for hop in hops if hop.node not in self.generation.dead]
 
 
@@ -100,13 +100,13 @@ class Generation:
         self.net_sent: Counter[str] = Counter()
         self.took_over: set[str] = set()
         self.incomplete: set[str] = set()
-        self.parked: set[tuple[int, int]] = set()
+        self.buffered: set[tuple[int, int]] = set()
 
     @property
     def phase(self) -> Phase:
         if not self.awake:
             return Phase.INSTALLED if self.unbound else Phase.READY
-        if self.vertices and not (self.open_vertices or self.unconfirmed or self.parked):
+        if self.vertices and not (self.open_vertices or self.unconfirmed or self.buffered):
             return Phase.CLOSED
         if self.superseded:
             return Phase.SUPERSEDED if self.vertices else Phase.CLOSED
@@ -120,7 +120,7 @@ class Generation:
             frozenset(self.took_over),
             frozenset(self.incomplete),
             dict(self.admitted),
-            frozenset(self.parked),
+            frozenset(self.buffered),
             {neighbour: self.net_sent[neighbour] for neighbour in self.dead},
         )
 

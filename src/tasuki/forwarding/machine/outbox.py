@@ -15,7 +15,7 @@ class Batch(NamedTuple):
     origins: bytes
 
     def packets(self) -> Iterator[tuple[int, int, bytes]]:
-        """The tag that each packet had on this node, the way it took, and the packet."""
+        """The tag that each packet had on this node, the group it took, and the packet."""
         origins = memoryview(self.origins).cast("I")
         for origin, (_, packet) in zip(origins, split_records(self.records), strict=True):
             yield *divmod(origin, 1 << ORIGIN_SHIFT), packet

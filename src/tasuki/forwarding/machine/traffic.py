@@ -8,9 +8,9 @@ from dataclasses import dataclass
 from tasuki.fabric import Port
 from tasuki.forwarding.entries import Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
+from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import Batch, Outbox
-from tasuki.forwarding.machine.parking import DeadEnd, Parking
 from tasuki.forwarding.messages import Message
 from tasuki.forwarding.packets import (
     ORIGIN_BYTES,
@@ -31,7 +31,7 @@ TURN_BYTES = 2 << 20
 
 # Outlets below this are links. The one at `_OWN + tag` keeps an entry's packets on this node.
 _OWN = TAGS
-_DEAD_END = _OWN + TAGS
+_NO_ROUTE = _OWN + TAGS
 # The link by which held packets come back into the loop.
 _RELEASED = 0
 
@@ -64,7 +64,7 @@ class Traffic:
         self.vertices: dict[int, Vertex] = {}
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self.for_hosts: list[Delivery | TooBig] = []
-        self.parking = Parking()
+        self.buffer = PacketBuffer()
         # Set whenever packets move. One is cleared when counts are read, and the other at each tick.
         self.uncounted = self.unstamped = False
         self._most_bytes: dict[str, int] = {}
@@ -115,23 +115,23 @@ class Traffic:
             vertex.holding = True
             self.open(vertex)
 
-    def resume(self, vertex: Vertex, end: DeadEnd) -> None:
-        """Moves one turn's worth of parked packets out of their generation's books, and into this entry."""
+    def resume(self, vertex: Vertex, end: NoRoute) -> None:
+        """Moves one turn's worth of buffered packets out of their generation's books, and into this entry."""
         if vertex.waits(0):
-            moved = self.parking.move(end, DeadEnd(vertex, 0))
+            moved = self.buffer.move(end, NoRoute(vertex, 0))
             self._book(end.vertex, -moved)
             self._book(vertex, moved)
         turn_bytes = 0
-        while end in self.parking and turn_bytes < TURN_BYTES:
-            packets = self.parking.take(end)
+        while end in self.buffer and turn_bytes < TURN_BYTES:
+            packets = self.buffer.take(end)
             self._book(end.vertex, -len(packets))
             self._book(vertex, len(packets))
             self.loop.process(_RELEASED, records := b"".join(record(vertex.tag, p) for p in packets))
             turn_bytes += len(records)
         self.sort_output()
 
-    def expire_parked(self) -> None:
-        for end, packets in self.parking.tick():
+    def expire_buffered(self) -> None:
+        for end, packets in self.buffer.tick():
             self._count_out(end.vertex.tag, "no_path", len(packets))
 
     def forget(self, vertex: Vertex) -> None:
@@ -139,17 +139,17 @@ class Traffic:
         for vni in [vni for vni, entrance in self._entrances.items() if entrance is vertex]:
             self.loop.set_ingress(vni, None)
             del self._entrances[vni]
-        self.parking.forget(vertex)
+        self.buffer.forget(vertex)
         self._held_bytes -= sum(len(batch.records) for batch in vertex.held)
         del self.vertices[vertex.tag]
 
     def sort_output(self) -> None:
-        """Moves what the loop has put out to outboxes, holds, parking and `for_hosts`."""
+        """Moves what the loop has put out to outboxes, holds, buffering and `for_hosts`."""
         for outlet, records, origins in self.loop.take():
             if outlet < _OWN:
                 self.send(self._neighbours[outlet], Batch(records, origins))
                 continue
-            if outlet == _DEAD_END:
+            if outlet == _NO_ROUTE:
                 self._reroute([Batch(records, origins)])
                 continue
             vertex, packets = self.vertices[outlet - _OWN], len(origins) // ORIGIN_BYTES
@@ -192,7 +192,7 @@ class Traffic:
                 self._count_out(tag, "link_overload", count)
 
     def take_backups(self, neighbour: str) -> None:
-        """Sends the packets that a dead link never took along the next hop of their ways."""
+        """Sends the packets that a dead link never took along the next hop of their groups."""
         self.waiting.pop(neighbour, None)
         items = self.outboxes.pop(neighbour, Outbox()).items
         batches = [item for item in items if isinstance(item, Batch)]
@@ -201,26 +201,26 @@ class Traffic:
         self._reroute(batches)
 
     def _reroute(self, batches: Iterable[Batch]) -> None:
-        by_way: defaultdict[tuple[int, int], list[bytes]] = defaultdict(list)
+        by_group: defaultdict[tuple[int, int], list[bytes]] = defaultdict(list)
         for batch in batches:
-            for tag, way, packet in batch.packets():
-                by_way[tag, way].append(packet)
-        for (tag, way), packets in by_way.items():
+            for tag, group, packet in batch.packets():
+                by_group[tag, group].append(packet)
+        for (tag, group), packets in by_group.items():
             if tag in self.vertices:
-                self._resend(self.vertices[tag], way, packets)
+                self._resend(self.vertices[tag], group, packets)
 
-    def _resend(self, vertex: Vertex, way: int, packets: list[bytes]) -> None:
-        way_out = self._exit(vertex, way)
-        if way_out.outlet == _DEAD_END:
-            if not self.parking.park(DeadEnd(vertex, way), packets):
+    def _resend(self, vertex: Vertex, group: int, packets: list[bytes]) -> None:
+        exit_ = self._exit(vertex, group)
+        if exit_.outlet == _NO_ROUTE:
+            if not self.buffer.put(NoRoute(vertex, group), packets):
                 self._count_out(vertex.tag, "no_path", len(packets))
             return
-        fitting = [record(way_out.tag, p) for p in packets if len(p) <= way_out.most_bytes]
+        fitting = [record(exit_.tag, p) for p in packets if len(p) <= exit_.most_bytes]
         if len(fitting) < len(packets):
             self._count_out(vertex.tag, "too_big", len(packets) - len(fitting))
         if fitting:
-            origins = array("I", [vertex.tag << ORIGIN_SHIFT | way]) * len(fitting)
-            self._cross(vertex.tag, neighbour := self._neighbours[way_out.outlet], len(fitting))
+            origins = array("I", [vertex.tag << ORIGIN_SHIFT | group]) * len(fitting)
+            self._cross(vertex.tag, neighbour := self._neighbours[exit_.outlet], len(fitting))
             self.send(neighbour, Batch(b"".join(fitting), origins.tobytes()))
 
     def _hold(self, vertex: Vertex, batch: Batch) -> None:
@@ -249,16 +249,16 @@ class Traffic:
         if vertex := self.vertices.get(tag):
             vertex.generation.net_sent[neighbour] += packets
 
-    def _exit(self, vertex: Vertex, way: int) -> Exit:
-        if (hop := vertex.next_hop(way)) is None:
-            return Exit(_DEAD_END, vertex.tag)
+    def _exit(self, vertex: Vertex, group: int) -> Exit:
+        if (hop := vertex.next_hop(group)) is None:
+            return Exit(_NO_ROUTE, vertex.tag)
         tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
         return Exit(self.links[hop.node], tag, self._most_bytes[hop.node])
 
     def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
         return {
-            way: self._exit(vertex, way) if hops or vertex.waits(way) else None
-            for way, hops in vertex.entry.ways.items()
+            group: self._exit(vertex, group) if hops or vertex.waits(group) else None
+            for group, hops in vertex.entry.groups.items()
         }
 
     def _set_entrance(self, vertex: Vertex, ingress: Ingress) -> None:

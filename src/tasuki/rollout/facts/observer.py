@@ -28,7 +28,7 @@ class Observed:
     def troubled(self) -> frozenset[int]:
         """The generations with a cut link or parked packets on any node. Most often there are none."""
         held = (each for report in self.reports.values() for each in report.generations.items())
-        return frozenset(number for number, progress in held if progress.cut or progress.parked)
+        return frozenset(number for number, progress in held if progress.cut or progress.buffered)
 
 
 class Observer:
@@ -69,5 +69,5 @@ class Observer:
 
 def _standing(report: NodeReport) -> object:
     """All of a report but its counts."""
-    progress = {number: (p.phase, p.cut, p.took_over, p.parked) for number, p in report.generations.items()}
+    progress = {number: (p.phase, p.cut, p.took_over, p.buffered) for number, p in report.generations.items()}
     return report.boot, report.pipeline, report.reprogramming, report.rejected, progress

@@ -81,8 +81,8 @@ def _parked(situation: Situation, generation: Generation) -> Iterator[_Way]:
     if generation.number not in situation.observed.troubled:
         return
     for node in generation.routing.entries:
-        if (progress := situation.progress(node, generation)) and progress.parked:
-            yield from ((Hop(node, entry), way) for entry, way in sorted(progress.parked))
+        if (progress := situation.progress(node, generation)) and progress.buffered:
+            yield from ((Hop(node, entry), way) for entry, way in sorted(progress.buffered))
 
 
 def _dead_ends(situation: Situation, current: Generation) -> Iterator[_Way]:
@@ -98,7 +98,7 @@ def _dead_ends(situation: Situation, current: Generation) -> Iterator[_Way]:
     seen: set[Hop] = set()
     while ahead:
         at = ahead.pop()
-        for way, hops in entries[at.node][at.entry].ways.items():
+        for way, hops in entries[at.node][at.entry].groups.items():
             hop = next((hop for hop in hops if not _is_dead(situation, current, at.node, hop.node)), None)
             if hop is None and (hops or _wait_at(current, at, way)):
                 yield at, way
@@ -144,7 +144,7 @@ def _goal(generation: Generation, at: Hop, way: int) -> Run | Deliver:
     if wait := _wait_at(generation, at, way):
         return wait.goal
     entries = generation.routing.entries
-    hop = entries[at.node][at.entry].ways[way][0]
+    hop = entries[at.node][at.entry].groups[way][0]
     while not isinstance(action := (entry := entries[hop.node][hop.entry]).action, Run | Deliver):
-        hop = entry.ways[0][0]
+        hop = entry.groups[0][0]
     return Run(action.segment, action.in_port) if isinstance(action, Run) else action

@@ -112,7 +112,7 @@ def _retire(situation: Situation, old: Generation) -> None:
         old = state.generations[old.number] = replace(
             state.generations[old.number], stage=Stage.CLOSED, unseen=accounts.unseen_entries(situation, old)
         )
-    if any(p.parked for node in _endpoints(situation, old) if (p := situation.heard(node, old))):
+    if any(p.buffered for node in _endpoints(situation, old) if (p := situation.heard(node, old))):
         return
     if (lost := max(0, accounts.unaccounted(situation, old))) != old.lost:
         old = state.generations[old.number] = replace(old, lost=lost)

@@ -36,7 +36,7 @@ def _ways_without_hops(release: Release, routing: Routing, pickups: Sequence[Pic
     last_segment = len(release.chain.segments) - 1
     for node, entries in routing.entries.items():
         for index, entry in enumerate(entries):
-            for way in (way for way, hops in entry.ways.items() if not hops):
+            for way in (way for way, hops in entry.groups.items() if not hops):
                 match entry.action:
                     case Ingress(port=port):
                         yield Wait(node, index, way, Run(0, port))

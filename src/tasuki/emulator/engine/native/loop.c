@@ -12,10 +12,10 @@ typedef int64_t i64;
 
 /* ../loop.py packs these as 64-bit words. `place` is where the outlet was last found. */
 typedef struct {
-    i64 way, outlet, tag, most_bytes, place, departures;
+    i64 group, outlet, tag, most_bytes, place, departures;
 } Exit;
 
-/* For a tag, `numbers` are the links that may send it. For a VNI, they are the bounds between its ways. */
+/* For a tag, `numbers` are the links that may send it. For a VNI, they are the bounds between its groups. */
 typedef struct Rule {
     struct Rule *next, *next_counted;
     Machine *machine;
@@ -60,9 +60,9 @@ static inline bool count(Loop *self, Rule *rule, int event) {
     return true;
 }
 
-static inline Exit *find_exit(Rule *rule, i64 way) {
+static inline Exit *find_exit(Rule *rule, i64 group) {
     for (size_t i = 0; i < rule->exit_count; i++)
-        if (rule->exits[i].way == way)
+        if (rule->exits[i].group == group)
             return &rule->exits[i];
     return NULL;
 }
@@ -86,7 +86,7 @@ static inline Outlet *find_outlet(Loop *self, Exit *exit) {
 
 static inline bool append(Loop *self, Rule *rule, Exit *exit, Frame packet) {
     Outlet *outlet = find_outlet(self, exit);
-    u32 origin = (u32)rule->tag << 16 | (u16)exit->way;
+    u32 origin = (u32)rule->tag << 16 | (u16)exit->group;
     return outlet && append_record(&outlet->records, exit->tag, packet) && append_word(&outlet->origins, origin);
 }
 
@@ -161,11 +161,11 @@ static inline bool enter(Loop *self, Frame datagram) {
     count(self, rule, ENTERED);
     if ((i64)frame.length > rule->too_big.most_bytes)
         return append(self, rule, &rule->too_big, frame);
-    size_t way = 0;
-    for (u32 hash = rule->number_count ? flow_hash(frame) : 0; way < rule->number_count; way++)
-        if (rule->numbers[way] > hash)
+    size_t group = 0;
+    for (u32 hash = rule->number_count ? flow_hash(frame) : 0; group < rule->number_count; group++)
+        if (rule->numbers[group] > hash)
             break;
-    return leave(self, rule, find_exit(rule, way), frame);
+    return leave(self, rule, find_exit(rule, group), frame);
 }
 
 static PyObject *end_batch(Loop *self, Py_buffer *records, Frame rest, bool fine) {

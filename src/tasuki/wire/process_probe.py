@@ -1,6 +1,6 @@
 """Tells a slow node from a stopped one, by asking the kernel that runs it.
 
-On the wire both are silent. So each machine's supervisor keeps a *lookout*, which answers a datagram with
+On the wire both are silent. So each machine's supervisor keeps a *process probe*, which answers with
 the state of a node's process. Whoever finds a node silent asks, and is patient for as long as that process
 is only short of a core. Nothing else depends on an answer: without one, silence is judged by time alone.
 """
@@ -19,25 +19,25 @@ from pathlib import Path
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.security import proof
 
-# A node's device id, when it was asked about by the asker's clock, and a `Sighting`.
+# A node's device id, when it was asked about by the asker's clock, and a `ProcessState`.
 _REPORT = struct.Struct("!QdB")
 _DATAGRAM_BYTES = _REPORT.size + 32
-# A lookout on a full machine is slow too, so its word is good for a while, and is not asked for too often.
+# A probe on a full machine is slow too, so its word is good for a while, and is not asked for too often.
 _GOOD_FOR_S, _ASK_AGAIN_S = 3.0, 0.4
 _MOST_AT_ONCE = 1024
 
 
-class Sighting(enum.IntEnum):
+class ProcessState(enum.IntEnum):
     UNKNOWN = 0
     WORKING = 1
     STOPPED = 2
 
 
 # By the letters of proc(5). A process that sleeps with a probe unanswered may be hung, so it gets no word.
-_SIGHTINGS = dict.fromkeys("RD", Sighting.WORKING) | dict.fromkeys("TtZX", Sighting.STOPPED)
+_STATES = dict.fromkeys("RD", ProcessState.WORKING) | dict.fromkeys("TtZX", ProcessState.STOPPED)
 
 
-class Lookout:
+class ProcessProbe:
     """Answers on the running event loop until it is closed. `pid_of` is given a device id."""
 
     def __init__(self, address: Address, secret: bytes, pid_of: Callable[[int], int | None]) -> None:
@@ -52,7 +52,7 @@ class Lookout:
         self._socket.close()
 
     def _answer(self) -> None:
-        seen: dict[int, Sighting] = {}
+        seen: dict[int, ProcessState] = {}
         for (device_id, asked_at, _), asker in _receive(self._socket, self._secret, b"asks"):
             if device_id not in seen:
                 seen[device_id] = _look_at(self._pid_of(device_id))
@@ -60,49 +60,55 @@ class Lookout:
             _send(self._socket, self._secret, b"answers", report, asker)
 
 
-class Sightings:
+class ProcessStates:
     """The asker's side. It never waits: each call reads the answers to earlier ones, and asks again."""
 
     def __init__(self, directory: Directory) -> None:
         self.directory = directory
         self._socket: socket.socket | None = None
-        self._latest: dict[int, tuple[float, Sighting]] = {}
+        self._latest: dict[int, tuple[float, ProcessState]] = {}
 
     def close(self) -> None:
         if self._socket:
             self._socket.close()
 
-    def of(self, node: str) -> Sighting:
+    def of(self, node: str) -> ProcessState:
         addresses, now = self.directory.nodes[node], time.monotonic()
-        if (lookout := addresses.lookout) is None:
-            return Sighting.UNKNOWN
+        if (process_probe := addresses.process_probe) is None:
+            return ProcessState.UNKNOWN
         if self._socket is None:
-            self._socket = socket.socket(lookout.family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+            self._socket = socket.socket(process_probe.family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         for (device_id, asked_at, seen), _ in _receive(self._socket, self.directory.secret, b"answers"):
             if seen and self._latest.get(device_id, (-math.inf,))[0] < asked_at <= now:
-                self._latest[device_id] = asked_at, Sighting(seen)
-        asked_at, sighting = self._latest.get(addresses.device_id, (-math.inf, Sighting.UNKNOWN))
-        if now - asked_at > _ASK_AGAIN_S or sighting is Sighting.STOPPED:
-            question = _REPORT.pack(addresses.device_id, now, Sighting.UNKNOWN)
-            _send(self._socket, self.directory.secret, b"asks", question, (lookout.host, lookout.port))
-        return sighting if now - asked_at < _GOOD_FOR_S else Sighting.UNKNOWN
+                self._latest[device_id] = asked_at, ProcessState(seen)
+        asked_at, process_state = self._latest.get(addresses.device_id, (-math.inf, ProcessState.UNKNOWN))
+        if now - asked_at > _ASK_AGAIN_S or process_state is ProcessState.STOPPED:
+            question = _REPORT.pack(addresses.device_id, now, ProcessState.UNKNOWN)
+            _send(
+                self._socket,
+                self.directory.secret,
+                b"asks",
+                question,
+                (process_probe.host, process_probe.port),
+            )
+        return process_state if now - asked_at < _GOOD_FOR_S else ProcessState.UNKNOWN
 
 
-def _look_at(pid: int | None) -> Sighting:
+def _look_at(pid: int | None) -> ProcessState:
     """Any thread counts, since the event loop may sleep until one that is starved gives up the GIL."""
     if pid is None:
-        return Sighting.STOPPED
+        return ProcessState.STOPPED
     with contextlib.suppress(OSError):
         for thread in Path(f"/proc/{pid}/task").iterdir():
             state = (thread / "stat").read_bytes().rpartition(b")")[2][1:2].decode()
-            if state in _SIGHTINGS:
-                return _SIGHTINGS[state]
-    return Sighting.UNKNOWN
+            if state in _STATES:
+                return _STATES[state]
+    return ProcessState.UNKNOWN
 
 
 def _send(sock: socket.socket, secret: bytes, role: bytes, report: bytes, to: tuple[str, int]) -> None:
     with contextlib.suppress(OSError):
-        sock.sendto(report + proof(secret, b"lookout", role, report), to)
+        sock.sendto(report + proof(secret, b"process_probe", role, report), to)
 
 
 def _receive(
@@ -113,5 +119,5 @@ def _receive(
         for _ in range(_MOST_AT_ONCE):
             datagram, sender = sock.recvfrom(_DATAGRAM_BYTES)
             report = datagram[: _REPORT.size]
-            if hmac.compare_digest(datagram[_REPORT.size :], proof(secret, b"lookout", role, report)):
+            if hmac.compare_digest(datagram[_REPORT.size :], proof(secret, b"process_probe", role, report)):
                 yield _REPORT.unpack(report), sender

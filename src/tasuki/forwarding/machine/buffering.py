@@ -1,4 +1,4 @@
-"""Packets at a dead end, where their way has no live hop, until a later generation resumes them."""
+"""Packets with no route, whose group has no live hop, until a later generation resumes them."""
 
 from collections import deque
 from collections.abc import Iterator
@@ -7,13 +7,13 @@ from typing import NamedTuple
 from tasuki.forwarding.machine.generation import Vertex
 
 # About 20 s: time for a new leader to be elected and to lay routes, twice over.
-PARKING_TICKS = 400
-MOST_PARKED_BYTES = 128 << 20
+BUFFERING_TICKS = 400
+MOST_BUFFERED_BYTES = 128 << 20
 
 
-class DeadEnd(NamedTuple):
+class NoRoute(NamedTuple):
     vertex: Vertex
-    way: int
+    group: int
 
 
 class _Lot(NamedTuple):
@@ -21,31 +21,31 @@ class _Lot(NamedTuple):
     packets: list[bytes]
 
 
-class Parking:
-    """Keeps each generation's `parked` up to date, and sets `news` when one changes."""
+class PacketBuffer:
+    """Keeps each generation's `buffered` up to date, and sets `news` when one changes."""
 
     def __init__(self) -> None:
         self.news = False
-        self._lots: dict[DeadEnd, deque[_Lot]] = {}
+        self._lots: dict[NoRoute, deque[_Lot]] = {}
         self._ticks = 0
         self._bytes = 0
 
     def __bool__(self) -> bool:
         return bool(self._lots)
 
-    def __contains__(self, end: DeadEnd) -> bool:
+    def __contains__(self, end: NoRoute) -> bool:
         return end in self._lots
 
-    def park(self, end: DeadEnd, packets: list[bytes]) -> bool:
+    def put(self, end: NoRoute, packets: list[bytes]) -> bool:
         """Says whether there was room."""
         size_bytes = sum(map(len, packets))
-        if self._bytes + size_bytes > MOST_PARKED_BYTES:
+        if self._bytes + size_bytes > MOST_BUFFERED_BYTES:
             return False
         self._bytes += size_bytes
-        self._open(end).append(_Lot(self._ticks + PARKING_TICKS, packets))
+        self._open(end).append(_Lot(self._ticks + BUFFERING_TICKS, packets))
         return True
 
-    def move(self, end: DeadEnd, to: DeadEnd) -> int:
+    def move(self, end: NoRoute, to: NoRoute) -> int:
         """Says how many packets there were. They gain no time by it."""
         if end not in self._lots:
             return 0
@@ -53,7 +53,7 @@ class Parking:
         self._open(to).extend(lots)
         return sum(len(lot.packets) for lot in lots)
 
-    def take(self, end: DeadEnd) -> list[bytes]:
+    def take(self, end: NoRoute) -> list[bytes]:
         """Some of the packets that have waited longest."""
         packets = self._lots[end].popleft().packets
         self._bytes -= sum(map(len, packets))
@@ -61,7 +61,7 @@ class Parking:
             self._close(end)
         return packets
 
-    def tick(self) -> Iterator[tuple[DeadEnd, list[bytes]]]:
+    def tick(self) -> Iterator[tuple[NoRoute, list[bytes]]]:
         """Gives up the packets that have waited too long."""
         self._ticks += 1
         for end, lots in list(self._lots.items()):
@@ -69,18 +69,18 @@ class Parking:
                 yield end, self.take(end)
 
     def forget(self, vertex: Vertex) -> None:
-        for way in vertex.entry.ways:
-            while (end := DeadEnd(vertex, way)) in self._lots:
+        for group in vertex.entry.groups:
+            while (end := NoRoute(vertex, group)) in self._lots:
                 self.take(end)
 
-    def _open(self, end: DeadEnd) -> deque[_Lot]:
+    def _open(self, end: NoRoute) -> deque[_Lot]:
         if end not in self._lots:
             self._lots[end] = deque()
-            end.vertex.generation.parked.add((end.vertex.index, end.way))
+            end.vertex.generation.buffered.add((end.vertex.index, end.group))
             self.news = True
         return self._lots[end]
 
-    def _close(self, end: DeadEnd) -> deque[_Lot]:
-        end.vertex.generation.parked.remove((end.vertex.index, end.way))
+    def _close(self, end: NoRoute) -> deque[_Lot]:
+        end.vertex.generation.buffered.remove((end.vertex.index, end.group))
         self.news = True
         return self._lots.pop(end)

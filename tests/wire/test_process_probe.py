@@ -7,10 +7,10 @@ import sys
 from contextlib import closing
 from dataclasses import replace
 
-from tasuki.wire.lookout import Sighting, Sightings
+from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tests.emulator.node.rig import directory_of
 from tests.support.graphs import square
-from tests.support.lookouts import lookout_of
+from tests.support.process_probes import process_probe_of
 from tests.support.waiting import until
 
 SPINS_IN_A_THREAD = (
@@ -23,32 +23,35 @@ async def test_a_process_of_which_any_thread_wants_a_core_is_told_from_one_that_
     command = [sys.executable, "-c", SPINS_IN_A_THREAD]
     with (
         subprocess.Popen(command, stdout=subprocess.PIPE) as process,  # noqa: ASYNC220
-        lookout_of(directory) as pids,
-        closing(Sightings(directory)) as sightings,
+        process_probe_of(directory) as pids,
+        closing(ProcessStates(directory)) as process_states,
     ):
         try:
             process.stdout.readline()
             pids["a"] = process.pid
-            await until(lambda: sightings.of("a") is Sighting.WORKING)
+            await until(lambda: process_states.of("a") is ProcessState.WORKING)
             process.send_signal(signal.SIGSTOP)
-            await until(lambda: sightings.of("a") is Sighting.STOPPED)
+            await until(lambda: process_states.of("a") is ProcessState.STOPPED)
             process.send_signal(signal.SIGCONT)
-            await until(lambda: sightings.of("a") is Sighting.WORKING)
+            await until(lambda: process_states.of("a") is ProcessState.WORKING)
         finally:
             process.kill()
 
 
-async def test_the_word_of_a_lookout_that_has_gone_runs_out():
+async def test_the_word_of_a_process_probe_that_has_gone_runs_out():
     directory = directory_of(square(), one_machine=True)
-    with closing(Sightings(directory)) as sightings:
-        with lookout_of(directory):
-            await until(lambda: sightings.of("a") is Sighting.WORKING)
-        await until(lambda: sightings.of("a") is Sighting.UNKNOWN)
+    with closing(ProcessStates(directory)) as process_states:
+        with process_probe_of(directory):
+            await until(lambda: process_states.of("a") is ProcessState.WORKING)
+        await until(lambda: process_states.of("a") is ProcessState.UNKNOWN)
 
 
-async def test_a_lookout_with_another_secret_is_not_heard():
+async def test_a_process_probe_with_another_secret_is_not_heard():
     directory = directory_of(square(), one_machine=True)
-    with lookout_of(replace(directory, secret=b"other")), closing(Sightings(directory)) as sightings:
+    with (
+        process_probe_of(replace(directory, secret=b"other")),
+        closing(ProcessStates(directory)) as process_states,
+    ):
         for _ in range(10):
-            assert sightings.of("a") is Sighting.UNKNOWN
+            assert process_states.of("a") is ProcessState.UNKNOWN
             await asyncio.sleep(0.01)

@@ -1,8 +1,8 @@
 """The cheapest probe: a datagram to the port number of a node's P4Runtime server, sent back as it came.
 
 It holds the controller's election id, and only a node whose primary has that id echoes it. So an echo
-also says that the node has not rebooted, and still holds the controller's stream. A pulse that is lost
-costs only a dearer probe on that stream. Pulses cannot use TLS, so a cluster with TLS has none.
+also says that the node has not rebooted, and still holds the controller's stream. A keepalive that is lost
+costs only a dearer probe on that stream. Keepalives cannot use TLS, so a cluster with TLS has none.
 """
 
 import asyncio
@@ -14,10 +14,10 @@ from collections.abc import Callable
 from tasuki.wire.directory import Address
 from tasuki.wire.p4runtime.service import ElectionId
 
-_PULSE = struct.Struct("!QQ")
+_KEEPALIVE = struct.Struct("!QQ")
 
 
-class _PulseSocket:
+class _KeepaliveSocket:
     def __init__(self, address: Address, on_readable: Callable[[], None]) -> None:
         self._socket = socket.socket(address.family, socket.SOCK_DGRAM)
         self._socket.setblocking(False)
@@ -29,24 +29,24 @@ class _PulseSocket:
         self._socket.close()
 
 
-class PulseSender(_PulseSocket):
+class KeepaliveSender(_KeepaliveSocket):
     def __init__(self, address: Address, election_id: ElectionId, on_echo: Callable[[], None]) -> None:
         super().__init__(address, self._receive)
         self._address = (address.host, address.port)
-        self._pulse = _PULSE.pack(*election_id)
+        self._keepalive = _KEEPALIVE.pack(*election_id)
         self._on_echo = on_echo
 
     def send(self) -> None:
         with contextlib.suppress(OSError):
-            self._socket.sendto(self._pulse, self._address)
+            self._socket.sendto(self._keepalive, self._address)
 
     def _receive(self) -> None:
         with contextlib.suppress(OSError):
-            if self._socket.recv(_PULSE.size) == self._pulse:
+            if self._socket.recv(_KEEPALIVE.size) == self._keepalive:
                 self._on_echo()
 
 
-class PulseEcho(_PulseSocket):
+class KeepaliveEcho(_KeepaliveSocket):
     def __init__(self, address: Address, primary: Callable[[], ElectionId | None]) -> None:
         super().__init__(address, self._echo)
         self._primary = primary
@@ -54,6 +54,6 @@ class PulseEcho(_PulseSocket):
 
     def _echo(self) -> None:
         with contextlib.suppress(OSError, struct.error):
-            pulse, sender = self._socket.recvfrom(_PULSE.size)
-            if _PULSE.unpack(pulse) == self._primary():
-                self._socket.sendto(pulse, sender)
+            keepalive, sender = self._socket.recvfrom(_KEEPALIVE.size)
+            if _KEEPALIVE.unpack(keepalive) == self._primary():
+                self._socket.sendto(keepalive, sender)
