@@ -10,9 +10,10 @@ from tasuki.p4 import Assign, Const, Field, op
 from tasuki.split import ALL_PASSES
 from tests.support.chains import differences, loaded, split_at_random
 from tests.support.programs import samples
-from tests.support.programs.samples import OUT, SCRATCH, SUM, A, B, frame, step
+from tests.support.programs.samples import KIND, OUT, SCRATCH, SUM, A, B, frame, step
 
 Y = Field("extra", "y")
+COPY = Field("copies", "copy")
 
 
 def program(*body, parsing=(), egress=(), checksums=()):
@@ -68,6 +69,37 @@ def test_the_validity_bit_of_metadata_is_0_as_on_simple_switch():
 
 def test_constants_are_not_folded_into_one_that_is_too_wide_to_load():
     assert_equivalent(program(Assign(OUT, op("%", op("<<", 1, 20_000), op("+", A, 4)))))
+
+
+def with_a_copy(of, reader, parsing):
+    """Ingress copies a field into metadata, and egress has a `reader` of that copy."""
+    whole = program(Assign(COPY, of), parsing=parsing, egress=[reader])
+    copies = samples.header(COPY.header, metadata=True, **{COPY.name: whole.bits(of)})
+    return replace(whole, headers={**whole.headers, copies.name: copies})
+
+
+def test_an_access_list_matches_the_copy_of_a_tag_that_the_parser_stripped():
+    deny = p4.Entry((p4.Masked(int.from_bytes(b"pa") & 0xFFF, 0xFFF),), (p4.Call("deny"),))
+    keys, actions = (p4.Key("tag", COPY, "exact"),), (p4.Action("deny", (), (p4.Drop(),)),)
+    access_list = p4.Table("access_list", keys, actions, None, None, const_entries=(deny,))
+    whole = with_a_copy(Y, access_list, parsing=(p4.Extract("extra"), p4.SetInvalid("extra")))
+    assert p4.Interpreter(whole).process(1, frame(a=3, b=4)).dropped
+    assert_equivalent(whole)
+
+
+@pytest.mark.parametrize(
+    ("copied", "parsing"),
+    [
+        pytest.param(Y, (p4.Extract("extra"), p4.SetInvalid("extra")), id="a field of a stripped header"),
+        pytest.param(Y, (Assign(Y, Const(7)),), id="a field that the parser wrote in an absent header"),
+        pytest.param(
+            p4.valid("extra"), (p4.Verify(KIND, Const(1)), p4.Extract("extra")), id="a validity bit"
+        ),
+    ],
+)
+def test_a_hash_includes_the_copy_of_what_an_invalid_header_holds(copied, parsing):
+    hashing = step("hash", p4.Hash(OUT, Const(0), p4.Calculation("crc32", (COPY, A)), Const(1 << 32)))
+    assert_equivalent(with_a_copy(copied, hashing, parsing))
 
 
 @pytest.mark.parametrize(("skipped_bytes", "arrives"), [(2048, True), (2049, False), (9999, True)])

@@ -104,9 +104,9 @@ class Values:
         return self._held[term]
 
     def field(self, term: Term, bits: int) -> p4.Field:
-        """A field of exactly this width that holds the term once the glue has run."""
+        """A field of exactly this width that shows the term to a key or a hash, once the glue has run."""
         expression = self.expression(term)
-        if isinstance(expression, p4.Field) and self._bits(expression) == bits:
+        if isinstance(expression, p4.Field) and self._can_stand_in(expression, bits):
             return expression
         if (term, bits) not in self._sized:
             field = self._sized[term, bits] = self._scratch.field(term.label, bits)
@@ -130,12 +130,21 @@ class Values:
         """Whether glue can compute the term before that unit runs."""
         return not self._waits_for[term] & inside
 
-    def _bits(self, field: p4.Field) -> int:
-        return (
-            self._scratch.fields[field.name].bits
-            if field.header == LOCALS
-            else self._flow.program.bits(field)
+    def _can_stand_in(self, field: p4.Field, bits: int) -> bool:
+        """Whether a key or a hash sees in this field what an assignment would read from it.
+
+        They do not where its header is invalid: a key then matches 0, and a hash leaves the field out.
+        `_read` gives a bare field of a header that may be invalid in two cases: for its validity bit, and
+        where the parser edits the header.
+        """
+        if field.header == LOCALS:
+            return self._scratch.fields[field.name].bits == bits
+        program = self._flow.program
+        kind, is_metadata = program.type_of(field), program.headers[field.header].metadata
+        may_be_invalid = field.name == p4.VALID or (
+            field.header in self._flow.wire.edited and not is_metadata
         )
+        return kind.bits == bits and not kind.varbit and not may_be_invalid
 
     def _read(self, term: Term, source: p4.Field) -> p4.Expression:
         """simple_switch leaves an earlier packet's values in a header that is not valid."""
