@@ -16,7 +16,7 @@ _DECODERS = {name: msgspec.msgpack.Decoder(record) for name, (_, record) in _TYP
 
 def load_state(stored: Mapping[str, bytes]) -> State:
     state = State(serial=int(stored.get(_SERIAL, 0)))
-    rows = [(*key.partition("/"), value) for key, value in stored.items() if key != _SERIAL]
+    rows = [(*key.partition("/"), value) for key, value in stored.items() if "/" in key]
     for table, key, value in sorted((table, _TYPES[table][0](key), value) for table, _, key, value in rows):
         getattr(state, table)[key] = _DECODERS[table].decode(value)
     return state

@@ -8,7 +8,7 @@ import sys
 import structlog
 import uvloop
 
-from tasuki.control import ledger
+from tasuki.control import ledger, schema
 from tasuki.control.admission import Admission, Solvers, Upkeep
 from tasuki.control.http import serve
 from tasuki.control.leader import Leader
@@ -62,6 +62,8 @@ async def _run(settings: OrchestratorSettings) -> None:
 
 
 async def _lead(seat: Seat, term: Term, network: Network, solvers: Solvers, router: Router | None) -> None:
+    if changes := await asyncio.to_thread(schema.migration, await term.load()):
+        await term.commit(changes)
     state = await asyncio.to_thread(ledger.load_state, await term.load())
     leader = Leader(term, network, seat.settings.directory, state, router)
     admission = Admission(leader, solvers, seat.settings.deliver_to_networks)

@@ -1,0 +1,71 @@
+"""The version of what is stored, and the migrations that bring an older store up to it.
+
+A new field with a default needs no migration. A field that is renamed, moved or given a new meaning does:
+add a function to `_MIGRATIONS`, which raises the version. Migrations see plain dictionaries and never the
+present classes, so that they go on working when those change again.
+
+A leader migrates in its first commit, so a crash leaves the store wholly old or wholly new.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import msgspec
+
+from tasuki.errors import ConflictError
+
+VERSION_KEY = "schema"
+
+Tables = dict[str, dict[str, Any]]
+"""Each table's records, by key."""
+
+
+def _adopt_unversioned(tables: Tables) -> None:
+    """Leave the records as they are: version 1 only added the version itself."""
+
+
+_MIGRATIONS: tuple[Callable[[Tables], None], ...] = (_adopt_unversioned,)
+"""The one at index n changes tables of version n, in place, into tables of version n + 1."""
+
+VERSION = len(_MIGRATIONS)
+
+
+def migration(stored: Mapping[str, bytes]) -> dict[str, bytes | None]:
+    """Return the changes that bring a ledger up to `VERSION`: none if it is there already."""
+    version = int(stored.get(VERSION_KEY, 0))
+    if version > VERSION:
+        raise ConflictError(
+            f"The store has schema {version}, and this Tasuki reads up to {VERSION}. "
+            "Run the newer Tasuki that wrote it, or restore a backup from before the upgrade."
+        )
+    if version == VERSION:
+        return {}
+    tables = _decode(stored)
+    for migrate in _MIGRATIONS[version:]:
+        migrate(tables)
+    removals = dict.fromkeys(key for key in stored if "/" in key)
+    return {**removals, **_encode(tables), VERSION_KEY: b"%d" % VERSION}
+
+
+def migrated(stored: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return a ledger as it would be after its migration."""
+    merged = {**stored, **migration(stored)}
+    return {key: value for key, value in merged.items() if value is not None}
+
+
+def _decode(stored: Mapping[str, bytes]) -> Tables:
+    tables: Tables = defaultdict(dict)
+    for name, value in stored.items():
+        table, is_record, key = name.partition("/")
+        if is_record:
+            tables[table][key] = msgspec.msgpack.decode(value)
+    return tables
+
+
+def _encode(tables: Tables) -> dict[str, bytes]:
+    encoded = {}
+    for table, records in tables.items():
+        for key, record in records.items():
+            encoded[f"{table}/{key}"] = msgspec.msgpack.encode(record)
+    return encoded
