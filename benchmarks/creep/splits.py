@@ -51,7 +51,7 @@ def history(
 def _from_scratch(versions: Sequence[Version], fabric: Fabric) -> Iterator[tuple[Job, Compiled]]:
     network, last = Network(fabric), None
     for version in versions:
-        request = read_request(version.name, version.request(), fabric)
+        request = read_request(version.name, version.request())
         limits = next(split_limits(network, request.service, Occupancy(), frozenset()))
         job = Job(version.name, 1, request, limits, (), {}, lambda _: None)
         same_program = last and last[0].request.program == request.program

@@ -3,6 +3,7 @@
 import re
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
@@ -146,3 +147,60 @@ def test_a_tenant_that_holds_its_requests_open_starves_only_itself(rig):
         eventually(lambda: acme.get("/v1/caller").status_code == 429)
         assert rig.http(other).get("/v1/caller").is_success
     eventually(lambda: acme.get("/v1/caller").is_success)
+
+
+def test_senders_hold_for_what_is_already_deployed_and_can_be_lifted(rig):
+    rig.add_tenant("acme", vni := rig.vni())
+    rig.deploy("acme.app", vni)
+
+    def turned_away():
+        rig.send(vni, samples.frame())
+        return sum(drop.packets for drop in rig.client.drops() if drop.reason == "malformed")
+
+    def entered():
+        rig.send(vni, samples.frame())
+        return rig.client.deployment("acme.app").entered
+
+    before = turned_away()
+    rig.add_tenant("acme", vni, senders=["127.0.0.2/32"])
+    eventually(lambda: turned_away() > before)
+    before = entered()
+    rig.add_tenant("acme", vni, senders=["127.0.0.0/8"])
+    eventually(lambda: entered() > before)
+
+
+def test_a_tenant_delivers_only_to_its_receivers(rig):
+    acme = rig.http(rig.add_tenant("acme", vni := rig.vni(), receivers=["127.0.0.3/32"]))
+    for address, status in [("127.0.0.1:9", 422), ("127.0.0.3:9", 200)]:
+        assert (
+            acme.post("/v1/deployments/a/plan", content=body(vni, deliver_to=address)).status_code == status
+        )
+
+
+def test_nobody_delivers_to_the_fabric_itself(rig):
+    acme = rig.http(rig.add_tenant("acme", vni := rig.vni(), receivers=["0.0.0.0/0", "::/0"]))
+    port = rig.client.endpoint(RACKS[1]).vxlan.partition(":")[2]
+    for host in ("127.0.0.1", "0.0.0.0", "[::ffff:127.0.0.1]"):
+        answer = acme.put("/v1/deployments/a", content=body(vni, deliver_to=f"{host}:{port}"))
+        assert (answer.status_code, "own ports" in answer.text) == (422, True)
+
+
+@pytest.mark.parametrize(
+    "bomb",
+    [
+        lambda: b'{"program":{},"ports":[],"demand":[' + b"{}," * (8 << 20) + b"{}]}",
+        lambda: b"{" + b"".join(b'"%x":0,' % key for key in range(2 << 20)) + b'"program":{}}',
+    ],
+    ids=["many rows", "many keys"],
+)
+def test_a_document_that_swells_when_parsed_does_not_swell_the_leader(rig, bomb):
+    acme, leader, document = rig.http(rig.add_tenant("acme", rig.vni())), rig.client.cluster().leader, bomb()
+    pid = next(each.pid for each in rig.cluster.state.read_info().processes if each.name == leader)
+
+    def peak_bytes():
+        return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) << 10
+
+    Path(f"/proc/{pid}/clear_refs").write_text("5")  # resets the peak
+    before = peak_bytes()
+    assert acme.post("/v1/deployments/a/plan", content=document).status_code == 422
+    assert peak_bytes() - before < 6 * len(document)

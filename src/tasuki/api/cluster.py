@@ -1,13 +1,15 @@
 """The cluster as a whole: who leads, what has happened, and who may ask."""
 
+import ipaddress
 from typing import Annotated
 
-from pydantic import Field
+from pydantic import AfterValidator, Field
 
 from tasuki.api.base import Document, Input, Reason
 from tasuki.api.fabric import SwitchState
 
 Vni = Annotated[int, Field(ge=0, lt=1 << 24)]
+Cidr = Annotated[str, AfterValidator(lambda text: str(ipaddress.ip_network(text)))]
 
 
 class Controller(Document):
@@ -69,6 +71,10 @@ class TenantRequest(Input):
     endpoints: list[str] | None = None
     """Where its ports may be. Null allows all."""
     most_deployments: int = Field(default=16, ge=0, le=10_000)
+    senders: list[Cidr] | None = Field(default=None, max_length=32)
+    """The networks whose hosts may send on its VNIs. Null allows whoever can reach an endpoint."""
+    receivers: list[Cidr] | None = Field(default=None, max_length=32)
+    """The networks that its `deliver_to` may name. Null allows those of the cluster: loopback, by default."""
 
 
 class Tenant(Document):
@@ -77,6 +83,8 @@ class Tenant(Document):
     endpoints: tuple[str, ...] | None
     most_deployments: int
     deployments: int
+    senders: tuple[str, ...] | None = None
+    receivers: tuple[str, ...] | None = None
 
 
 class NewTenant(Tenant):

@@ -66,7 +66,7 @@ async def _lead(seat: Seat, term: Term, network: Network, solvers: Solvers, rout
         await term.commit(changes)
     state = await asyncio.to_thread(ledger.load_state, await term.load())
     leader = Leader(term, network, seat.settings.directory, state, router)
-    admission = Admission(leader, solvers, seat.settings.deliver_to_networks)
+    admission = Admission(leader, solvers, seat.settings.directory, seat.settings.deliver_to_networks)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())
         tasks.create_task(Upkeep(leader, admission, solvers).run())

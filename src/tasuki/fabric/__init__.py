@@ -2,7 +2,15 @@
 
 from tasuki.fabric.audit import layout_faults, overuse, stage_use, sum_stage_use
 from tasuki.fabric.cost import array_need, needs_of, table_blocks
-from tasuki.fabric.documents import dump_fabric, dump_service, load_fabric, load_service, parse_document
+from tasuki.fabric.documents import (
+    check_endpoints,
+    dump_fabric,
+    dump_service,
+    load_fabric,
+    load_service,
+    parse_document,
+    read_service,
+)
 from tasuki.fabric.needs import ArrayNeed, Layout, Needs, StageUse, TableNeed
 from tasuki.fabric.packing import free_room, pack
 from tasuki.fabric.refusal import Reason, Refusal
@@ -32,6 +40,7 @@ __all__ = [
     "SwitchModel",
     "TableNeed",
     "array_need",
+    "check_endpoints",
     "dump_fabric",
     "dump_service",
     "free_room",
@@ -42,6 +51,7 @@ __all__ = [
     "overuse",
     "pack",
     "parse_document",
+    "read_service",
     "stage_use",
     "sum_stage_use",
     "table_blocks",

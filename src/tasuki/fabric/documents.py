@@ -148,12 +148,24 @@ def dump_fabric(fabric: Fabric) -> bytes:
 
 
 def load_service(document: Mapping[str, Any], fabric: Fabric) -> Service:
+    """Reads a deployment's keys, and checks them against the fabric."""
+    service = read_service(document)
+    check_endpoints(service, fabric)
+    return service
+
+
+def check_endpoints(service: Service, fabric: Fabric) -> None:
+    """Raises InputError if a port is at an endpoint that the fabric lacks."""
+    for index, port in enumerate(service.ports):
+        _require_known(port.endpoint, fabric.endpoints, f"deployment.ports[{index}]: there is no endpoint")
+
+
+def read_service(document: Mapping[str, Any]) -> Service:
     """Reads a deployment's keys, passing over `name`, `program` and `entries`."""
     read = _convert(document, _Service, "deployment", passed_over=("name", "program", "entries"))
     _reject_repeats((port.port for port in read.ports), "deployment.ports: port")
     _reject_repeats((port.vni for port in read.ports), "deployment.ports: VNI")
     for index, port in enumerate(read.ports):
-        _require_known(port.endpoint, fabric.endpoints, f"deployment.ports[{index}]: there is no endpoint")
         if port.deliver_to is not None:
             host_and_port(port.deliver_to, f"deployment.ports[{index}].deliver_to:")
     numbers = {port.port for port in read.ports}

@@ -36,6 +36,7 @@ from tasuki.forwarding.node import (
     Phase,
     Pipeline,
     Progress,
+    SenderRule,
 )
 
 __all__ = [
@@ -68,6 +69,7 @@ __all__ = [
     "Register",
     "Resume",
     "Run",
+    "SenderRule",
     "TooBig",
     "check_routes",
 ]

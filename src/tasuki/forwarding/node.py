@@ -56,13 +56,22 @@ class NodeRoutes:
 
 
 @dataclass(frozen=True, slots=True)
+class SenderRule:
+    """Only hosts in these networks may send on these VNIs. A range includes both its ends."""
+
+    vni_ranges: tuple[tuple[int, int], ...]
+    networks: tuple[str, ...]
+
+
+@dataclass(frozen=True, slots=True)
 class NodeConfig:
     """All that a node should hold. It is void for any other boot, and after a higher revision.
 
     `commits` gives each deployment's committed generations in rising order, those that do not touch
     this node included. A committed generation that the node lacks is never installed. `reprogram` is
     set only once the switch has been proved empty, and is done unless the switch has that number.
-    `forget` names deleted deployments, whose counts the node need no longer keep.
+    `forget` names deleted deployments, whose counts the node need no longer keep. Only an endpoint
+    has `senders`.
     """
 
     boot: str
@@ -71,6 +80,7 @@ class NodeConfig:
     commits: Mapping[str, tuple[int, ...]] = field(default_factory=dict)
     reprogram: Pipeline | None = None
     forget: tuple[str, ...] = ()
+    senders: tuple[SenderRule, ...] = ()
 
 
 class Phase(enum.IntEnum):

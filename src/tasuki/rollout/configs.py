@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from tasuki.fabric import Fabric
-from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run
+from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
 from tasuki.rollout.facts.state import Duty, Generation, Release, Stage, State
 
 
@@ -18,6 +18,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
         for name in routes.keys() & generation.routing.entries.keys():
             if release and (generation.stage is not Stage.CLOSED or name in fabric.endpoints):
                 routes[name].append(_share(fabric, release, generation, name))
+    senders = _sender_rules(state)
     return {
         name: NodeConfig(
             boot=(node := state.node(name)).boot,
@@ -26,6 +27,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
             commits={share.deployment: commits[share.deployment] for share in shares},
             reprogram=node.pipeline if node.duty is Duty.LOADING else None,
             forget=state.tallies[name].deleted if name in state.tallies else (),
+            senders=senders if name in fabric.endpoints else (),
         )
         for name, shares in routes.items()
     }
@@ -33,6 +35,8 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
 
 def changed_nodes(before: State, after: State) -> set[str]:
     """The nodes whose config may differ between two states."""
+    if _sender_rules(before) != _sender_rules(after):
+        return set(after.nodes)
     changed = {
         name
         for name, new in after.nodes.items()
@@ -47,6 +51,15 @@ def changed_nodes(before: State, after: State) -> set[str]:
         for generation in filter(None, (was, now, *flipped)):
             changed.update(generation.routing.entries)
     return changed
+
+
+def _sender_rules(state: State) -> tuple[SenderRule, ...]:
+    """Every endpoint gets them all, so that a rule is in force there before any port that it guards."""
+    rules = []
+    for _, tenant in sorted(state.tenants.items()):
+        if tenant.senders is not None:
+            rules.append(SenderRule(tenant.vni_ranges, tenant.senders))
+    return tuple(rules)
 
 
 def _share(fabric: Fabric, release: Release, generation: Generation, node: str) -> NodeRoutes:

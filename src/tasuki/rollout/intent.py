@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from tasuki.fabric import Reason, Refusal, Service
 from tasuki.place import Chain, Placement, gate
+from tasuki.rollout.facts.retention import name_prefix, to_forget
 from tasuki.rollout.facts.room import occupancy
 from tasuki.rollout.facts.situation import Situation, in_words
 from tasuki.rollout.facts.state import (
@@ -37,6 +38,12 @@ class Edit:
     document: str
     idempotency_key: str | None = None
     restores: int | None = None
+
+
+def _forget_receipts(state: State) -> None:
+    oldest_first = sorted(state.receipts, key=lambda key: state.receipts[key].serial)
+    for key in to_forget((key, name_prefix(key.partition("/")[0])) for key in oldest_first):
+        del state.receipts[key]
 
 
 def receipt_key(name: str, idempotency_key: str) -> str:
@@ -137,7 +144,7 @@ def _remember(situation: Situation, edit: Edit, metadata_bytes: int) -> None:
         receipt = Receipt(edit.document, edit.version, metadata_bytes, state.next_serial(), edit.restores)
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
         if len(state.receipts) > KEPT_RECEIPTS:
-            del state.receipts[min(state.receipts, key=lambda key: state.receipts[key].serial)]
+            _forget_receipts(state)
     message = f"Version {edit.version} of {edit.name} is acknowledged, and adds {metadata_bytes} bytes."
     situation.record(
         "acknowledged", message, deployment=edit.deployment, version=edit.version, author=edit.author

@@ -4,12 +4,16 @@ A deployment named `TENANT.NAME` belongs to that tenant, and no two tenants shar
 one tenant may ask for can collide with what another may, and no answer need give the other away.
 """
 
+from collections.abc import Iterable
+
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, QuotaError
 from tasuki.fabric import Service
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Deployment, State, Tenant
 
 OPERATOR = "operator"
+MOST_SENDER_TERMS = 512
+"""The VNI ranges and networks of all tenants that have `senders`. They must fit one filter in the kernel."""
 
 
 def full_name(tenant: str | None, name: str) -> str:
@@ -55,6 +59,7 @@ def put_tenant(given: Situation, name: str, tenant: Tenant, author: str) -> Stat
     if unknown := sorted((tenant.endpoints or set()) - situation.fabric.endpoints.keys()):
         raise InputError(f"The fabric has no endpoint named {unknown[0]}.")
     _check_ranges(state, name, tenant)
+    _check_sender_terms((state.tenants | {name: tenant}).values())
     for deployment in state.deployments.values():
         if deployment.name.startswith(f"{name}.") and deployment.tenant != name:
             raise ConflictError(f"{deployment.name} is the operator's, and has a name that {name} would own.")
@@ -75,6 +80,15 @@ def _check_ranges(state: State, name: str, tenant: Tenant) -> None:
         for other, held in state.tenants.items():
             if other != name and any(first <= high and low <= last for low, high in held.vni_ranges):
                 raise ConflictError(f"Some of the VNIs {first}-{last} belong to {other}.")
+
+
+def _check_sender_terms(tenants: Iterable[Tenant]) -> None:
+    terms = sum(len(each.vni_ranges) + len(each.senders) for each in tenants if each.senders is not None)
+    if terms > MOST_SENDER_TERMS:
+        raise InputError(
+            f"The tenants that have senders would have {terms} networks and VNI ranges together, "
+            f"and an endpoint can check {MOST_SENDER_TERMS}."
+        )
 
 
 def remove_tenant(given: Situation, name: str, author: str) -> State:

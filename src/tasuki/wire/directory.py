@@ -1,6 +1,8 @@
 """Where every process of a cluster listens, and the secrets by which they know each other."""
 
+import functools
 import socket
+from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -39,7 +41,7 @@ class NodeAddresses:
     process_probe: Address | None = None
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Directory:
     """Addresses outlive the processes behind them. `secret` keys every handshake inside the cluster."""
 
@@ -48,3 +50,14 @@ class Directory:
     orchestrators: Mapping[str, Address]
     secret: bytes
     tls: Tls | None = None
+
+    @functools.cached_property
+    def hosts_by_port(self) -> Mapping[int, set[str]]:
+        """For each port number, the hosts on which one of these processes listens at it."""
+        addresses = [*self.controllers.values(), *self.orchestrators.values()]
+        for node in self.nodes.values():
+            addresses += filter(None, (node.p4runtime, node.link, node.vxlan))
+        hosts = defaultdict(set)
+        for address in addresses:
+            hosts[address.port].add(address.host)
+        return dict(hosts)

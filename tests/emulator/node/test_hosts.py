@@ -12,7 +12,7 @@ from scapy.layers.l2 import Dot1Q, Ether
 from tasuki.emulator.engine import connected_socket, send_datagrams
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import MOST_STEERED_PORTS, Intake
-from tasuki.forwarding import NO_DEPLOYMENT
+from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
 from tasuki.forwarding.packets import record
 from tests.emulator.node.rig import Packet, directory_of
 from tests.support.graphs import TENANT_MTU_BYTES, VNI, square, stateless
@@ -115,6 +115,45 @@ def test_a_socket_passes_to_the_next_port_and_ports_beyond_the_limit_share_the_f
     assert sorted(map(socket_of, many)) == list(range(MOST_STEERED_PORTS + 1))
     for sock in intake.sockets:
         sock.close()
+
+
+@pytest.fixture
+def guarded():
+    """Sends one train of datagrams, and gives the VNIs that get in. VNI 9 comes after the rules."""
+    address = directory_of(square(), one_machine=True).nodes["west"].vxlan
+    intake = Intake(address)
+    intake.steer({5: "open"})
+    rules = (
+        SenderRule(((8, 9), (20, 29)), ("127.0.0.2/32", "::/0", "127.1.0.0/16")),
+        SenderRule(((40, 40),), ()),
+    )
+    intake.restrict_senders(rules)
+    intake.steer({5: "open", 9: "guarded"})
+
+    def admitted(source, vnis):
+        with socket.socket(type=socket.SOCK_DGRAM) as host:
+            host.bind((source, 0))
+            host.connect((address.host, address.port))
+            assert send_datagrams(host, b"", b"".join(record(0, datagram(vni, b"x")) for vni in vnis)) == 0
+        arrived = [select.select(intake.sockets, [], [], PATIENCE_S)[0][0].recv(64) for _ in vnis]
+        return [int.from_bytes(each[4:7]) for each in arrived if each]
+
+    yield admitted
+    for sock in intake.sockets:
+        sock.close()
+
+
+@pytest.mark.parametrize(("source", "own"), [("127.0.0.2", True), ("127.1.2.3", True), ("127.0.0.3", False)])
+def test_only_a_tenants_senders_can_send_on_its_vnis(guarded, source, own):
+    for vni in (8, 9, 20, 29):
+        assert guarded(source, [vni]) == ([vni] if own else [])
+    for vni in (5, 7, 10, 19, 30, 41):
+        assert guarded(source, [vni]) == [vni]
+    assert guarded(source, [40]) == []
+
+
+def test_a_forbidden_vni_cannot_hide_behind_an_open_one_in_a_train(guarded):
+    assert guarded("127.0.0.3", [5, 9, 5]) == [5, 5]
 
 
 async def test_what_cannot_be_sent_to_a_host_is_counted_against_its_tenant(start_rig):

@@ -28,7 +28,7 @@ _MEANINGS = {
     "switch_failure": "lost with a node that failed; an upper bound",
     "unknown_vni": "no port at that endpoint has the VNI",
     "unknown_tag": "its routes were gone",
-    "malformed": "not VXLAN, or cut short",
+    "malformed": "not VXLAN, cut short, or from a host that is not among its tenant's senders",
     "endpoint_overload": "hosts sent faster than their endpoint could read",
 }
 

@@ -122,7 +122,10 @@ def tenants(found: Sequence[api.Tenant]) -> Lines:
             f"{each.deployments}/{each.most_deployments}",
             ", ".join(f"{vnis.first}-{vnis.last}" for vnis in each.vnis),
             "any" if each.endpoints is None else few(each.endpoints),
+            "any" if each.senders is None else few(each.senders),
+            "default" if each.receivers is None else few(each.receivers),
         )
         for each in found
     ]
-    yield table(("TENANT", ">DEPLOYMENTS", "VNIS", "ENDPOINTS"), rows) if rows else "There are no tenants."
+    headings = ("TENANT", ">DEPLOYMENTS", "VNIS", "ENDPOINTS", "SENDERS", "RECEIVERS")
+    yield table(headings, rows) if rows else "There are no tenants."

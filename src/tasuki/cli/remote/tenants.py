@@ -1,5 +1,6 @@
 """`tenant add`, `list` and `remove`."""
 
+import ipaddress
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -15,6 +16,13 @@ app = typer.Typer(no_args_is_help=True, help="Give tenants tokens, endpoints and
 TenantName = Annotated[str, typer.Argument(help="The tenant. Its deployments are named TENANT.NAME.")]
 
 
+def _network(text: str) -> str:
+    try:
+        return str(ipaddress.ip_network(text))
+    except ValueError:
+        raise typer.BadParameter(f"{text} is no network such as 198.18.0.0/24") from None
+
+
 @app.command()
 @remote
 def add(
@@ -26,6 +34,26 @@ def add(
         typer.Option("--endpoint", help="Where its ports may be. Repeat it.", show_default="anywhere"),
     ] = None,
     most_deployments: Annotated[int, typer.Option(min=0, max=10_000, help="How many it may have.")] = 16,
+    senders: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--sender",
+            metavar="NETWORK",
+            parser=_network,
+            help="Who may send on its VNIs. Repeat it.",
+            show_default="anyone",
+        ),
+    ] = None,
+    receivers: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--receiver",
+            metavar="NETWORK",
+            parser=_network,
+            help="What its deliver_to may name. Repeat it.",
+            show_default="the cluster's",
+        ),
+    ] = None,
 ) -> None:
     """Add a tenant, and show its token this once. Adding it again replaces its rights and its token.
 
@@ -35,7 +63,11 @@ def add(
     from tasuki import api
 
     wanted = api.TenantRequest(
-        vnis=list(map(_vni_range, vnis)), endpoints=endpoints or None, most_deployments=most_deployments
+        vnis=list(map(_vni_range, vnis)),
+        endpoints=endpoints or None,
+        most_deployments=most_deployments,
+        senders=senders or None,
+        receivers=receivers or None,
     )
     tenant = session.client.put_tenant(name, wanted)
     session.say(

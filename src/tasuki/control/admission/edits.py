@@ -18,7 +18,7 @@ from tasuki.control.admission.request import Request, check_deliveries
 from tasuki.control.admission.solvers import PlaceJob, Solvers
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
-from tasuki.fabric import Refusal, Service
+from tasuki.fabric import Refusal, Service, check_endpoints
 from tasuki.place import Chain, Occupancy, Placement, split_limits
 from tasuki.rollout import (
     Build,
@@ -35,6 +35,7 @@ from tasuki.rollout import (
     version_key,
 )
 from tasuki.split import Limits
+from tasuki.wire.directory import Directory
 
 EDIT_SEARCH_S = 1.0
 FIRST_SEARCH_S = 3.0
@@ -66,9 +67,12 @@ class Proposal:
 
 
 class Admission:
-    def __init__(self, leader: Leader, solvers: Solvers, deliver_to_networks: Sequence[str]) -> None:
+    def __init__(
+        self, leader: Leader, solvers: Solvers, directory: Directory, deliver_to_networks: Sequence[str]
+    ) -> None:
         self._leader = leader
         self._solvers = solvers
+        self._directory = directory
         self._deliver_to_networks = deliver_to_networks
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._under_way: dict[str, str | None] = {}
@@ -76,6 +80,7 @@ class Admission:
     async def submit(
         self,
         request: Request,
+        body: bytes,
         caller: Caller,
         *,
         idempotency_key: str | None = None,
@@ -93,7 +98,7 @@ class Admission:
                 raise ConflictError(f"{request.name} is at version {edit.version - 1}, not {base_version}.")
             with self._within_quota(request.name, caller):
                 await self._check(edit, request, caller)
-                store, tenant = partial(self._store, edit, request), caller.tenant
+                store, tenant = partial(self._store, edit, body), caller.tenant
                 outcome = await self.first_that_fits(edit.deployment, edit.version, request, tenant, store)
             if isinstance(outcome, Refusal):
                 return outcome
@@ -171,9 +176,13 @@ class Admission:
 
     async def _check(self, edit: intent.Edit, request: Request, caller: Caller) -> None:
         """Waits for a VNI that is being released, so that to delete and apply again just works."""
+        check_endpoints(request.service, self._leader.network.fabric)
+        receivers = self._deliver_to_networks
         if caller.rights:
             tenancy.check_rights(caller.rights, request.service)
-        check_deliveries(request.service, self._deliver_to_networks)
+            if caller.rights.receivers is not None:
+                receivers = caller.rights.receivers
+        check_deliveries(request.service, receivers, self._directory)
         deadline_s = time.monotonic() + RELEASE_WAIT_S
         while True:
             try:
@@ -194,7 +203,7 @@ class Admission:
         return Job(
             deployment,
             version,
-            replace(request, body=b""),
+            request,
             limits,
             earlier,
             blobs,
@@ -207,8 +216,8 @@ class Admission:
         fair_s = QUEUE_SEARCH_S * self._solvers.splitters / self._solvers.waiting
         return min(FIRST_SEARCH_S, max(EDIT_SEARCH_S, fair_s))
 
-    async def _store(self, edit: intent.Edit, request: Request, compiled: Compiled) -> State | Refusal:
-        blobs = {**compiled.blobs, request.digest: request.body}
+    async def _store(self, edit: intent.Edit, body: bytes, compiled: Compiled) -> State | Refusal:
+        blobs = {**compiled.blobs, edit.document: body}
         async with self._leader.blobs.holding(blobs, self._leader.state):
             return await self.place_and_commit(
                 edit.deployment,

@@ -1,34 +1,46 @@
-"""A deployment as it is sent. Its program and entries stay unparsed until a solver process has them."""
+"""A deployment as it is sent, and where it may have its packets delivered.
+
+Parsing JSON holds the interpreter's lock, and can take twenty times the document's size. So the leader
+never calls `read_request` itself: a worker does, under its memory limit, and sends back a bounded result.
+"""
 
 import ipaddress
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 
 from tasuki.addresses import host_and_port
 from tasuki.digests import digest
 from tasuki.errors import InputError
-from tasuki.fabric import Fabric, Service, load_service
+from tasuki.fabric import Port, Service, read_service
+from tasuki.wire.directory import Directory
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
+LARGEST_SERVICE_BYTES = 8 << 20
+"""Of all but the program and its entries: room for demand between every two of 300 ports."""
 
 _NO_ENTRIES = b'{"table_entries": []}'
 _decode_keys = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
+_IpAddress = ipaddress.IPv4Address | ipaddress.IPv6Address
+
 
 @dataclass(frozen=True, slots=True)
 class Request:
+    """`program` and `entries` are still JSON. `digest` is that of the whole body."""
+
     name: str
     service: Service
     program: bytes
     entries: bytes
-    body: bytes
     digest: str
 
 
-def read_request(name: str, body: bytes, fabric: Fabric) -> Request:
+def read_request(name: str, body: bytes) -> Request:
+    """Takes a deployment's document apart. Whether the fabric has its endpoints is not checked here."""
     if not NAME.fullmatch(name):
         raise InputError(
             f"{name!r} is no name for a deployment: use up to 63 letters, digits, '.', '_' and '-'."
@@ -36,7 +48,7 @@ def read_request(name: str, body: bytes, fabric: Fabric) -> Request:
     try:
         keys = _decode_keys(body)
         program, entries = bytes(keys.pop("program", b"")), bytes(keys.pop("entries", b"null"))
-        rest = {key: msgspec.json.decode(raw) for key, raw in keys.items()}
+        rest = _decode_service_keys(keys)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"The deployment is not a JSON object: {error}.") from None
     if rest.get("name") not in (None, name, name.partition(".")[2] or name):  # A tenant's prefix is optional.
@@ -45,21 +57,49 @@ def read_request(name: str, body: bytes, fabric: Fabric) -> Request:
     for key, inline in (("program", program), ("entries", entries)):
         if not inline.startswith(b"{"):
             raise InputError(f"The deployment's `{key}` must be given inline, as an object.")
-    return Request(name, load_service(rest, fabric), program, entries, body, digest(body))
+    return Request(name, read_service(rest), program, entries, digest(body))
 
 
-def check_deliveries(service: Service, allowed_networks: Sequence[str]) -> None:
-    """The fabric sends to whatever `deliver_to` names, so the operator says where that may be."""
+def _decode_service_keys(keys: dict[str, msgspec.Raw]) -> dict[str, Any]:
+    """The size is checked first, since what is decoded here ends up in the leader."""
+    if sum(len(key) + len(raw) for key, raw in keys.items()) > LARGEST_SERVICE_BYTES:
+        raise InputError(
+            f"Beside its program and entries, a deployment may have {LARGEST_SERVICE_BYTES >> 20} MiB."
+        )
+    return {key: msgspec.json.decode(raw) for key, raw in keys.items()}
+
+
+def check_deliveries(service: Service, allowed_networks: Sequence[str], directory: Directory) -> None:
+    """Raises InputError unless each `deliver_to` is in an allowed network, and outside the fabric itself.
+
+    What is delivered to an endpoint's own VXLAN address enters again, and would circle for ever.
+    """
     networks = [ipaddress.ip_network(network) for network in allowed_networks]
     for port in service.ports:
         if port.deliver_to is None:
             continue
-        try:
-            address = ipaddress.ip_address(host_and_port(port.deliver_to)[0])
-        except ValueError:
-            address = None
+        host, number = host_and_port(port.deliver_to)
+        address = _ip_address(host)
         if address is None or not any(address in network for network in networks):
-            allowed = ", ".join(allowed_networks)
-            raise InputError(
-                f"Port {port.port} delivers to {port.deliver_to}, and only {allowed} is allowed."
-            )
+            allowed = ", ".join(allowed_networks) or "no network"
+            raise InputError(f"{_delivery(port)}, which is outside what is allowed: {allowed}.")
+        for own_host in directory.hosts_by_port.get(number, ()):
+            listener = ipaddress.ip_address(own_host)
+            # A socket bound to no address in particular has them all, and one sent to none reaches loopback.
+            if address == listener or listener.is_unspecified or address.is_unspecified:
+                raise InputError(f"{_delivery(port)}, which is one of the fabric's own ports.")
+
+
+def _delivery(port: Port) -> str:
+    return f"Port {port.port} delivers to {port.deliver_to}"
+
+
+def _ip_address(host: str) -> _IpAddress | None:
+    """The address that the kernel would send to, or None if `host` is not written as one."""
+    try:
+        address = ipaddress.ip_address(host)
+    except ValueError:
+        return None
+    if isinstance(address, ipaddress.IPv6Address) and address.ipv4_mapped:
+        return address.ipv4_mapped
+    return address

@@ -21,6 +21,7 @@ import structlog
 
 from tasuki import priorities
 from tasuki.control.admission.builds import TargetCompiler
+from tasuki.control.admission.request import Request, read_request
 from tasuki.control.workers import follow_parent
 from tasuki.errors import InputError, UnavailableError
 from tasuki.fabric import Fabric, Refusal, dump_fabric, load_fabric
@@ -92,6 +93,11 @@ class Solvers:
     async def run(self, job: Callable[[], Result]) -> Result:
         """Runs a picklable job in a splitter. The caller holds a `turn`."""
         return await self._run("split", job)
+
+    async def read(self, name: str, body: bytes, tenant: str | None) -> Request:
+        """Parses a deployment's document in a splitter, where it can harm only its sender's share."""
+        async with self.turn(tenant):
+            return await self._run("split", partial(read_request, name, body))
 
     async def place(self, job: PlaceJob) -> Placement | Refusal:
         # Pickling so many small records took longer than placing them, and in the leader's process.

@@ -12,7 +12,7 @@ import structlog
 
 from tasuki.control.admission.builds import Compiled, compile_version
 from tasuki.control.admission.edits import Admission
-from tasuki.control.admission.request import Request, read_request
+from tasuki.control.admission.request import Request
 from tasuki.control.admission.searches import Searches, gain
 from tasuki.control.admission.shortening import SHORTEN_EVERY_S, release_at_rest, shortening
 from tasuki.control.admission.solvers import PLACERS, Solvers
@@ -98,7 +98,7 @@ class Upkeep:
         if version is None:
             raise ConflictError(f"{deployment.name} has changed meanwhile.")
         body = await self._leader.blobs.get(version.document)
-        return read_request(deployment.name, body, self._leader.network.fabric)
+        return await self._solvers.read(deployment.name, body, None)
 
     def _next_to_improve(self, situation: Situation) -> tuple[Deployment, Release] | None:
         """It takes a sixteenth of the splitters at most."""

@@ -190,6 +190,7 @@ class _Holdings:
             add_routes=tuple(wanted[new].encoded for new in sorted(wanted.keys() - held.generations)),
             commits=dict(config.commits.items() - self._commits_written.items()),
             forget=config.forget,
+            senders=config.senders,
         )
         await self._client.write(change)
         self._held = Inventory(config.boot, config.revision, held.pipeline, frozenset(wanted), banks)

@@ -299,6 +299,13 @@ class Fleet:
         posting.generations = frozenset(each.generation for each in config.routes)
         self._connections[posting.controller].channel.send(
             messages.Configure(
-                node, config.boot, config.revision, routes, config.commits, config.reprogram, config.forget
+                node,
+                config.boot,
+                config.revision,
+                routes,
+                config.commits,
+                config.reprogram,
+                config.forget,
+                config.senders,
             )
         )

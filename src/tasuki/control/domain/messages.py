@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from tasuki.forwarding import NodeRoutes, Pipeline
+from tasuki.forwarding import NodeRoutes, Pipeline, SenderRule
 from tasuki.wire.p4runtime.externs import BankKey, Query, banks_of, pack
 from tasuki.wire.p4runtime.service import ElectionId
 
@@ -51,6 +51,7 @@ class Configure(_Message, frozen=True):
     commits: Mapping[str, tuple[int, ...]]
     reprogram: Pipeline | None
     forget: tuple[str, ...] = ()
+    senders: tuple[SenderRule, ...] = ()
 
 
 class Blob(_Message, frozen=True):

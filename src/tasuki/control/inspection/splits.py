@@ -6,7 +6,6 @@ from functools import partial
 
 from tasuki import api, p4
 from tasuki.control import views
-from tasuki.control.admission import read_request
 from tasuki.control.admission.builds import decode_split
 from tasuki.control.leader import Leader
 from tasuki.control.office import Office
@@ -30,7 +29,7 @@ async def graph(
     with blobs.reading(state):
         body = await blobs.get(state.versions[version_key(deployment.id, deployment.version)].document)
         split = await split_of(office.leader, state.target(deployment))
-    request = await asyncio.to_thread(read_request, deployment.name, body, situation.fabric)
+    request = await office.solvers.read(deployment.name, body, tenant)
     async with office.solvers.turn(tenant):
         return await office.solvers.run(partial(_graph, deployment, request.program, split))
 

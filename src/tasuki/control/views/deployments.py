@@ -132,5 +132,7 @@ def tenant(state: State, name: str) -> api.Tenant:
         vnis=tuple(api.VniRange(first=first, last=last) for first, last in rights.vni_ranges),
         endpoints=None if rights.endpoints is None else tuple(sorted(rights.endpoints)),
         most_deployments=rights.most_deployments,
+        senders=rights.senders,
+        receivers=rights.receivers,
         deployments=len(tenancy.deployments_of(state, name)),
     )

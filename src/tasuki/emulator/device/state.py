@@ -120,7 +120,8 @@ class Device:
                 kept = {g: routes for g, routes in self.routes.items() if g not in change.remove_generations}
                 added = new_routes(change, kept)
                 self._check_routes(kept | added, tables)
-            authorise()
+                authorise()
+                self.node.restrict_senders(change.senders)
             for generation in self.routes.keys() - kept.keys():
                 self.node.remove(generation)
             self.tables, self.routes = tables, kept | added

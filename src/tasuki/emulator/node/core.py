@@ -13,7 +13,7 @@ from tasuki.emulator.node.links import Links
 from tasuki.emulator.node.poller import Poller
 from tasuki.errors import NotFoundError
 from tasuki.fabric import TAG_BYTES, Fabric
-from tasuki.forwarding import Binding, Changed, HangUp, NodeMachine, NodeRoutes, Progress
+from tasuki.forwarding import Binding, Changed, HangUp, NodeMachine, NodeRoutes, Progress, SenderRule
 from tasuki.forwarding.packets import Loop, Records, Runner, split_records
 from tasuki.wire.directory import Directory
 
@@ -97,6 +97,11 @@ class Node:
 
     def forget(self, deployment: str) -> None:
         self._machine.forget(deployment)
+
+    def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
+        """Says who may send on which VNIs. Raises InputError if the rules cannot be followed here."""
+        if self._hosts:
+            self._hosts.restrict_senders(rules)
 
     def take_down(self) -> None:
         """Ends every session, refuses new ones, and forgets routes and cells. Counts survive."""

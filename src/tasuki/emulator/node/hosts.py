@@ -9,7 +9,7 @@ from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
 from tasuki.emulator.node.poller import Poller
 from tasuki.fabric import Port
-from tasuki.forwarding import NO_DEPLOYMENT, Delivery, NodeMachine, TooBig
+from tasuki.forwarding import NO_DEPLOYMENT, Delivery, NodeMachine, SenderRule, TooBig
 from tasuki.forwarding.packets import VXLAN_HAS_VNI, record, split_records
 from tasuki.wire.directory import Address
 
@@ -36,6 +36,9 @@ class Hosts:
             self._deployments, watched = deployments, len(self._intake.sockets)
             self._intake.steer(deployments)
             self._watch(self._intake.sockets[watched:])
+
+    def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
+        self._intake.restrict_senders(rules)
 
     def send(self, notice: Delivery | TooBig) -> None:
         if isinstance(notice, TooBig):

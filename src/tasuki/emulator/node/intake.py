@@ -5,21 +5,27 @@ socket by VNI. A drop is then known to be that tenant's, and one tenant's flood 
 """
 
 import socket
-import struct
-from array import array
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from tasuki.emulator.engine import listening_socket, overflow_count
-from tasuki.forwarding import NO_DEPLOYMENT
+from tasuki.emulator.node.senders import (
+    JUMP_IF_EQUAL,
+    LOAD_WORD,
+    RETURN,
+    SHIFT_RIGHT,
+    Instruction,
+    attach,
+    filter_senders,
+)
+from tasuki.errors import InputError
+from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
 from tasuki.wire.directory import Address
 
 # Any more share the first socket. This bounds the kernel's buffers, and the program's length.
 MOST_STEERED_PORTS = 128
 
 _SO_ATTACH_REUSEPORT_CBPF = 51
-_INSTRUCTION, _PROGRAM = struct.Struct("HBBI"), struct.Struct("HP")
-_LOAD_WORD, _SHIFT_RIGHT, _JUMP_IF_EQUAL, _RETURN = 0x20, 0x74, 0x15, 0x06
 _VNI_OFFSET_BYTES = 4
 
 
@@ -37,6 +43,7 @@ class Intake:
     def __init__(self, address: Address) -> None:
         self._address = address
         self._queues: list[_Queue] = []
+        self._sender_rules: tuple[SenderRule, ...] = ()
         self._add_queue()
         try:
             self._attach_program()
@@ -63,6 +70,19 @@ class Intake:
         if self._most_ports:
             self._attach_program()
 
+    def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
+        """Applies the rules to every socket, and to those that are added later."""
+        if rules == self._sender_rules:
+            return
+        if self._address.family != socket.AF_INET:
+            raise InputError("Senders can be restricted only at an IPv4 address.")
+        try:
+            for sock in self.sockets:
+                filter_senders(sock, rules)
+        except OSError as error:
+            raise InputError(f"This kernel does not take the rules for senders: {error}.") from error
+        self._sender_rules = rules
+
     def overflows(self) -> Iterator[tuple[str, int]]:
         """Whose datagrams the kernel has had no room for since the last call, and how many."""
         for queue in self._queues:
@@ -73,15 +93,15 @@ class Intake:
     def _add_queue(self) -> _Queue:
         # The kernel would count a dropped train as one datagram.
         sock = listening_socket(self._address.host, self._address.port, trains=False, shared=True)
+        if self._sender_rules:
+            filter_senders(sock, self._sender_rules)
         self._queues.append(_Queue(sock))
         return self._queues[-1]
 
     def _attach_program(self) -> None:
-        program = [(_LOAD_WORD, 0, 0, _VNI_OFFSET_BYTES), (_SHIFT_RIGHT, 0, 0, 8)]
+        program = [Instruction(LOAD_WORD, _VNI_OFFSET_BYTES), Instruction(SHIFT_RIGHT, 8)]
         for number, queue in enumerate(self._queues):
             if queue.vni is not None:
-                program += [(_JUMP_IF_EQUAL, 0, 1, queue.vni), (_RETURN, 0, 0, number)]
-        program.append((_RETURN, 0, 0, 0))
-        code = array("B", b"".join(_INSTRUCTION.pack(*instruction) for instruction in program))
-        pointer = _PROGRAM.pack(len(program), code.buffer_info()[0])
-        self._queues[0].socket.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_REUSEPORT_CBPF, pointer)
+                program += [Instruction(JUMP_IF_EQUAL, queue.vni, if_false=1), Instruction(RETURN, number)]
+        program.append(Instruction(RETURN, 0))
+        attach(self._queues[0].socket, _SO_ATTACH_REUSEPORT_CBPF, program)

@@ -8,6 +8,7 @@ from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
 from tasuki.forwarding import Deliver, Pipeline, Run
 from tasuki.place import Chain, Placement, Routing
+from tasuki.rollout.facts.retention import name_prefix, to_forget
 
 KEPT_EVENTS = 4096
 
@@ -221,16 +222,26 @@ class Event:
     switches: tuple[str, ...] = ()
     author: str | None = None
 
+    @property
+    def owner(self) -> tuple[str | None, str]:
+        """Whose share of the stored events it takes: its author's, or else its deployment's tenant's."""
+        return self.author, "" if self.author else name_prefix(self.deployment or "")
+
 
 @dataclass(frozen=True, slots=True)
 class Tenant:
-    """Who may do what. Only the hash of the token is kept."""
+    """Who may do what. Only the hash of the token is kept.
+
+    Without `senders`, whoever reaches an endpoint may send. Without `receivers`, the cluster's list holds.
+    """
 
     token_sha256: str
     endpoints: frozenset[str] | None
     vni_ranges: tuple[tuple[int, int], ...]
     most_deployments: int
     created_s: float
+    senders: tuple[str, ...] | None = None
+    receivers: tuple[str, ...] | None = None
 
 
 @dataclass
@@ -264,8 +275,9 @@ class State:
 
     def record(self, event: Event) -> None:
         self.events[self.next_serial()] = event
-        while len(self.events) > KEPT_EVENTS:
-            del self.events[next(iter(self.events))]
+        if len(self.events) > KEPT_EVENTS:
+            for serial in to_forget((serial, kept.owner) for serial, kept in self.events.items()):
+                del self.events[serial]
 
     def node(self, name: str) -> Node:
         return self.nodes.get(name, _NEVER_SEEN)

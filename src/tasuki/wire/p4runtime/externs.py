@@ -10,7 +10,7 @@ from finsy.proto import p4r
 from google.protobuf import any_pb2
 
 from tasuki.errors import InputError
-from tasuki.forwarding import NodeRoutes, Pipeline
+from tasuki.forwarding import NodeRoutes, Pipeline, SenderRule
 
 T = TypeVar("T")
 
@@ -26,6 +26,7 @@ class Extern(enum.IntEnum):
     BANK = 0x83
     COMMITS = 0x84
     QUERY = 0x85
+    SENDERS = 0x86
 
     @property
     def instance_id(self) -> int:
@@ -63,6 +64,7 @@ class Change:
     """One Write. It is void for any other boot, and after a higher revision.
 
     Each of `add_routes` is an encoded `NodeRoutes`, which a controller has no need to open.
+    `senders` replaces all the rules that the node had.
     """
 
     boot: str
@@ -73,6 +75,7 @@ class Change:
     add_routes: tuple[bytes, ...] = ()
     commits: Mapping[str, tuple[int, ...]] = field(default_factory=dict)
     forget: tuple[str, ...] = ()
+    senders: tuple[SenderRule, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -148,6 +151,7 @@ def encode_change(change: Change) -> list[p4r.Update]:
         *((insert, Extern.BANK, pack(bank)) for bank in change.add_banks.items()),
         *((insert, Extern.ROUTES, routes) for routes in change.add_routes),
         (modify, Extern.COMMITS, pack(change.commits)),
+        *((modify, Extern.SENDERS, pack(rule)) for rule in change.senders),
     ]
     return [p4r.Update(type=verb, entity=extern.entity(value)) for verb, extern, value in steps]
 
@@ -174,7 +178,8 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
         add_routes=tuple(values.pop((p4r.Update.INSERT, Extern.ROUTES), ())),
         commits={name: generations for each in commits for name, generations in each.items()},
         forget=tuple(take(p4r.Update.DELETE, Extern.COMMITS, str)),
+        senders=tuple(take(p4r.Update.MODIFY, Extern.SENDERS, SenderRule)),
     )
     if values:
-        raise InputError("Only routes, banks and commits can be written. Table entries go in a bank.")
+        raise InputError("Only routes, banks, commits and senders can be written. Entries go in a bank.")
     return change

@@ -75,8 +75,7 @@ async def plan_deployment(name: Name, request: Request, visit: Visiting) -> api.
 
 
 async def _read(visit: Visit, name: str, body: bytes) -> admission.Request:
-    fabric = visit.situation.fabric
-    return await asyncio.to_thread(admission.read_request, visit.full_name(name), body, fabric)
+    return await visit.office.solvers.read(visit.full_name(name), body, visit.tenant)
 
 
 def _own_key(visit: Visit, key: str | None) -> str | None:
@@ -95,7 +94,12 @@ async def _submit(
 ) -> api.Acknowledgement:
     wanted, office, caller = await _read(visit, name, body), visit.office, visit.caller
     outcome = await office.admission.submit(
-        wanted, caller, idempotency_key=_own_key(visit, key), base_version=base_version, restores=restores
+        wanted,
+        body,
+        caller,
+        idempotency_key=_own_key(visit, key),
+        base_version=base_version,
+        restores=restores,
     )
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)

@@ -34,6 +34,8 @@ async def put_tenant(name: Name, wanted: api.TenantRequest, visit: Visiting) -> 
             vni_ranges=tuple((each.first, each.last) for each in wanted.vnis),
             most_deployments=wanted.most_deployments,
             created_s=known.created_s if known else now.now_s,
+            senders=None if wanted.senders is None else tuple(wanted.senders),
+            receivers=None if wanted.receivers is None else tuple(wanted.receivers),
         )
         return tenancy.put_tenant(now, name, tenant, visit.caller.name)
 

@@ -1,0 +1,95 @@
+"""Keeps a tenant's VNIs to its own senders, with a classic BPF filter on each of an endpoint's sockets.
+
+The filter cuts a forbidden datagram down to nothing, so the node counts it as `malformed`. Had the kernel
+dropped it, it could not be told from one that found the socket full.
+
+The program that picks a socket (see `intake`) cannot do this job. It sees only the first datagram of a
+train, behind which a sender could hide others with any VNI. A socket's filter sees each of them, so long as
+the socket does not take whole trains.
+"""
+
+import ipaddress
+import socket
+import struct
+from array import array
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from tasuki.forwarding import SenderRule
+
+_SO_ATTACH_FILTER = 26
+_INSTRUCTION, _PROGRAM = struct.Struct("HBBI"), struct.Struct("HP")
+
+# Linux's opcodes. A test skips `if_true` or `if_false` instructions.
+LOAD_WORD, SHIFT_RIGHT, JUMP_IF_EQUAL, RETURN = 0x20, 0x74, 0x15, 0x06
+_LOAD_LENGTH, _AND, _JUMP_IF_ABOVE, _JUMP_IF_AT_LEAST = 0x80, 0x54, 0x25, 0x35
+_SET_ASIDE, _TAKE_BACK = 0x07, 0x87
+
+# A filter reads from the UDP header on, and the IP header at a negative offset. It returns the bytes to keep.
+_UDP_HEADER_BYTES = _VXLAN_HEADER_BYTES = 8
+_VNI_OFFSET_BYTES = _UDP_HEADER_BYTES + 4
+_SOURCE_OFFSET_BYTES = (-0x100000 + 12) % (1 << 32)
+_ALL_BYTES = (1 << 32) - 1
+
+
+class Instruction(NamedTuple):
+    opcode: int
+    constant: int = 0
+    if_true: int = 0
+    if_false: int = 0
+
+
+_KEEP, _CUT = Instruction(RETURN, _ALL_BYTES), Instruction(RETURN, _UDP_HEADER_BYTES)
+
+
+def attach(sock: socket.socket, option: int, program: Sequence[Instruction]) -> None:
+    """Hands a program to the kernel, where it replaces the last one in one step."""
+    code = array("B")
+    for each in program:
+        code.frombytes(_INSTRUCTION.pack(each.opcode, each.if_true, each.if_false, each.constant))
+    sock.setsockopt(socket.SOL_SOCKET, option, _PROGRAM.pack(len(program), code.buffer_info()[0]))
+
+
+def filter_senders(sock: socket.socket, rules: Sequence[SenderRule]) -> None:
+    """Makes an IPv4 socket follow these rules. A VNI that has none is open to all."""
+    program = [
+        # A read past the end would drop the datagram. One that short can name no VNI.
+        Instruction(_LOAD_LENGTH),
+        Instruction(_JUMP_IF_AT_LEAST, _UDP_HEADER_BYTES + _VXLAN_HEADER_BYTES, if_true=1),
+        _KEEP,
+        Instruction(LOAD_WORD, _SOURCE_OFFSET_BYTES),
+        Instruction(_SET_ASIDE),
+        Instruction(LOAD_WORD, _VNI_OFFSET_BYTES),
+        Instruction(SHIFT_RIGHT, 8),
+    ]
+    for rule in rules:
+        verdict = _verdict(rule.networks)
+        program += _skip_unless_within(rule.vni_ranges, len(verdict)) + verdict
+    attach(sock, _SO_ATTACH_FILTER, [*program, _KEEP])
+
+
+def _skip_unless_within(vni_ranges: Sequence[tuple[int, int]], skipped: int) -> list[Instruction]:
+    """Goes on to what follows if the VNI is in one of the ranges, and else skips so many instructions."""
+    tests: list[Instruction] = []
+    for first, last in reversed(vni_ranges):
+        to_next_range = 0 if tests else skipped
+        tests = [
+            Instruction(_JUMP_IF_AT_LEAST, first, if_false=1 + to_next_range),
+            Instruction(_JUMP_IF_ABOVE, last, if_true=to_next_range, if_false=len(tests)),
+            *tests,
+        ]
+    return tests
+
+
+def _verdict(networks: Sequence[str]) -> list[Instruction]:
+    """Keeps the datagram if the source address, which was set aside, is in one of the networks."""
+    program = [_CUT, _KEEP]
+    for network in map(ipaddress.ip_network, networks):
+        if network.version == 4:
+            program = [
+                Instruction(_TAKE_BACK),
+                Instruction(_AND, int(network.netmask)),
+                Instruction(JUMP_IF_EQUAL, int(network.network_address), if_true=len(program) - 1),
+                *program,
+            ]
+    return program
