@@ -1,9 +1,16 @@
 """The API against generated requests: schemathesis's, from its own description, and damaged ones."""
 
+import resource
 import subprocess
 import sys
+from contextlib import ExitStack
 
+import httpx
+
+from tasuki.control.http.connections import MOST_CONNECTIONS
 from tests.api.fuzzing import Fuzzer
+from tests.support.strangers import connect_as_stranger, has_ended, needs_root
+from tests.support.waiting import eventually
 
 CHECKS = (
     "not_a_server_error",
@@ -36,3 +43,18 @@ def test_the_api_keeps_to_its_description(rig, tmp_path):
     command += ["--phases", "coverage,fuzzing", "--max-examples", "5", "--seed", "0", "--no-color"]
     done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@needs_root
+def test_a_strangers_idle_connections_push_out_only_each_other(rig):
+    address, (_, most_files) = httpx.URL(rig.leader), resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with ExitStack() as held:
+        ours = held.enter_context(rig.connect())
+        for number in range(MOST_CONNECTIONS + 1):
+            theirs = held.enter_context(connect_as_stranger((address.host, address.port)))
+            if number == 0:
+                oldest = theirs
+        eventually(lambda: has_ended(oldest))
+        ours.sendall(b"GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n")
+        assert ours.recv(1000).startswith(b"HTTP/1.1 200")

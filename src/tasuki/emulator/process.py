@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Callable
 import uvloop
 
 from tasuki.emulator.device import Device, P4RuntimeServer, use_one_heap
+from tasuki.emulator.hangs import die_if_hung
 from tasuki.emulator.node import FENCE_S
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Fabric
@@ -34,7 +35,7 @@ def run_switch(
     exact_timing: bool = False,
     reread: Reread | None = None,
 ) -> None:
-    """Starts empty, and runs until it is killed. A neighbour silent for `fence_s` counts as dead.
+    """Starts empty, and runs until it is killed or hangs. A neighbour silent for `fence_s` counts as dead.
 
     With `exact_timing` it never rests to gather a batch, and its links keep next to no unused capacity.
     """
@@ -77,6 +78,7 @@ async def _serve_for_ever(
     name: str, fabric: Fabric, directory: Directory, fence_s: float, exact_timing: bool, reread: Reread | None
 ) -> None:
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
+    die_if_hung()
     grown = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, grown.set)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # a parent may hold it back until now

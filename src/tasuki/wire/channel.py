@@ -3,12 +3,13 @@
 import asyncio
 import hmac
 import secrets
+import socket
 from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from tasuki.wire.directory import Address, Directory
-from tasuki.wire.security import client_context, proof
+from tasuki.wire.security import client_context, proof, server_context
 
 Incoming = TypeVar("Incoming")
 Outgoing = TypeVar("Outgoing")
@@ -90,6 +91,23 @@ async def dial(name: str, address: Address, directory: Directory, incoming: Any)
     channel: Channel[Any, Any] = Channel(*streams, incoming)
     try:
         await channel.dial_handshake(directory.secret, name)
+    except BaseException:
+        channel.close()
+        raise
+    return channel
+
+
+async def accept(name: str, sock: socket.socket, directory: Directory, incoming: Any) -> Channel[Any, Any]:
+    """The other end of `dial`, in the process `name`, on a connection that has just come in."""
+    loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
+    transport, protocol = await loop.connect_accepted_socket(
+        lambda: asyncio.StreamReaderProtocol(reader), sock, ssl=server_context(directory.tls)
+    )
+    channel: Channel[Any, Any] = Channel(
+        reader, asyncio.StreamWriter(transport, protocol, reader, loop), incoming
+    )
+    try:
+        await channel.listen_handshake(directory.secret, name)
     except BaseException:
         channel.close()
         raise

@@ -169,6 +169,9 @@ class Rig:
         process.kill()
         process.join()
 
+    def exit_code(self, name):
+        return self._processes[name].exitcode
+
     def pause(self, name):
         os.kill(self._processes[name].pid, signal.SIGSTOP)
 
@@ -252,9 +255,9 @@ class Leader:
 
         await until(lambda: all(reached(self[node]) for node in NODES))
 
-    async def deploy(self, generation, bank_digest, deliver_to=None):
+    async def deploy(self, generation, bank_digest, deliver_to=None, *, loaded=None):
         """Loads the program if need be, and makes the generation live beside those before it."""
-        assert await self.configure("s0", reprogram=Pipeline(1, (segment(),))) is None
+        assert await self.configure("s0", reprogram=Pipeline(1, (loaded or segment(),))) is None
         for node, routes in line_routes(generation, bank_digest, deliver_to).items():
             earlier = self.configs[node].routes if node in self.configs else ()
             self.send(node, routes=(*earlier, routes))

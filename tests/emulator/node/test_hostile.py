@@ -15,6 +15,7 @@ from tasuki.emulator.engine import Cells
 from tasuki.emulator.node import frames
 from tasuki.emulator.node.handshake import Handshake
 from tasuki.emulator.node.icmp import answer_too_big
+from tasuki.emulator.node.links import MOST_STRANGERS
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, Batch, NodeMachine, Phase
 from tasuki.forwarding.machine.buffering import BUFFERING_TICKS
@@ -23,6 +24,7 @@ from tasuki.forwarding.packets import record
 from tests.emulator.node.rig import Packet, counting_segment
 from tests.support.graphs import COUNT, VNI, square, stateful, stateless
 from tests.support.network import datagram
+from tests.support.strangers import connect_as_stranger, has_ended, needs_root
 from tests.support.waiting import until
 
 INPUTS = int(os.environ.get("TASUKI_FUZZ_INPUTS", 3000))
@@ -139,3 +141,17 @@ def test_frames_survive_any_cutting_of_the_stream():
             found.append(Batch(bytes(body), b"") if kind == frames.PACKETS else frames.decode_message(body))
         stream = stream[size:]
     assert found == items
+
+
+@needs_root
+@pytest.mark.parametrize("kind", ["unix", "tcp"])
+async def test_a_strangers_idle_connections_neither_pile_up_nor_keep_a_neighbour_out(start_rig, kind):
+    rig = await start_rig()
+    link = rig.directory.nodes["b"].link
+    address = f"\0tasuki-link-{link}" if kind == "unix" else (link.host, link.port)
+    with contextlib.ExitStack() as held:
+        idle = [held.enter_context(connect_as_stranger(address)) for _ in range(MOST_STRANGERS + 50)]
+        await until(lambda: sum(map(has_ended, idle)) >= 50)
+        await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+        await rig.traffic(3)
+        await rig.all_delivered()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 
 import structlog
 import uvloop
@@ -12,12 +13,15 @@ from tasuki.control.domain.driver import Driver, Surroundings
 from tasuki.control.domain.messages import FromController, FromLeader
 from tasuki.errors import TasukiError, UnavailableError
 from tasuki.fabric import Fabric
-from tasuki.wire.channel import Channel
+from tasuki.wire.channel import Channel, accept
 from tasuki.wire.directory import Directory
+from tasuki.wire.listener import Listener, tcp_listener
 from tasuki.wire.p4runtime.service import ElectionId, status_of
+from tasuki.wire.peers import Origin
 from tasuki.wire.process_probe import ProcessStates
-from tasuki.wire.security import server_context
 from tasuki.wire.watchdog import TICK_S, Watchdog
+
+_MOST_STRANGERS = 32
 
 _LeaderChannel = Channel[FromLeader, FromController]
 
@@ -33,11 +37,9 @@ def run_controller(name: str, fabric: Fabric, directory: Directory) -> None:
 async def serve_controller(name: str, directory: Directory) -> None:
     """Runs until cancelled."""
     controller = _Controller(name, directory)
-    address = directory.controllers[name]
-    server = await asyncio.start_server(
-        controller.accept, address.host, address.port, ssl=server_context(directory.tls)
-    )
-    with contextlib.closing(server), contextlib.closing(controller):
+    sockets = [tcp_listener(directory.controllers[name])]
+    listener = Listener(sockets, controller.handshake, most_strangers=_MOST_STRANGERS)
+    with contextlib.closing(listener), contextlib.closing(controller):
         await controller.watchdog.run()
 
 
@@ -50,6 +52,7 @@ class _Controller:
         self._directory = directory
         self._process_states = ProcessStates(directory)
         self._epoch = 0
+        self._serving: set[asyncio.Task[None]] = set()
         self._leader: _LeaderChannel | None = None
 
     def close(self) -> None:
@@ -60,10 +63,16 @@ class _Controller:
         if self._leader is not None:
             self._leader.close()
 
-    async def accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        channel: _LeaderChannel = Channel(reader, writer, FromLeader)
+    async def handshake(self, sock: socket.socket, _origin: Origin) -> None:
+        """Starts to serve whoever shows the cluster's secret."""
+        serving = asyncio.create_task(
+            self._serve(await accept(self._name, sock, self._directory, FromLeader))
+        )
+        self._serving.add(serving)
+        serving.add_done_callback(self._serving.discard)
+
+    async def _serve(self, channel: _LeaderChannel) -> None:
         try:
-            await channel.listen_handshake(self._directory.secret, self._name)
             greeting = await channel.receive()
             if isinstance(greeting, messages.Lead):
                 await self._follow(channel, greeting.epoch)

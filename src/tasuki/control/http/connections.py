@@ -1,14 +1,21 @@
 """Bounds on what anyone can make the server hold, with or without a token."""
 
 import asyncio
+import contextlib
 
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from tasuki.control.http.access import LARGEST_DEPLOYMENT_BYTES
 from tasuki.control.http.problems import problem
+from tasuki.wire.listener import ConnectionLimit
+from tasuki.wire.peers import Origin, origin_of
 
 LARGEST_HEAD_BYTES = 64 << 10
 HEAD_TIMEOUT_S = 15.0
+MOST_CONNECTIONS = 2048
+
+# Descriptors belong to the process, whose store and controllers need some too.
+_connections = ConnectionLimit(MOST_CONNECTIONS)
 
 
 class BoundedConnection(HttpToolsProtocol):
@@ -19,13 +26,18 @@ class BoundedConnection(HttpToolsProtocol):
 
     _deadline: asyncio.TimerHandle | None = None
     _allowance_bytes = LARGEST_HEAD_BYTES
+    _origin: Origin = ""
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
+        with contextlib.suppress(OSError):
+            self._origin = origin_of(transport.get_extra_info("socket"))
+        _connections.add(self._origin, self._drop)
         self._expect_a_request()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._cancel_deadline()
+        _connections.discard(self._origin, self._drop)
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
@@ -57,6 +69,9 @@ class BoundedConnection(HttpToolsProtocol):
         headers = b"".join(b"%s: %s\r\n" % header for header in answer.raw_headers)
         self.transport.write(b"HTTP/1.1 400 Bad Request\r\n%s\r\n%s" % (headers, answer.body))
         self.transport.close()
+
+    def _drop(self) -> None:
+        self.transport.abort()
 
     def _expect_a_request(self) -> None:
         self._cancel_deadline()

@@ -5,41 +5,40 @@ import contextlib
 import functools
 import hmac
 import itertools
-import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
 
 from finsy.proto import p4r
 from google.protobuf import any_pb2
-from grpclib.config import Configuration
 from grpclib.const import Handler
-from grpclib.encoding.proto import ProtoCodec
 from grpclib.exceptions import GRPCError
-from grpclib.server import Server, Stream
+from grpclib.server import Stream
 
 from tasuki.emulator.device import reads
 from tasuki.emulator.device.arbitration import Arbiter, Client
+from tasuki.emulator.device.connections import GuardedServer
 from tasuki.emulator.device.state import Device
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, TasukiError
 from tasuki.wire.directory import Directory
 from tasuki.wire.keepalive import KeepaliveEcho
+from tasuki.wire.listener import Listener, tcp_listener
 from tasuki.wire.p4runtime import externs, service
 from tasuki.wire.p4runtime.externs import DeviceConfig, Extern, Query
 from tasuki.wire.p4runtime.service import ElectionId
 from tasuki.wire.security import server_context
 
+MOST_STRANGERS = 32
 _ENTITIES_PER_RESPONSE = 500
 _ECHO = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.PROBE_URL))
 
 _Call = Stream[Any, Any]
 
 
-class _Server(Server):
-    __gc_interval__ = 1  # grpclib lets go of lost connections only at every tenth new one
-
-
 class P4RuntimeServer:
-    """Anyone who can connect may read tables and counters. All else takes the cluster's secret."""
+    """Every call takes the cluster's secret, but for reads of tables and counters by a trusted peer.
+
+    That is one with the cluster's certificate, or the user who runs the cluster. So a stock client can look.
+    """
 
     def __init__(self, device: Device, directory: Directory) -> None:
         self._device = device
@@ -47,18 +46,18 @@ class P4RuntimeServer:
         self._addresses = directory.nodes[device.name]
         self._credential = service.credential(directory.secret, device.name)
         self._arbiter = Arbiter(self._addresses.device_id)
-        # Without an explicit codec grpclib loads a status.proto that clashes with finsy's.
-        self._server = _Server([self], codec=ProtoCodec(), config=Configuration(_keepalive_time=None))
+        self._server = GuardedServer([self], server_context(directory.tls))
         device.reporter.listener = self._owe_report
 
     @contextlib.asynccontextmanager
     async def listening(self) -> AsyncIterator[None]:
         address, tls = self._addresses.p4runtime, self._directory.tls
         with contextlib.ExitStack() as sockets:
-            # Given a host, even a numeric one, uvloop starts four threads to look it up, and keeps them.
-            listener = socket.create_server((address.host, address.port), family=address.family)
-            await self._server.start(sock=listener, ssl=server_context(tls))
             sockets.callback(self._server.close)
+            listener = Listener(
+                [tcp_listener(address)], self._server.handshake, most_strangers=MOST_STRANGERS
+            )
+            sockets.callback(listener.close)
             if tls is None:
                 sockets.callback(KeepaliveEcho(address, self._arbiter.primary_id).close)
             yield
@@ -74,10 +73,28 @@ class P4RuntimeServer:
         }
         return {
             method.path: Handler(
-                functools.partial(_with_status, handler), method.cardinality, method.request, method.response
+                functools.partial(self._serve, handler), method.cardinality, method.request, method.response
             )
             for method, handler in handlers.items()
         }
+
+    async def _serve(self, handler: Callable[[_Call], Awaitable[None]], call: _Call) -> None:
+        """Checks the caller before any of its message is read, and turns errors into statuses."""
+        failure: BaseException | None = None
+        try:
+            self._require_trust(call)
+            await handler(call)
+        except* TasukiError as failures:
+            failure = failures.exceptions[0]
+        if isinstance(failure, TasukiError):
+            raise GRPCError(service.status_of(failure), str(failure)) from failure
+
+    def _require_trust(self, call: _Call) -> None:
+        connection = self._server.connection_of(call)
+        if connection is None or not connection.trusted:
+            self._require_secret(call)
+        if connection is not None:
+            connection.trust()
 
     async def _stream(self, call: _Call) -> None:
         client = Client(call.peer.addr(), self._knows_secret(call))
@@ -200,13 +217,3 @@ async def _send(call: _Call, message: object) -> None:
     # uvloop's word for a connection that has just closed. grpclib is about to cancel the call.
     with contextlib.suppress(RuntimeError):
         await call.send_message(message)
-
-
-async def _with_status(handler: Callable[[_Call], Awaitable[None]], call: _Call) -> None:
-    failure: BaseException | None = None
-    try:
-        await handler(call)
-    except* TasukiError as failures:
-        failure = failures.exceptions[0]
-    if isinstance(failure, TasukiError):
-        raise GRPCError(service.status_of(failure), str(failure)) from failure

@@ -9,12 +9,14 @@ import struct
 from collections.abc import Iterable
 
 from tasuki.wire.directory import Address, Directory
+from tasuki.wire.listener import BACKLOG, tcp_listener
 from tasuki.wire.security import proof
 
 _NONCE_BYTES = 16
 _PROOF_BYTES = 32
 _HELLO = struct.Struct(f"!Q{_NONCE_BYTES}s")
 _SEND_BUFFER_BYTES = 2 << 20
+_FULL_BACKLOG_RETRY_S = 0.002
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 
@@ -24,13 +26,8 @@ def _local_name(address: Address) -> str:
 
 
 def listen(address: Address) -> list[socket.socket]:
-    listeners = [
-        socket.create_server((address.host, address.port), family=address.family),
-        socket.create_server(_local_name(address), family=socket.AF_UNIX),
-    ]
-    for listener in listeners:
-        listener.setblocking(False)
-    return listeners
+    local = socket.create_server(_local_name(address), family=socket.AF_UNIX, backlog=BACKLOG)
+    return [tcp_listener(address), local]
 
 
 def prepare(connection: socket.socket) -> None:
@@ -58,7 +55,7 @@ class Handshake:
             connection = socket.socket(socket.AF_UNIX if local else there.link.family)
             on_failure.enter_context(connection).setblocking(False)
             if local:
-                connection.connect(_local_name(there.link))
+                await _connect_locally(connection, there.link)
             else:
                 await loop.sock_connect(connection, (there.link.host, there.link.port))
             nonce = os.urandom(_NONCE_BYTES)
@@ -87,6 +84,15 @@ class Handshake:
 
     def _proof(self, sender: str, receiver: str, nonces: bytes, role: bytes) -> bytes:
         return proof(self._directory.secret, b"link", role, sender.encode(), receiver.encode(), nonces)
+
+
+async def _connect_locally(connection: socket.socket, address: Address) -> None:
+    """A full backlog, which anyone can cause, does not mean that the neighbour is dead."""
+    while True:
+        try:
+            return connection.connect(_local_name(address))
+        except BlockingIOError:
+            await asyncio.sleep(_FULL_BACKLOG_RETRY_S)
 
 
 async def _read(connection: socket.socket, size: int) -> bytes:

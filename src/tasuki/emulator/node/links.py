@@ -19,6 +19,8 @@ from tasuki.emulator.node.poller import Poller
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeMachine, Outbox
 from tasuki.wire.directory import Directory
+from tasuki.wire.listener import Listener
+from tasuki.wire.peers import Origin
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 
 _CHECKS_PER_FENCE = 6
@@ -29,7 +31,7 @@ _FENCES_PER_DIAL = 3
 _FENCES_WHEN_FULL = 4
 # Its own machine says that it only waits for a core. Or else it spins, so even this dead interval must end.
 _FENCES_WHEN_WORKING = 60
-_ANSWER_TIMEOUT_S = 30
+MOST_STRANGERS = 512  # Neighbours on other machines are among them, and all may dial at once.
 _SHORTEST_WAIT_S = 0.001
 
 _log = structlog.get_logger()
@@ -57,14 +59,12 @@ class Links:
         self._process_states = ProcessStates(directory)
         self.add_links(fabric, directory)
         self._dials: dict[str, asyncio.Task[None]] = {}
-        self._answers: set[asyncio.Task[None]] = set()
         self._asked: set[Link] = set()
         self._next_check: asyncio.TimerHandle | None = None
         self._next_watch: asyncio.TimerHandle | None = None
         self._next_credit: asyncio.TimerHandle | None = None
-        self._listeners = listen(directory.nodes[name].link)
-        for listener in self._listeners:
-            self._loop.add_reader(listener, self._accept, listener)
+        sockets = listen(directory.nodes[name].link)
+        self._listener = Listener(sockets, self._answer, most_strangers=MOST_STRANGERS)
 
     def add_links(self, fabric: Fabric, directory: Directory) -> None:
         self._handshake = Handshake(self._name, fabric.neighbours[self._name], directory)
@@ -79,11 +79,9 @@ class Links:
                 self.by_neighbour[neighbour] = link
 
     def close(self) -> None:
-        for listener in self._listeners:
-            self._loop.remove_reader(listener)
-            listener.close()
+        self._listener.close()
         self._process_states.close()
-        for pending in (*self._answers, self._next_check, self._next_watch, self._next_credit):
+        for pending in (self._next_check, self._next_watch, self._next_credit):
             if pending:
                 pending.cancel()
         for neighbour in self.by_neighbour:
@@ -214,26 +212,11 @@ class Links:
         outbox = self._machine.waiting.get(link.neighbour)
         return len(outbox.items) if outbox else 0
 
-    def _accept(self, listener: socket.socket) -> None:
-        try:
-            connection, _ = listener.accept()
-        except OSError:
-            return
-        connection.setblocking(False)
-        answer = self._loop.create_task(self._answer(connection))
-        self._answers.add(answer)
-        answer.add_done_callback(self._answers.discard)
-
-    async def _answer(self, connection: socket.socket) -> None:
+    async def _answer(self, connection: socket.socket, _origin: Origin) -> None:
         with connection:
-            try:
-                if not self.in_service:
-                    return
-                async with asyncio.timeout(_ANSWER_TIMEOUT_S):
-                    link = self.by_neighbour[await self._handshake.answer(connection)]
-            except OSError as error:
-                _log.debug("refused a connection", reason=str(error))
+            if not self.in_service:
                 return
+            link = self.by_neighbour[await self._handshake.answer(connection)]
             if not self.in_service:
                 return
             if link.neighbour < self._name:

@@ -1,0 +1,88 @@
+"""gRPC for trusted peers only. A stranger may send enough to show the secret, and no more."""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Collection
+from typing import Any
+
+from grpclib.config import Configuration
+from grpclib.encoding.proto import ProtoCodec
+from grpclib.protocol import H2Protocol
+from grpclib.server import Server, Stream
+
+from tasuki.wire.peers import Origin, is_own_user
+
+MOST_BYTES_FROM_A_STRANGER = 64 << 10
+
+
+class Connection(H2Protocol):
+    """`settled` is set once the peer is trusted, or gone."""
+
+    def __init__(self, plain: H2Protocol, by_peer: dict[object, "Connection"], *, trusted: bool) -> None:
+        super().__init__(plain.handler, plain.config, plain.h2_config)
+        self.trusted = False
+        self.settled = asyncio.Event()
+        self._by_peer = by_peer
+        self._peer: object = None
+        self._unproven_bytes = 0
+        if trusted:
+            self.trust()
+
+    def trust(self) -> None:
+        self.trusted = True
+        self.settled.set()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._peer = transport.get_extra_info("peername")
+        self._by_peer[self._peer] = self
+        super().connection_made(transport)
+
+    def data_received(self, data: bytes) -> None:
+        if not self.trusted:
+            self._unproven_bytes += len(data)
+            if self._unproven_bytes > MOST_BYTES_FROM_A_STRANGER:
+                self.processor.close("Too much was sent before the secret.")
+                return
+        super().data_received(data)
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        if self._by_peer.get(self._peer) is self:
+            del self._by_peer[self._peer]
+        self.settled.set()
+        super().connection_lost(exc)
+
+
+class GuardedServer(Server):
+    """grpclib's server, given its connections by a `Listener` and never started by itself."""
+
+    __gc_interval__ = 1  # grpclib lets go of lost connections only at every tenth new one
+
+    def __init__(self, services: Collection[Any], tls: ssl.SSLContext | None) -> None:
+        # Without an explicit codec grpclib loads a status.proto that clashes with finsy's.
+        super().__init__(services, codec=ProtoCodec(), config=Configuration(_keepalive_time=None))
+        self._tls = tls
+        self._by_peer: dict[object, Connection] = {}
+
+    async def handshake(self, sock: socket.socket, origin: Origin) -> None:
+        """Serves a connection. Its peer is trusted for its certificate, for its user, or after `trust`."""
+        trusted = self._tls is not None or is_own_user(origin)
+
+        def new_connection() -> Connection:
+            return Connection(self._protocol_factory(), self._by_peer, trusted=trusted)
+
+        loop = asyncio.get_running_loop()
+        transport, connection = await loop.connect_accepted_socket(new_connection, sock, ssl=self._tls)
+        try:
+            await connection.settled.wait()
+        finally:
+            if not connection.trusted:
+                transport.abort()
+
+    def connection_of(self, call: Stream[Any, Any]) -> Connection | None:
+        """None once it has ended."""
+        return self._by_peer.get(call.peer.addr())
+
+    def close(self) -> None:
+        for handler in self._handlers:
+            handler.close()
