@@ -140,3 +140,22 @@ def test_p4_source_without_p4c_says_what_to_do(rig, tmp_path):
 
 def test_a_name_cannot_steer_the_terminal():
     assert plain("table\x1b[2J[bold]").plain == "table?[2J[bold]"
+
+
+def test_no_way_to_a_new_token_or_one_new_right_widens_the_others(rig, tasuki):
+    vni = rig.vni()
+    first = json.loads(
+        tasuki(f"tenant add acme --vni {vni} --endpoint {RACKS[0]} --most-deployments 1 -o json")
+    )
+    narrow = rig.client.tenants()
+    with pytest.raises(ConflictError, match="tenant rotate acme"):
+        tasuki(f"tenant add acme --vni {vni}")
+    rig.http().put("/v1/tenants/acme", json={"vnis": [{"first": vni, "last": vni}]}).raise_for_status()
+    token = json.loads(tasuki("tenant rotate acme -o json"))["token"]
+    assert rig.client.tenants() == narrow
+    assert rig.http(first["token"]).get("/v1/caller").status_code == 401
+
+    tasuki("tenant set acme --most-deployments 2")
+    assert rig.client.tenants() == [narrow[0].model_copy(update={"most_deployments": 2})]
+    tasuki("tenant set acme --anywhere")
+    assert rig.http(token).get("/v1/caller").json()["tenant"]["endpoints"] is None

@@ -1,18 +1,25 @@
 """What the API says of a deployment, held against what its packets really do."""
 
+import asyncio
+import json
 import shutil
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
 
+import finsy
 import pytest
 
-from tasuki import api
+from tasuki import api, p4
 from tasuki.client import frames, pcap
-from tests.support.cluster import DEPTH, FABRIC, RACKS, body
+from tasuki.client.files import read_deployment
+from tests.support.cluster import DEPTH, FABRIC, RACKS, body, program
 from tests.support.programs import samples
 from tests.support.waiting import eventually
 
+EXAMPLES = Path(__file__).parents[2] / "examples"
 FRAME = samples.frame(a=1, rest=bytes(45))
 
 
@@ -175,3 +182,28 @@ def test_the_explanation_accounts_for_every_byte_added(rig):
     assert shown.savings[-1].metadata_bytes_after < shown.metadata_bytes
     edges = {(edge.writer, edge.reader): edge.bits for edge in rig.client.graph("explained").edges}
     assert edges["step0", "step1"] == 16
+
+
+def test_a_register_of_the_widest_cells_can_be_read(rig):
+    wide, all_ones = p4.Array("ingress.latest", "register", 4, 16_384), (1 << 16_384) - 1
+    source = program()
+    finish = samples.step("finish", p4.WriteRegister(wide.name, p4.Const(3), p4.Const(all_ones)))
+    source = replace(source, ingress=samples.program([finish]).ingress, arrays={wide.name: wide})
+    rig.deploy("wide", vni := rig.vni(), program=json.loads(p4.dump_program(source)), entries=None)
+    rig.send(vni, FRAME)
+    eventually(lambda: rig.client.registers("wide")[0].cells == {3: all_ones})
+    assert rig.http().get("/v1/deployments/wide/registers").json()[0]["cells"] == {"3": hex(all_ones)}
+
+
+def test_finsy_reads_the_p4info_of_every_switch_that_runs_the_firewall(rig):
+    firewall = json.loads(read_deployment(EXAMPLES / "deployments/firewall.json")[1])
+    deployed = rig.deploy("walled", rig.vni(), program=firewall["program"], entries=firewall["entries"])
+
+    async def tables_of(host):
+        node = rig.client.switch(host)
+        options = finsy.SwitchOptions(device_id=node.device_id, initial_election_id=1)
+        async with finsy.Switch(host, node.p4runtime, options) as switch:
+            return {table.name.rpartition("/")[2] for table in switch.p4info.tables}
+
+    found = set().union(*(asyncio.run(tables_of(host)) for host in deployed.hosts))
+    assert found >= {row["table"] for row in firewall["entries"]["table_entries"]}

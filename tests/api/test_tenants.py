@@ -131,7 +131,7 @@ def test_a_repeated_key_gets_its_answer_although_the_request_would_now_be_turned
     acme.delete("/v1/deployments/a")
     assert acme.put("/v1/deployments/b", content=body(vni + 2)).status_code == 201
     assert acme.put("/v1/deployments/a", content=body(vni), headers=key).json() == first
-    narrowed = rig.http(rig.add_tenant("acme", rig.vni()))
+    narrowed = rig.http(rig.add_tenant("acme", rig.vni(), most_deployments=2))
     assert narrowed.put("/v1/deployments/a", content=body(vni), headers=key).json() == first
     assert narrowed.put("/v1/deployments/a", content=body(vni)).status_code == 403
 

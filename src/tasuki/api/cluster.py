@@ -67,7 +67,10 @@ class VniRange(Input):
 
 
 class TenantRequest(Input):
-    vnis: list[VniRange] = Field(min_length=1, max_length=64)
+    """A tenant's rights. One that exists keeps those that are left out, and a new one gets the defaults."""
+
+    vnis: list[VniRange] = Field(default_factory=list, min_length=1, max_length=64)
+    """A new tenant must be given some."""
     endpoints: list[str] | None = None
     """Where its ports may be. Null allows all."""
     most_deployments: int = Field(default=16, ge=0, le=10_000)

@@ -1,10 +1,25 @@
 """Inside a deployment: its segments, its tables and state, and one packet's way through them."""
 
-from pydantic import Field
+from typing import Annotated
+
+from pydantic import BeforeValidator, Field, PlainSerializer
 
 from tasuki.api.base import HEX_PATTERN, Document, Input
 
 LONGEST_FRAME_BYTES = 65535
+_WIDEST_NUMBER_BITS = 128
+
+
+def _write_value(value: int) -> int | str:
+    return value if value.bit_length() <= _WIDEST_NUMBER_BITS else hex(value)
+
+
+def _read_value(written: object) -> object:
+    return int(written, 16) if isinstance(written, str) else written
+
+
+Value = Annotated[int, BeforeValidator(_read_value), PlainSerializer(_write_value, when_used="json")]
+"""A field's or a cell's value. One past 128 bits is written as "0x…", since JSON parsers limit numbers."""
 
 
 class CarriedValue(Document):
@@ -116,7 +131,7 @@ class Register(Document):
     width_bits: int
     size: int
     owner: str | None
-    cells: dict[int, int]
+    cells: dict[int, Value]
 
 
 class TraceRequest(Input):
@@ -130,9 +145,9 @@ class Lookup(Document):
 
     table: str
     hit: bool
-    key: dict[str, int]
+    key: dict[str, Value]
     action: str | None
-    arguments: dict[str, int]
+    arguments: dict[str, Value]
 
 
 class Hop(Document):
@@ -144,7 +159,7 @@ class Hop(Document):
     segment: int | None = None
     lookups: tuple[Lookup, ...] = ()
     carried: str = ""
-    values: dict[str, int] = Field(default_factory=dict)
+    values: dict[str, Value] = Field(default_factory=dict)
     """What the segment hands on, by name. Bits that no later table needs are 0."""
 
 

@@ -214,6 +214,14 @@ class Client:
     def put_tenant(self, name: str, wanted: api.TenantRequest) -> api.NewTenant:
         return self._tell(api.NewTenant, "PUT", wanted, "tenants", name)
 
+    def change_tenant(self, name: str, wanted: api.TenantRequest) -> api.Tenant:
+        """Change the rights that `wanted` was given. The others, and the token, stay as they are."""
+        return self._tell(api.Tenant, "PATCH", wanted, "tenants", name)
+
+    def rotate_token(self, tenant: str) -> api.NewTenant:
+        """Give a tenant a new token, and end its old one. Its rights stay as they are."""
+        return self.put_tenant(tenant, api.TenantRequest())
+
     def remove_tenant(self, name: str) -> None:
         self._do("DELETE", "tenants", name)
 
@@ -224,9 +232,8 @@ class Client:
         self._transport.send(Request(method, _path(*parts), SOLVE_TIMEOUT_S))
 
     def _tell(self, kind: type[Answer], method: str, body: api.Document, *parts: str) -> Answer:
-        return self._ask(
-            kind, Request(method, _path(*parts), SOLVE_TIMEOUT_S, body.model_dump_json().encode())
-        )
+        content = body.model_dump_json(exclude_unset=True).encode()
+        return self._ask(kind, Request(method, _path(*parts), SOLVE_TIMEOUT_S, content))
 
     def _ask(self, kind: type[Answer], request: Request) -> Answer:
         return pydantic.TypeAdapter(kind).validate_json(self._transport.send(request))

@@ -5,6 +5,7 @@ one tenant may ask for can collide with what another may, and no answer need giv
 """
 
 from collections.abc import Iterable
+from dataclasses import replace
 
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, QuotaError
 from tasuki.fabric import Service
@@ -63,14 +64,18 @@ def put_tenant(given: Situation, name: str, tenant: Tenant, author: str) -> Stat
     for deployment in state.deployments.values():
         if deployment.name.startswith(f"{name}.") and deployment.tenant != name:
             raise ConflictError(f"{deployment.name} is the operator's, and has a name that {name} would own.")
-    message = (
-        f"Tenant {name} has new rights and a new token."
-        if name in state.tenants
-        else f"Tenant {name} is added."
-    )
+    message = _describe_change(name, state.tenants.get(name), tenant)
     state.tenants[name] = tenant
     situation.record("tenant_changed", message, author=author)
     return state
+
+
+def _describe_change(name: str, old: Tenant | None, new: Tenant) -> str:
+    if old is None:
+        return f"Tenant {name} is added."
+    rights = "the same rights" if replace(new, token_sha256=old.token_sha256) == old else "new rights"
+    token = "the same token" if new.token_sha256 == old.token_sha256 else "a new token"
+    return f"Tenant {name} has {rights} and {token}."
 
 
 def _check_ranges(state: State, name: str, tenant: Tenant) -> None:

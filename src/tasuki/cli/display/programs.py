@@ -97,6 +97,10 @@ def _number(name: str, value: int) -> str:
     return str(IPv4Address(value)) if "ipv4." in name and value.bit_length() <= 32 else f"{value:#x}"
 
 
+def _cell(value: int) -> str:
+    return str(value) if value.bit_length() <= 64 else f"{value:#x}"
+
+
 def counters(shown: api.Counters) -> Lines:
     rows = [
         (name, str(c.index), c.packets, c.size_bytes) for name, cells in shown.arrays.items() for c in cells
@@ -118,6 +122,8 @@ def registers(found: Sequence[api.Register], *, in_full: bool) -> Lines:
         )
         cells = sorted(register.cells.items())[: None if in_full else _FIRST_CELLS]
         if cells:
-            yield indented(table((">INDEX", ">VALUE"), ((str(index), str(value)) for index, value in cells)))
+            yield indented(
+                table((">INDEX", ">VALUE"), ((str(index), _cell(value)) for index, value in cells))
+            )
         if len(cells) < len(register.cells):
             yield indented(Text("Name it to see the rest.", "dim"))

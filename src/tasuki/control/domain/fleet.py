@@ -150,7 +150,7 @@ class Fleet:
     async def read_register(self, node: str, register_id: str) -> dict[int, int]:
         """The nonzero cells, by index."""
         answer = await self._ask(node, externs.RegisterQuery(register_id))
-        return msgspec.json.decode(answer, type=dict[int, int])
+        return externs.decode_cells(answer)
 
     async def capture(
         self, node: str, neighbour: str, *, seconds: float, most_packets: int

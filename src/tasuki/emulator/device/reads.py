@@ -55,7 +55,7 @@ async def answer(device: Device, query: Query) -> bytes:
             cells = device.node.cells(register_id)
             if cells is None:
                 raise NotFoundError(f"{device.name} holds no register {register_id}.")
-            return msgspec.json.encode(cells.nonzero())
+            return externs.encode_cells(cells.nonzero())
         case externs.CaptureQuery():
             return msgspec.json.encode(await _capture(device, query))
 

@@ -183,3 +183,13 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
     if values:
         raise InputError("Only routes, banks, commits and senders can be written. Entries go in a bank.")
     return change
+
+
+def encode_cells(cells: Mapping[int, int]) -> bytes:
+    """Write a register's cells in hex, since a cell may be wider than any number that JSON parsers take."""
+    return msgspec.json.encode({index: f"{value:x}" for index, value in cells.items()})
+
+
+def decode_cells(encoded: bytes) -> dict[int, int]:
+    cells = msgspec.json.decode(encoded, type=dict[int, str])
+    return {index: int(value, 16) for index, value in cells.items()}

@@ -130,7 +130,8 @@ class Schema:
 
 
 def _preamble(number: int, name: str) -> p4i.Preamble:
-    return p4i.Preamble(id=number, name=name, alias=name)
+    """Clients take the dots in an alias for the source's scopes, which a segment's prefix would confuse."""
+    return p4i.Preamble(id=number, name=name, alias=name.replace(".", "/"))
 
 
 def _bytes(value: int) -> bytes:

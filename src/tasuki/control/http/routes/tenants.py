@@ -1,6 +1,7 @@
 """Tenants and their tokens."""
 
-from typing import Annotated
+from dataclasses import replace
+from typing import Annotated, Any
 
 from fastapi import APIRouter, Path
 
@@ -8,6 +9,7 @@ from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.access import OperatorRoute, Visiting, new_tenant_token
 from tasuki.digests import digest
+from tasuki.errors import InputError, NotFoundError
 from tasuki.rollout import Situation, State, Tenant, tenancy
 
 router = APIRouter(prefix="/v1/tenants", tags=["tenants"], route_class=OperatorRoute)
@@ -23,26 +25,52 @@ async def list_tenants(visit: Visiting) -> list[api.Tenant]:
 
 @router.put("/{name}")
 async def put_tenant(name: Name, wanted: api.TenantRequest, visit: Visiting) -> api.NewTenant:
-    """Add a tenant, or change its rights. Either way it gets a new token, and any old one stops working."""
+    """Add a tenant, or give one a new token and end its old one. Rights that are left out stay as they are."""
     token = new_tenant_token()
 
     def decide(now: Situation) -> State:
-        known = now.state.tenants.get(name)
-        tenant = Tenant(
-            token_sha256=digest(token.encode()),
-            endpoints=None if wanted.endpoints is None else frozenset(wanted.endpoints),
-            vni_ranges=tuple((each.first, each.last) for each in wanted.vnis),
-            most_deployments=wanted.most_deployments,
-            created_s=known.created_s if known else now.now_s,
-            senders=None if wanted.senders is None else tuple(wanted.senders),
-            receivers=None if wanted.receivers is None else tuple(wanted.receivers),
-        )
+        if known := now.state.tenants.get(name):
+            tenant = replace(known, token_sha256=digest(token.encode()), **_rights_named(wanted))
+        elif wanted.vnis:
+            tenant = Tenant(token_sha256=digest(token.encode()), created_s=now.now_s, **_rights(wanted))
+        else:
+            raise InputError(f"There is no tenant named {name}, and a new one needs `vnis`.")
         return tenancy.put_tenant(now, name, tenant, visit.caller.name)
 
     return api.NewTenant(**dict(views.tenant(await visit.office.leader.change(decide), name)), token=token)
+
+
+@router.patch("/{name}")
+async def change_tenant(name: Name, wanted: api.TenantRequest, visit: Visiting) -> api.Tenant:
+    """Change the rights that are named. The others, and the token, stay as they are."""
+
+    def decide(now: Situation) -> State:
+        if name not in now.state.tenants:
+            raise NotFoundError(f"There is no tenant named {name}.")
+        tenant = replace(now.state.tenants[name], **_rights_named(wanted))
+        return tenancy.put_tenant(now, name, tenant, visit.caller.name)
+
+    return views.tenant(await visit.office.leader.change(decide), name)
 
 
 @router.delete("/{name}", status_code=204)
 async def remove_tenant(name: str, visit: Visiting) -> None:
     """Its token stops working. Its deployments must have been deleted."""
     await visit.office.leader.change(lambda now: tenancy.remove_tenant(now, name, visit.caller.name))
+
+
+def _rights(wanted: api.TenantRequest) -> dict[str, Any]:
+    """Return every right as `Tenant` holds it, with the default for each that is left out."""
+    return {
+        "endpoints": None if wanted.endpoints is None else frozenset(wanted.endpoints),
+        "vni_ranges": tuple((each.first, each.last) for each in wanted.vnis),
+        "most_deployments": wanted.most_deployments,
+        "senders": None if wanted.senders is None else tuple(wanted.senders),
+        "receivers": None if wanted.receivers is None else tuple(wanted.receivers),
+    }
+
+
+def _rights_named(wanted: api.TenantRequest) -> dict[str, Any]:
+    """Return only the rights that the request names, so that no default widens what was narrowed."""
+    named = {"vni_ranges" if key == "vnis" else key for key in wanted.model_fields_set}
+    return {key: right for key, right in _rights(wanted).items() if key in named}
