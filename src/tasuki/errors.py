@@ -21,6 +21,10 @@ class ForbiddenError(TasukiError):
     """The caller's token does not allow this."""
 
 
+class DamagedError(TasukiError):
+    """Stored data is not what was saved. The operator must repair it, or restore a backup."""
+
+
 class ConflictError(TasukiError):
     """The caller acted on a state that has since changed, and must look again."""
 

@@ -31,7 +31,7 @@ async def test_a_history_takes_little_more_room_than_one_request(store, term):
     blobs, state, shared = Blobs(term), State(), random.Random(0).randbytes(50_000)
     requests = {number: shared + bytes([number % 12]) for number in range(1, 26)}
     for number, request in requests.items():
-        async with blobs.holding({digest(request): request}, state):
+        async with blobs.holding({digest(request): request}):
             state.versions[version_key("d", number)] = Version("d", number, digest(request), "", 0, 0)
             state.versions.pop(version_key("d", number - 10), None)
         await blobs.sweep(lambda: state)

@@ -5,8 +5,8 @@ from itertools import pairwise
 import pytest
 import zstandard
 
-from tasuki.errors import NotFoundError
-from tasuki.store import back_up, open_store, records
+from tasuki.errors import DamagedError, NotFoundError
+from tasuki.store import open_store, read_store, records
 from tasuki.store.backends import etcd
 from tasuki.store.backends.etcd_rpc import EtcdConnection
 from tasuki.store.backends.interface import KeyRange, Write
@@ -40,6 +40,29 @@ async def test_a_damaged_blob_harms_only_its_readers(store, damage, victim):
         await term.commit({"still": b"leading"})
 
 
+@pytest.mark.parametrize("damage", DAMAGE)
+async def test_putting_a_damaged_blob_again_heals_it_and_those_stored_as_differences_from_it(store, damage):
+    blobs = revisions(2, 200_000)
+    async with leading(store) as term:
+        names = await term.put_blobs(blobs)
+        await term.shrink_blobs([names])
+        await write_unfenced(store, DAMAGE[damage](f"blobs/{names[0]}"))
+        assert (await read_store(store)).sound_blobs() == set()
+        await term.put_blobs(blobs[:1])
+    async with leading(store) as term:
+        assert [await term.get_blob(name) for name in names] == blobs
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+async def test_a_damaged_or_lost_commit_is_never_passed_over(store, damage):
+    async with leading(store) as term:
+        await term.commit({"acknowledged": noise(200_000)})
+        await term.commit({"later": b""})
+    await write_unfenced(store, DAMAGE[damage](f"ledger/{1:016}.changes"))
+    with pytest.raises(DamagedError, match="Restore a backup"):
+        await read_store(store)
+
+
 @pytest.mark.parametrize("wrong", [b"rot", zstandard.compress(b"another")], ids=["noise", "other data"])
 async def test_a_wrong_difference_never_replaces_the_full_copy(store, monkeypatch, wrong):
     monkeypatch.setattr(records, "difference", lambda *_: wrong)
@@ -52,7 +75,7 @@ async def test_a_wrong_difference_never_replaces_the_full_copy(store, monkeypatc
 @pytest.mark.parametrize("url", ["etcd"], indirect=True)
 @pytest.mark.parametrize("reader", ["leader", "backup"])
 async def test_a_blob_of_many_pages_is_read_though_each_page_outlasts_the_history(
-    store, url, monkeypatch, tmp_path, reader
+    store, url, monkeypatch, reader
 ):
     call, blob = EtcdConnection.call, noise(400_000, 2)
 
@@ -71,5 +94,5 @@ async def test_a_blob_of_many_pages_is_read_though_each_page_outlasts_the_histor
         if reader == "leader":
             assert await term.get_blob(name) == blob
         else:
-            backup = await back_up(elsewhere, tmp_path / "backup")
+            backup = await read_store(elsewhere)
             assert blob in map(records.decompress, backup.blobs)

@@ -8,8 +8,17 @@ from itertools import pairwise
 import pytest
 
 from tasuki.digests import digest
-from tasuki.errors import DeposedError, InputError, NotFoundError, UnavailableError
-from tasuki.store import Timing, back_up, campaign, current_leader, open_store, restore
+from tasuki.errors import DamagedError, DeposedError, NotFoundError, UnavailableError
+from tasuki.store import (
+    Timing,
+    campaign,
+    current_leader,
+    open_store,
+    read_backup,
+    read_store,
+    restore,
+    write_backup,
+)
 from tasuki.store.backends.interface import KeyRange
 
 QUICK = Timing(heartbeat_s=0.02, poll_s=0.02, silence_s=0.2)
@@ -304,9 +313,9 @@ async def test_a_backup_is_of_one_instant_though_records_go_while_it_reads(store
         old, *names = await term.put_blobs([b"old", *revisions(2)])
         await term.commit({"needs": old.encode()})
     async with leading(store) as term:
-        await back_up(Busy(), tmp_path / "backup")
+        backup = await read_store(Busy())
     async with open_store(f"sqlite:{tmp_path / 'other.db'}") as other:
-        await restore(other, tmp_path / "backup")
+        await restore(other, backup)
         assert await blob_bytes(other) < 105_000
         async with leading(other) as term:
             assert await term.get_blob((await term.load())["needs"].decode()) == b"new"
@@ -318,12 +327,12 @@ async def test_a_backup_restores_over_a_running_leader_and_into_another_store(st
     async with leading(store) as term:
         [name] = await term.put_blobs([noise(1 << 20)])
         await term.commit({"program": name.encode()})
-        await back_up(store, file)
+        await write_backup(await read_store(store), file)
         await term.commit({"program": None, "later": b""})
-        await restore(store, file)
+        await restore(store, read_backup(file))
         await term.lost()
     async with open_store(f"sqlite:{tmp_path / 'other.db'}") as other:
-        await restore(other, file)
+        await restore(other, read_backup(file))
         for restored in (store, other):
             async with leading(restored) as successor:
                 assert successor.epoch > term.epoch
@@ -335,8 +344,8 @@ async def test_a_damaged_backup_is_refused(store, tmp_path):
     file = tmp_path / "backup"
     async with leading(store) as term:
         await term.commit({"k": noise(1000)})
-        await back_up(store, file)
+        await write_backup(await read_store(store), file)
         file.write_bytes(file.read_bytes().replace(noise(1000)[:8], bytes(8)))
-        with pytest.raises(InputError, match="damaged"):
-            await restore(store, file)
+        with pytest.raises(DamagedError, match="damaged"):
+            await restore(store, read_backup(file))
         await term.confirm()

@@ -1,4 +1,4 @@
-"""Commands that run a cluster: `up`, `node`, `fabric apply`, `cluster` and `store`."""
+"""Commands that run a cluster: `up`, `node`, `fabric apply` and `cluster`."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -14,7 +14,6 @@ app = typer.Typer()
 node_app = typer.Typer(no_args_is_help=True, help="Start and stop single processes on this machine.")
 fabric_app = typer.Typer(no_args_is_help=True, help="Grow the running fabric.")
 cluster_app = typer.Typer(no_args_is_help=True, help="Prepare a cluster of several machines.")
-store_app = typer.Typer(no_args_is_help=True, help="Back up and restore what was acknowledged.")
 
 State = Annotated[
     Path, typer.Option("--state", envvar="TASUKI_STATE", metavar="DIR", help="The cluster's state folder.")
@@ -182,53 +181,6 @@ def init(
         typer.echo(
             f"  tasuki up --cluster {out.name} --machine {name} --state DIR  # {_census(blueprint, name)}"
         )
-
-
-@store_app.command()
-def backup(file: Annotated[Path, typer.Argument(help="The backup to write.")], state: State) -> None:
-    """Copy the store as it is at one instant. The cluster carries on meanwhile.
-
-    Example:
-      tasuki store backup monday.backup --state run
-    """
-    _transfer(file, state, restoring=False)
-
-
-@store_app.command()
-def restore(
-    file: Annotated[Path, typer.Argument(help="A file from `tasuki store backup`.")],
-    state: State,
-    yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
-) -> None:
-    """Replace the store's content with a backup, from either kind of store.
-
-    Example:
-      tasuki store restore monday.backup --state fresh
-    """
-    if not yes:
-        typer.confirm("Whatever was acknowledged after this backup will be lost. Restore it?", abort=True)
-    _transfer(file, state, restoring=True)
-
-
-def _transfer(file: Path, state: Path, *, restoring: bool) -> None:
-    import asyncio
-
-    from tasuki import store
-    from tasuki.cluster import StateFolder
-    from tasuki.cluster.layout.blueprint import Blueprint
-    from tasuki.errors import NotFoundError
-
-    folder = StateFolder(state)
-    if not folder.blueprint_file.exists():
-        raise NotFoundError(f"No cluster has run in {state}. Start one with `tasuki up`.")
-
-    async def transfer() -> None:
-        async with store.open_store(Blueprint.read(folder.blueprint_file).store_url(folder)) as opened:
-            copy = await (store.restore if restoring else store.back_up)(opened, file)
-        content = f"{len(copy.values)} records and {len(copy.blobs)} blobs of epoch {copy.epoch}"
-        typer.echo(f"Restored {content} from {file}." if restoring else f"Saved {content} to {file}.")
-
-    asyncio.run(transfer())
 
 
 def _hosts(options: list[str]) -> dict[str, str]:

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from tasuki.cli import cluster, demo, generate, place, remote, traffic
+from tasuki.cli import cluster, demo, generate, place, remote, store, traffic
 from tasuki.cli.exits import ExitCode
 from tasuki.errors import TasukiError
 
@@ -23,7 +23,7 @@ app.add_typer(generate.app)
 app.add_typer(cluster.node_app, name="node", rich_help_panel=cluster.PANEL)
 app.add_typer(cluster.fabric_app, name="fabric", rich_help_panel=cluster.PANEL)
 app.add_typer(cluster.cluster_app, name="cluster", rich_help_panel=cluster.PANEL)
-app.add_typer(cluster.store_app, name="store", rich_help_panel=cluster.PANEL)
+app.add_typer(store.app, name="store", rich_help_panel=cluster.PANEL)
 
 
 def _show_version(wanted: bool) -> None:

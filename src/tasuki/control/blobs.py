@@ -32,11 +32,10 @@ class Blobs:
         return self._keeping(_named_by(state))
 
     @contextlib.asynccontextmanager
-    async def holding(self, blobs: Mapping[str, bytes], state: State) -> AsyncIterator[None]:
-        """Stores those that `state` lacks, and keeps all from being swept until a manifest can name them."""
-        stored = _named_by(state) if blobs else set()
+    async def holding(self, blobs: Mapping[str, bytes]) -> AsyncIterator[None]:
+        """Stores them, and keeps them from being swept until a manifest can name them."""
         with self._keeping(blobs.keys()):
-            await self._term.put_blobs([content for digest, content in blobs.items() if digest not in stored])
+            await self._term.put_blobs(blobs.values())
             for digest, content in blobs.items():
                 self._remember(digest, content)
             yield

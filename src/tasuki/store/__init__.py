@@ -11,18 +11,22 @@ backends                   get, scan and compare-and-swap: all that SQLite and e
 
 from tasuki.store.backends.interface import Store, TlsFiles
 from tasuki.store.backends.urls import open_store
-from tasuki.store.backup import back_up, restore
+from tasuki.store.backup import Backup, read_backup, read_store, repair, restore, write_backup
 from tasuki.store.election import Timing, campaign, current_leader
 from tasuki.store.term import Term
 
 __all__ = [
+    "Backup",
     "Store",
     "Term",
     "Timing",
     "TlsFiles",
-    "back_up",
     "campaign",
     "current_leader",
     "open_store",
+    "read_backup",
+    "read_store",
+    "repair",
     "restore",
+    "write_backup",
 ]

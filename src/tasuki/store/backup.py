@@ -1,6 +1,12 @@
-"""A copy of the ledger and the blobs at one instant, as a file that suits either kind of store."""
+"""A copy of the ledger and the blobs at one instant, as a file that suits either kind of store.
+
+A copy does not trust the names of its blobs: it works them out from their content. So a damaged blob is a
+missing one, and whoever knows which blobs the ledger needs can tell whether the copy is complete.
+"""
 
 import os
+from collections.abc import AsyncIterator, Iterator, Set
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from itertools import groupby
 from pathlib import Path
@@ -8,11 +14,13 @@ from pathlib import Path
 import msgspec
 import zstandard
 
-from tasuki.errors import InputError
+from tasuki.digests import digest
+from tasuki.errors import DamagedError, InputError
 from tasuki.store import blobs, ledger, records
 from tasuki.store.backends.interface import KeyRange, Store
 from tasuki.store.election import bid
 from tasuki.store.fence import HEAD_KEY, Head
+from tasuki.store.term import Term
 
 _MAGIC = b"tasuki backup 1\n"
 
@@ -26,38 +34,97 @@ class Backup:
     blobs: list[bytes]
     differences: tuple[tuple[str, bytes], ...] = ()
 
+    def contents(self) -> Iterator[tuple[str, bytes]]:
+        """Yield each blob that can be read, after the digest of its base if it has one."""
+        bases = {base for base, _ in self.differences}
+        kept: dict[str, bytes] = {}
+        for packed in self.blobs:
+            with suppress(zstandard.ZstdError):
+                content = records.decompress(packed)
+                if (name := digest(content)) in bases:
+                    kept[name] = content
+                yield "", content
+        for base, packed in self.differences:
+            with suppress(zstandard.ZstdError, KeyError):
+                yield base, records.decompress(packed, kept[base])
 
-async def back_up(store: Store, path: Path) -> Backup:
-    """The leader carries on meanwhile."""
+    def sound_blobs(self) -> set[str]:
+        """Return the digests of what the copy really holds, worked out from the content."""
+        return {digest(content) for _, content in self.contents()}
+
+
+async def read_store(store: Store) -> Backup:
+    """Copy the store, while the leader carries on."""
     found, head = await _records_at_one_instant(store), await store.get(HEAD_KEY)
     if head is None:
-        raise InputError("The store has never had a leader, so there is nothing to back up.")
+        raise InputError("The store has never had a leader, so it holds nothing.")
     stored = [(blobs.name_and_base(name)[1], packed) for name, packed in _under(blobs.PREFIX, found).items()]
-    backup = Backup(
+    return Backup(
         epoch=Head.decode(head).epoch,
         values=ledger.replay(_under(ledger.PREFIX, found)).values,
         blobs=[packed for base, packed in stored if not base],
         differences=tuple((base, packed) for base, packed in stored if base),
     )
-    _save(path, _MAGIC + await records.compress(msgspec.msgpack.encode(backup)))
-    return backup
 
 
-async def restore(store: Store, path: Path) -> Backup:
-    """Depose the leader, replace the whole ledger in one commit, and resign."""
-    backup, term = _load(path), None
-    while term is None:
-        term = await bid(store, await store.get(HEAD_KEY), "restore", "", above_epoch=backup.epoch)
+async def write_backup(backup: Backup, path: Path) -> None:
+    """Replace the file in one step, and only by one that has been read back."""
+    draft = path.with_name(f"{path.name}.partial")
+    draft.touch(mode=0o600)
     try:
-        for packed in backup.blobs:
-            await term.put_blobs([records.decompress(packed)])
-        for base, packed in backup.differences:
-            [name] = await term.put_blobs([records.decompress(packed, await term.get_blob(base))])
-            await term.shrink_blobs([(base, name)])
+        with draft.open("wb") as file:
+            file.write(_MAGIC + await records.compress(msgspec.msgpack.encode(backup)))
+            file.flush()
+            os.fsync(file.fileno())
+        if read_backup(draft) != backup:
+            raise DamagedError(f"{draft} does not hold what was written to it.")
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
+
+
+def read_backup(path: Path) -> Backup:
+    content = path.read_bytes()
+    if not content.startswith(_MAGIC):
+        raise InputError(f"{path} is not a backup of a Tasuki store.")
+    try:
+        return msgspec.msgpack.decode(records.decompress(content.removeprefix(_MAGIC)), type=Backup)
+    except (zstandard.ZstdError, msgspec.DecodeError) as error:
+        raise DamagedError(f"The backup {path} is damaged: {error}.") from error
+
+
+async def restore(store: Store, backup: Backup) -> None:
+    """Depose the leader, replace the whole ledger in one commit, and resign."""
+    async with _leading(store, above_epoch=backup.epoch) as term:
+        for base, content in backup.contents():
+            [name] = await term.put_blobs([content])
+            if base:
+                await term.shrink_blobs([(base, name)])
         await term.commit({**dict.fromkeys(await term.load()), **backup.values})
+
+
+async def repair(store: Store, backup: Backup, damaged: Set[str]) -> None:
+    """Put back those of the damaged blobs that the backup holds, and leave the ledger as it is."""
+    async with _leading(store) as term:
+        for _, content in backup.contents():
+            if digest(content) in damaged:
+                await term.put_blobs([content])
+
+
+@asynccontextmanager
+async def _leading(store: Store, *, above_epoch: int = 0) -> AsyncIterator[Term]:
+    term = None
+    while term is None:
+        term = await bid(store, await store.get(HEAD_KEY), "restore", "", above_epoch=above_epoch)
+    try:
+        yield term
     finally:
         await term.resign()
-    return backup
 
 
 async def _records_at_one_instant(store: Store) -> dict[str, bytes]:
@@ -87,24 +154,3 @@ async def _read_record(store: Store, keys: list[str]) -> dict[str, bytes]:
 
 def _under(prefix: str, pairs: dict[str, bytes]) -> dict[str, bytes]:
     return {key: value for key, value in pairs.items() if key.startswith(prefix)}
-
-
-def _save(path: Path, content: bytes) -> None:
-    """A backup that fails halfway must not replace a good one."""
-    draft = path.with_name(f"{path.name}.partial")
-    draft.touch(mode=0o600)
-    with draft.open("wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-
-
-def _load(path: Path) -> Backup:
-    content = path.read_bytes()
-    if not content.startswith(_MAGIC):
-        raise InputError(f"{path} is not a backup of a Tasuki store.")
-    try:
-        return msgspec.msgpack.decode(records.decompress(content.removeprefix(_MAGIC)), type=Backup)
-    except (zstandard.ZstdError, msgspec.DecodeError) as error:
-        raise InputError(f"The backup {path} is damaged: {error}.") from error

@@ -9,7 +9,7 @@ blob takes its place.
 """
 
 import asyncio
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import replace
 
@@ -49,10 +49,14 @@ class Blobs:
         return cls(fence, await fence.scan(KeyRange.under(PREFIX), keys_only=True))
 
     async def put(self, blobs: Sequence[bytes]) -> list[str]:
-        names = await asyncio.to_thread(lambda: [digest(blob) for blob in blobs])
+        """One that is there already is read back, so that a put heals it and never confirms a damaged one."""
+        contents = await asyncio.to_thread(lambda: [(digest(blob), blob) for blob in blobs])
+        names = [name for name, _ in contents]
+        suspects = await self._unreadable(self._whole.intersection(names))
         async with self._turn:
             self._fence.check()
-            missing = {name: blob for name, blob in zip(names, blobs, strict=True) if name not in self._whole}
+            await self._delete(await self._unreadable(suspects))  # Another put may have healed them by now.
+            missing = {name: blob for name, blob in contents if name not in self._whole}
             packed = {PREFIX + name: await records.compress(blob) for name, blob in missing.items()}
             for write in records.writes_for(packed):
                 await self._fence.write(write)
@@ -86,10 +90,26 @@ class Blobs:
         async with self._tidying, self._turn:
             spared, self._put_since_sweep = self._put_since_sweep, set()
             while doomed := list(self._deletable() - spared - set(keep()))[:MAX_OPERATIONS]:
-                await self._fence.write(Write(deletes=[_keys_of(name) for name in doomed]))
-                self._whole.difference_update(doomed)
-                self._partial.difference_update(doomed)
-                self._base_of = {name: base for name, base in self._base_of.items() if name in self._whole}
+                await self._delete(doomed)
+
+    async def _delete(self, names: Sequence[str]) -> None:
+        for start in range(0, len(names), MAX_OPERATIONS):
+            batch = names[start : start + MAX_OPERATIONS]
+            await self._fence.write(Write(deletes=[_keys_of(name) for name in batch]))
+            self._whole.difference_update(batch)
+            self._partial.difference_update(batch)
+            self._base_of = {name: base for name, base in self._base_of.items() if name in self._whole}
+
+    async def _unreadable(self, names: Collection[str]) -> list[str]:
+        readable = await asyncio.gather(*map(self._is_readable, names))
+        return [name for name, is_readable in zip(names, readable, strict=True) if not is_readable]
+
+    async def _is_readable(self, name: str) -> bool:
+        try:
+            await self.get(name)
+        except NotFoundError:
+            return False
+        return True
 
     def _better_bases(self, successions: Sequence[tuple[str, str]]) -> Iterator[tuple[str, str]]:
         """Blobs, each with the base to try for it. Each pair depends on what became of those before it."""
@@ -108,11 +128,7 @@ class Blobs:
 
     async def _fetch(self, name: str) -> tuple[str, bytes]:
         """Its base, if it has one, and its record."""
-        pieces = await self._fence.scan(_keys_of(name))
-        try:
-            found = records.assemble(pieces)
-        except KeyError as error:
-            raise NotFoundError(f"The store lacks a piece of the blob {name}.") from error
+        found = records.assemble(await self._fence.scan(_keys_of(name)))
         for record, packed in found.items():
             if name_and_base(record)[0] == name:
                 return name_and_base(record)[1], packed
@@ -150,6 +166,7 @@ def _record(name: str, base: str) -> str:
 
 
 def _unpack(name: str, packed: bytes, base: bytes) -> bytes:
+    """Return a blob's content, if that has the digest by which it is named."""
     with suppress(ZstdError):
         content = records.decompress(packed, base)
         if digest(content) == name:

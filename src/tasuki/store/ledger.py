@@ -9,7 +9,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import msgspec
+from zstandard import ZstdError
 
+from tasuki.errors import DamagedError
 from tasuki.store import records
 from tasuki.store.backends.interface import KeyRange, Write
 from tasuki.store.fence import Fence
@@ -19,6 +21,7 @@ Changes = Mapping[str, bytes | None]
 PREFIX = "ledger/"
 _RECORD_OVERHEAD_BYTES = 256
 _LEAST_LOG_BYTES = 512 << 10
+_REMEDY = "Restore a backup into an empty state folder."
 
 
 @dataclass
@@ -39,17 +42,28 @@ class Replay:
 
 
 def replay(found: Mapping[str, bytes]) -> Replay:
-    """Of the ledger's records, in order."""
+    """Apply the ledger's records in order, from its last checkpoint on. None may be damaged or missing."""
+    names = list(found)
+    checkpoints = [index for index, name in enumerate(names) if name.endswith(".whole")]
     state = Replay()
-    for name, packed in found.items():
+    for name in names[max(checkpoints, default=0) :]:
         number, _, kind = name.removeprefix(PREFIX).partition(".")
         if kind == "whole":
-            state = Replay(whole_bytes=len(packed))
+            state.whole_bytes = len(found[name])
+        elif int(number) == state.number + 1:
+            state.log_bytes += len(found[name]) + _RECORD_OVERHEAD_BYTES
         else:
-            state.log_bytes += len(packed) + _RECORD_OVERHEAD_BYTES
+            raise DamagedError(f"The store lacks commit {state.number + 1}. {_REMEDY}")
         state.number = int(number)
-        state.apply(msgspec.msgpack.decode(records.decompress(packed), type=dict[str, bytes | None]))
+        state.apply(_unpack(name, found[name]))
     return state
+
+
+def _unpack(name: str, packed: bytes) -> Changes:
+    try:
+        return msgspec.msgpack.decode(records.decompress(packed), type=dict[str, bytes | None])
+    except (ZstdError, msgspec.DecodeError) as error:
+        raise DamagedError(f"The store's record {name} is damaged. {_REMEDY}") from error
 
 
 class Ledger:

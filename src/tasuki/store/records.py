@@ -39,9 +39,12 @@ def difference(data: bytes, base: bytes) -> bytes:
 
 
 def decompress(packed: bytes, base: bytes = b"") -> bytes:
-    if not base:
-        return zstandard.decompress(packed)
-    return zstandard.ZstdDecompressor(dict_data=_dictionary(base)).decompress(packed)
+    """Raises `ZstdError` if it is damaged. It streams, since a damaged header may claim any size."""
+    decompressor = zstandard.ZstdDecompressor(dict_data=_dictionary(base) if base else None).decompressobj()
+    data = decompressor.decompress(packed)
+    if not decompressor.eof:
+        raise zstandard.ZstdError("The data ends too soon.")
+    return data
 
 
 def keys_of(name: str) -> KeyRange:
@@ -72,12 +75,16 @@ def writes_for(records: Mapping[str, bytes]) -> Iterator[Write]:
 
 
 def assemble(pairs: Mapping[str, bytes]) -> dict[str, bytes]:
-    """The whole records among these keys and values, still compressed, in the order of their names."""
+    """Join the pieces of each whole record, still compressed, in the order of the records' names.
+
+    A record that has lost a piece comes out short, and so fails to decompress as any damaged one does.
+    """
     records = {}
     for name in sorted(set(map(name_of, pairs))):
         if is_whole(name, pairs):
             first = pairs[f"{name}/0"]
-            rest = (pairs[f"{name}/{index}"] for index in range(1, int.from_bytes(first[:_COUNT_BYTES])))
+            count = min(int.from_bytes(first[:_COUNT_BYTES]), len(pairs))
+            rest = (pairs.get(f"{name}/{index}", b"") for index in range(1, count))
             records[name] = b"".join([first[_COUNT_BYTES:], *rest])
     return records
 

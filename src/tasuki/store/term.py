@@ -87,7 +87,7 @@ class Term:
         await self._finish(self._ledger.commit(dict(changes)))
 
     async def put_blobs(self, blobs: Iterable[bytes]) -> list[str]:
-        """Store each durably, unless it is there already. Returns their digests."""
+        """Store each durably, unless it is there already and undamaged. Returns their digests."""
         return await self._finish(self._blobs.put(list(blobs)))
 
     async def get_blob(self, digest: str) -> bytes:

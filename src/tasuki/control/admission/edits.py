@@ -218,7 +218,7 @@ class Admission:
 
     async def _store(self, edit: intent.Edit, body: bytes, compiled: Compiled) -> State | Refusal:
         blobs = {**compiled.blobs, edit.document: body}
-        async with self._leader.blobs.holding(blobs, self._leader.state):
+        async with self._leader.blobs.holding(blobs):
             return await self.place_and_commit(
                 edit.deployment,
                 compiled.build,

@@ -90,7 +90,7 @@ class Upkeep:
         def commit(placement: Placement, situation: Situation) -> State | Refusal:
             return intent.rearrange(situation, old, new.build, placement, why)
 
-        async with self._placing, self._leader.blobs.holding(new.blobs, self._leader.state):
+        async with self._placing, self._leader.blobs.holding(new.blobs):
             return await self._admission.place_and_commit(deployment.id, new.build, commit, move=move)
 
     async def _request(self, deployment: Deployment, release: Release) -> Request:

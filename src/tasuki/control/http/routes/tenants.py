@@ -25,7 +25,7 @@ async def list_tenants(visit: Visiting) -> list[api.Tenant]:
 
 @router.put("/{name}")
 async def put_tenant(name: Name, wanted: api.TenantRequest, visit: Visiting) -> api.NewTenant:
-    """Add a tenant, or give one a new token and end its old one. Rights that are left out stay as they are."""
+    """Add a tenant, or give one a new token and end its old one. Rights left out stay as they are."""
     token = new_tenant_token()
 
     def decide(now: Situation) -> State:

@@ -1,0 +1,136 @@
+"""`store verify`, `backup` and `restore`. They go to the store itself, so they need no leader."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+from tasuki.cli.cluster import State
+from tasuki.errors import DamagedError, NotFoundError
+
+if TYPE_CHECKING:
+    from tasuki.cluster.layout.blueprint import Blueprint
+    from tasuki.control.recovery import Loss
+    from tasuki.store import Backup, Store
+
+T = TypeVar("T")
+
+app = typer.Typer(no_args_is_help=True, help="Verify, back up and restore what was acknowledged.")
+
+_REMEDY = "Apply the same deployment again, or run `tasuki store verify --repair-from BACKUP`."
+
+
+@app.command()
+def verify(
+    state: State,
+    repair_from: Annotated[
+        Path | None, typer.Option(metavar="BACKUP", help="Take what is damaged from this backup.")
+    ] = None,
+) -> None:
+    """Read the whole store, and check every record and blob. A repair undoes nothing that was acknowledged.
+
+    Example:
+      tasuki store verify --state run --repair-from monday.backup
+    """
+    from tasuki import store
+    from tasuki.control import recovery
+
+    copy = _on_store(state, store.read_store)
+    lost = recovery.losses(copy)
+    if lost and repair_from:
+        good, damaged = store.read_backup(repair_from), {loss.digest for loss in lost}
+        _on_store(state, lambda opened: store.repair(opened, good, damaged))
+        copy = _on_store(state, store.read_store)
+        lost = recovery.losses(copy)
+        typer.echo(
+            f"Repaired {len(damaged - {loss.digest for loss in lost})} of {len(damaged)} damaged blobs."
+        )
+    if lost:
+        raise _damaged("The store is damaged.", lost, _REMEDY)
+    typer.echo(f"The store is sound: {_summary(copy)}.")
+
+
+@app.command()
+def backup(
+    file: Annotated[Path, typer.Argument(help="The backup to write.")],
+    state: State,
+    salvage: Annotated[bool, typer.Option("--salvage", help="Save a damaged store, to a new file.")] = False,
+) -> None:
+    """Copy the store as it is at one instant, and verify the copy. The cluster carries on meanwhile.
+
+    Example:
+      tasuki store backup monday.backup --state run
+    """
+    from tasuki import store
+    from tasuki.control import recovery
+
+    copy = _on_store(state, store.read_store)
+    lost = recovery.losses(copy)
+    if lost and (file.exists() or not salvage):
+        remedy = f"{_REMEDY} With --salvage, the rest is saved to a file that does not exist yet."
+        raise _damaged(f"The store is damaged, so {file} was not written.", lost, remedy)
+    asyncio.run(store.write_backup(copy, file))
+    _warn(lost)
+    typer.echo(f"Saved {_summary(copy)} to {file}.")
+
+
+@app.command()
+def restore(
+    file: Annotated[Path, typer.Argument(help="A file from `tasuki store backup`.")],
+    state: State,
+    yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
+) -> None:
+    """Replace the store's content with a backup, from either kind of store. The backup is checked first.
+
+    Example:
+      tasuki store restore monday.backup --state fresh
+    """
+    from tasuki import store
+    from tasuki.control import recovery
+
+    copy = store.read_backup(file)
+    lost = recovery.losses(copy)
+    if any(loss.vital for loss in lost):
+        raise _damaged(f"{file} is incomplete, so nothing was restored.", lost, "Use an earlier backup.")
+    _warn(lost)
+    if not yes:
+        typer.confirm("Whatever was acknowledged after this backup will be lost. Restore it?", abort=True)
+    _on_store(state, lambda opened: store.restore(opened, copy))
+    typer.echo(f"Restored {_summary(copy)} from {file}.")
+
+
+def _blueprint(state: Path) -> "Blueprint":
+    from tasuki.cluster import StateFolder
+    from tasuki.cluster.layout.blueprint import Blueprint
+
+    file = StateFolder(state).blueprint_file
+    if not file.exists():
+        raise NotFoundError(f"No cluster has run in {state}. Start one with `tasuki up`.")
+    return Blueprint.read(file)
+
+
+def _on_store(state: Path, work: Callable[["Store"], Awaitable[T]]) -> T:
+    from tasuki.cluster import StateFolder
+    from tasuki.store import open_store
+
+    async def run() -> T:
+        async with open_store(_blueprint(state).store_url(StateFolder(state))) as opened:
+            return await work(opened)
+
+    return asyncio.run(run())
+
+
+def _summary(copy: "Backup") -> str:
+    blobs = len(copy.blobs) + len(copy.differences)
+    return f"{len(copy.values)} records and {blobs} blobs of epoch {copy.epoch}"
+
+
+def _damaged(verdict: str, lost: list["Loss"], remedy: str) -> DamagedError:
+    return DamagedError("\n  ".join([verdict, *(loss.message for loss in lost)]) + f"\n{remedy}")
+
+
+def _warn(lost: list["Loss"]) -> None:
+    for loss in lost:
+        typer.echo(f"warning: {loss.message}", err=True)

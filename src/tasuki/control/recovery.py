@@ -1,0 +1,40 @@
+"""Whether a copy of the store is complete, in the operator's words."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from tasuki.control import ledger, schema
+from tasuki.rollout import State
+from tasuki.store import Backup
+
+
+@dataclass(frozen=True, slots=True)
+class Loss:
+    """A blob that the ledger names, and that is damaged or missing. Without a `vital` one, traffic stops."""
+
+    digest: str
+    message: str
+    vital: bool
+
+
+def state_of(copy: Backup) -> State:
+    return ledger.load_state(schema.migrated(copy.values))
+
+
+def losses(copy: Backup) -> list[Loss]:
+    """List what a copy should hold and does not. Damage to a blob that nothing names is no loss."""
+    sound = copy.sound_blobs()
+    return [loss for loss in _possible_losses(state_of(copy)) if loss.digest not in sound]
+
+
+def _possible_losses(state: State) -> Iterator[Loss]:
+    for release in state.releases.values():
+        version, build = f"version {release.version} of {release.chain.name}", release.build
+        yield Loss(build.split, f"The split of {version} is damaged.", vital=True)
+        for index, (program, bank) in enumerate(zip(build.programs, build.banks, strict=True)):
+            yield Loss(program, f"Segment {index} of {version} is damaged.", vital=True)
+            yield Loss(bank, f"The entries of segment {index} of {version} are damaged.", vital=True)
+    for kept in state.versions.values():
+        deployment = state.deployments[kept.deployment]
+        message = f"The request for version {kept.number} of {deployment.name} is damaged."
+        yield Loss(kept.document, message, vital=kept.number in (deployment.version, deployment.live_version))
