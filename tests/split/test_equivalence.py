@@ -23,6 +23,7 @@ from tasuki.workload import RMT
 from tests.support.chains import differences, on_simple_switch, random_cuts, split_at_random
 from tests.support.programs.drawing import draw
 from tests.support.programs.ordinary import ordinary_program
+from tests.support.programs.reshaping import reshaping_program
 from tests.support.programs.strange import strange_tenant_program
 from tests.support.simple_switch import interpret, needs_simple_switch
 
@@ -42,6 +43,12 @@ def assert_equivalent(program, seed, passes):
 @given(seeds, some_passes)
 def test_programs_with_branches_and_header_changes_survive_any_cuts(seed, passes):
     assert_equivalent(ordinary_program(Random(seed)), seed, passes)
+
+
+@thorough
+@given(seeds, some_passes)
+def test_programs_that_add_and_remove_headers_carelessly_survive_any_cuts(seed, passes):
+    assert_equivalent(reshaping_program(Random(seed)), seed, passes)
 
 
 @thorough
