@@ -122,6 +122,10 @@ class Network:
         self.nodes[name].tick()
         self.pump(name)
 
+    def retry(self, name):
+        self.nodes[name].retry()
+        self.pump(name)
+
     def take_down(self, name):
         """As for reprogramming. `bring_up` undoes it."""
         self.down.add(name)

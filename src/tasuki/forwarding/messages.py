@@ -10,15 +10,42 @@ class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Bind(_Message, frozen=True):
-    """The sender has installed this generation, and ties its edges to this session."""
+    """The sender has installed this generation, and ties its edges to this session.
+
+    `owner_runs` has each entry that runs a segment as the owner of its registers, with that segment.
+    """
 
     generation: int
+    owner_runs: tuple[tuple[int, int], ...] = ()
 
 
 class Unbind(_Message, frozen=True):
     """The sender will never use this generation on this session."""
 
     generation: int
+
+
+class Recall(_Message, frozen=True):
+    """The sender lost this generation's edges with an earlier session, and asks for a `Rebind`."""
+
+    generation: int
+
+
+class Rebind(_Message, frozen=True):
+    """The sender still holds this generation, and ties its edges to this session.
+
+    `net_sent` is the generation's packets that it has ever sent on this link, less those it has received.
+    """
+
+    generation: int
+    net_sent: int
+
+
+class Claim(_Message, frozen=True):
+    """A segment's standby has been sent packets. In this generation its owner must be sent no more."""
+
+    generation: int
+    segment: int
 
 
 class Commit(_Message, frozen=True):
@@ -51,4 +78,4 @@ class Writes(_Message, frozen=True):
     replace: bool
 
 
-Message = Bind | Unbind | Commit | Close | Confirm | Writes
+Message = Bind | Unbind | Recall | Rebind | Claim | Commit | Close | Confirm | Writes

@@ -97,11 +97,14 @@ class Phase(enum.IntEnum):
 class Progress:
     """`cut` names the neighbours whose link died with an edge of this generation open on it.
 
+    They stay there even if the link has come back, since packets and register writes may have been lost.
+    `restored` has those whose link carries the generation again, with the packets that it lost both ways.
+
     `balance` is the packets that entered the fabric here, less those delivered or dropped here.
     `took_over` names registers that a standby here has used, and `incomplete` those that were used
     here although their last writes never arrived. `admitted` is the packets that went from each endpoint
     to its switches. Both ends count them, so that the number outlives either. `buffered` has the entry and
-    the group of each place where packets are buffered. `severed` has each neighbour whose link has died,
+    the group of each place where packets are buffered. `severed` has each neighbour whose link is dead,
     with the packets sent to it less those received from it.
     """
 
@@ -113,6 +116,12 @@ class Progress:
     admitted: Mapping[str, int] = field(default_factory=dict)
     buffered: frozenset[tuple[int, int]] = frozenset()
     severed: Mapping[str, int] = field(default_factory=dict)
+    restored: Mapping[str, int] = field(default_factory=dict)
+
+    @property
+    def down(self) -> frozenset[str]:
+        """The neighbours that were cut and have not come back."""
+        return self.cut.difference(self.restored)
 
 
 @dataclass(frozen=True, slots=True)

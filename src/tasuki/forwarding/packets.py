@@ -110,6 +110,10 @@ def record(tag: int, packet: bytes) -> bytes:
     return RECORD_HEADER.pack(len(packet), tag) + packet
 
 
+def vxlan_header(vni: int) -> bytes:
+    return struct.pack("!B3xI", VXLAN_HAS_VNI, vni << 8)
+
+
 def split_records(records: Records) -> Iterator[tuple[int, bytes]]:
     """Each tag and packet. A record that is cut short comes last, as NO_TAG."""
     data, at = bytes(records), 0

@@ -91,16 +91,32 @@ def _shun_broken_links(situation: Situation) -> None:
     for link, until_s in list(state.shunned.items()):
         if until_s - (SHUN_S - SHUN_WHEN_NEEDED_S) * (link in needed) <= situation.now_s:
             del state.shunned[link]
+    broken: set[str] = set()
+    restored: set[str] = set()
     for deployment in state.deployments if situation.observed.troubled else ():
         for generation in filter(None, (state.current(deployment), state.pending(deployment))):
-            for link in _broken_links(situation, generation):
-                state.shunned.setdefault(link, situation.now_s + SHUN_S)
+            broken.update(_broken_links(situation, generation))
+            restored.update(_restored_links(situation, generation))
+    for link in sorted(broken - restored):
+        state.shunned.setdefault(link, situation.now_s + SHUN_S)
+    for link in restored:
+        state.shunned.pop(link, None)
+
+
+def _restored_links(situation: Situation, generation: Generation) -> Iterator[str]:
+    """The links that broke, and by the word of both ends carry packets again."""
+    for node in generation.routing.entries:
+        progress = situation.heard(node, generation)
+        for neighbour in progress.restored if progress else ():
+            far_end = situation.heard(neighbour, generation)
+            if far_end and node in far_end.restored:
+                yield link_name(node, neighbour)
 
 
 def _broken_links(situation: Situation, generation: Generation) -> Iterator[str]:
     for node in generation.routing.entries:
         progress = situation.progress(node, generation)
-        for neighbour in sorted(progress.cut) if progress and progress.cut else ():
+        for neighbour in sorted(progress.down) if progress and progress.cut else ():
             restarted = generation.stage is Stage.COMMITTED and not situation.holds(neighbour, generation)
             if situation.up(neighbour) and not restarted:
                 yield link_name(node, neighbour)

@@ -19,7 +19,7 @@ from tasuki.emulator.node.links import MOST_STRANGERS
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, Batch, NodeMachine, Phase
 from tasuki.forwarding.machine.buffering import BUFFERING_TICKS
-from tasuki.forwarding.messages import Bind, Close, Commit, Confirm, Unbind, Writes
+from tasuki.forwarding.messages import Bind, Claim, Close, Commit, Confirm, Rebind, Recall, Unbind, Writes
 from tasuki.forwarding.packets import record
 from tests.emulator.node.rig import Packet, counting_segment
 from tests.support.graphs import COUNT, VNI, square, stateful, stateless
@@ -89,6 +89,9 @@ def random_item(rng):
     rare = [
         Unbind(generation),
         Commit("tenant", (1, generation)),
+        Recall(generation),
+        Rebind(generation, rng.randrange(-9, 9)),
+        Claim(generation, entry),
         Close(generation, entry, rng.random() < 0.5),
     ]
     usual = [
@@ -125,6 +128,7 @@ def test_a_garbled_stream_at_worst_ends_its_session_and_never_keeps_a_generation
             machine.advance()
         for neighbour in neighbours:
             machine.end_session(neighbour)
+        machine.commit("tenant", (1, 1 << 64))
         machine.advance()
         for _ in range(BUFFERING_TICKS if machine.progress()[1].buffered else 0):
             machine.tick()

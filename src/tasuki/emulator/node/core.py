@@ -19,6 +19,8 @@ from tasuki.wire.directory import Directory
 
 # How far a standby's registers may trail the owner's.
 TICK_S = 0.05
+# How often a lost neighbour is dialled again.
+RETRY_S = 0.2
 
 
 class Node:
@@ -50,6 +52,7 @@ class Node:
         self._hosts: Hosts | None = None
         self._next_turn: asyncio.Handle | None = None
         self._next_tick: asyncio.TimerHandle | None = None
+        self._next_retry: asyncio.TimerHandle | None = None
 
     async def start(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -69,7 +72,7 @@ class Node:
 
     def close(self) -> None:
         """Stops at once, as a crash would."""
-        for pending in (self._next_turn, self._next_tick):
+        for pending in (self._next_turn, self._next_tick, self._next_retry):
             if pending:
                 pending.cancel()
         self._links.close()
@@ -175,10 +178,17 @@ class Node:
             self._next_turn = self._loop.call_soon(self._turn)
         if not self._next_tick and self._machine.needs_tick:
             self._next_tick = self._loop.call_later(TICK_S, self._tick)
+        if not self._next_retry and self._machine.needs_retry:
+            self._next_retry = self._loop.call_later(RETRY_S, self._retry)
 
     def _turn(self) -> None:
         self._next_turn = None
         self._machine.next_turn()
+        self._pump()
+
+    def _retry(self) -> None:
+        self._next_retry = None
+        self._machine.retry()
         self._pump()
 
     def _tick(self) -> None:

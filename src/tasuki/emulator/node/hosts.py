@@ -10,7 +10,7 @@ from tasuki.emulator.node.intake import Intake
 from tasuki.emulator.node.poller import Poller
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, NodeMachine, SenderRule, TooBig
-from tasuki.forwarding.packets import VXLAN_HAS_VNI, record, split_records
+from tasuki.forwarding.packets import record, split_records, vxlan_header
 from tasuki.wire.directory import Address
 
 _MOST_DATAGRAMS = 2048
@@ -66,7 +66,7 @@ def _send(port: Port, records: bytes) -> int:
     """Gives how many could not be sent."""
     if port.deliver_to is None:
         return 0
-    header = struct.pack("!II", VXLAN_HAS_VNI << 24, port.vni << 8)
+    header = vxlan_header(port.vni)
     try:
         return send_datagrams(_socket_to(port.deliver_to), header, records)
     except (OSError, UnicodeError):

@@ -1,4 +1,4 @@
-"""Packets with no route, whose group has no live hop, until a later generation resumes them."""
+"""Packets whose next-hop group has no live hop, until one returns or a later generation resumes them."""
 
 from collections import deque
 from collections.abc import Iterator
@@ -36,6 +36,11 @@ class PacketBuffer:
     def __contains__(self, end: NoRoute) -> bool:
         return end in self._lots
 
+    def places_of(self, vertex: Vertex) -> list[NoRoute]:
+        """The groups of an entry at which packets are buffered."""
+        groups = sorted(group for index, group in vertex.generation.buffered if index == vertex.index)
+        return [NoRoute(vertex, group) for group in groups]
+
     def put(self, end: NoRoute, packets: list[bytes]) -> bool:
         """Says whether there was room."""
         size_bytes = sum(map(len, packets))
@@ -69,8 +74,8 @@ class PacketBuffer:
                 yield end, self.take(end)
 
     def forget(self, vertex: Vertex) -> None:
-        for group in vertex.entry.groups:
-            while (end := NoRoute(vertex, group)) in self._lots:
+        for end in self.places_of(vertex):
+            while end in self._lots:
                 self.take(end)
 
     def _open(self, end: NoRoute) -> deque[_Lot]:

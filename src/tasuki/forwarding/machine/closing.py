@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 
-from tasuki.forwarding.entries import Deliver, Export, Forward, Import, Resume, Run
+from tasuki.forwarding.entries import Deliver, Export, Forward, Import, Ingress, Resume, Run
 from tasuki.forwarding.machine.buffering import NoRoute
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.registers import Registers, Update
@@ -55,7 +55,7 @@ class Closing:
         while self.to_examine or buffer.news:
             if buffer.news:
                 buffer.news, self.changed = False, True
-                self.examine(self._resuming)
+                self.examine([*self._resuming, *self.behind_packets])
             vertices, self.to_examine = self.to_examine, {}
             for vertex in vertices:
                 if vertex.is_open:
@@ -109,7 +109,7 @@ class Closing:
 
     def _must_wait(self, vertex: Vertex) -> bool:
         if not isinstance(vertex.entry.action, Deliver):
-            return self._registers.must_wait(vertex)
+            return vertex.segment_to_claim is not None or self._registers.must_wait(vertex)
         generation = vertex.generation
         return self.order_wait_ticks.get(vertex, 0) > 0 and any(
             other.entry.action == vertex.entry.action
@@ -125,15 +125,44 @@ class Closing:
                 self.releasing[vertex] = None
         if not vertex.holding:
             self.order_wait_ticks.pop(vertex, None)
+        if vertex.generation.buffered:
+            self._let_buffered_go(vertex)
         if vertex.has_input or vertex.held or self._is_still_resuming(vertex):
             return
         if isinstance(vertex.entry.action, Export) and self._must_wait(vertex):
             return
-        if any(outbox.holds_packets_of(vertex.tag) for outbox in self._traffic.waiting.values()):
-            # They may yet need the backups, which must stay open for them.
+        if self._may_yet_send(vertex):
             self.behind_packets[vertex] = None
         else:
             self._close(vertex)
+
+    def _let_buffered_go(self, vertex: Vertex) -> None:
+        """Sends on the packets whose hop has come back, or which can start again in a later generation."""
+        action = vertex.entry.action
+        for place in self._traffic.buffer.places_of(vertex):
+            if vertex in self.releasing:
+                return
+            if vertex.next_hop(place.group):
+                self._traffic.send_buffered(place)
+            elif isinstance(action, Ingress) and self._can_enter_again(place):
+                self._traffic.enter_again(place, action)
+            else:
+                continue
+            if place in self._traffic.buffer:
+                self.releasing[vertex] = None
+
+    def _can_enter_again(self, place: NoRoute) -> bool:
+        """No segment has run on them, so any version may. A `Resume` that was laid for them goes first."""
+        return self._traffic.has_new_entrance(place.vertex) and place not in self._resuming.values()
+
+    def _may_yet_send(self, vertex: Vertex) -> bool:
+        """Whether it has packets that wait for a link, or for a hop to return. Its edges must stay open."""
+        if vertex in self.releasing:
+            return True
+        for place in self._traffic.buffer.places_of(vertex):
+            if any(hop.node in vertex.generation.recovering for hop in vertex.entry.groups[place.group]):
+                return True
+        return any(outbox.holds_packets_of(vertex.tag) for outbox in self._traffic.waiting.values())
 
     def _is_still_resuming(self, vertex: Vertex) -> bool:
         """Takes what is buffered. More can come until the entry with no route has closed."""

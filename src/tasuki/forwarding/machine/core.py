@@ -16,9 +16,21 @@ from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.registers import Cells, Registers
 from tasuki.forwarding.machine.traffic import Delivery, TooBig, Traffic
-from tasuki.forwarding.messages import Bind, Close, Commit, Confirm, Message, Unbind, Writes
+from tasuki.forwarding.messages import (
+    Bind,
+    Claim,
+    Close,
+    Commit,
+    Confirm,
+    Message,
+    Rebind,
+    Recall,
+    Unbind,
+    Writes,
+)
 from tasuki.forwarding.node import Binding, NodeRoutes, Progress
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, PacketLoop, Records, Runner
 
@@ -58,11 +70,13 @@ class NodeMachine:
         self.add_links(fabric)
         self._generations: dict[int, Generation] = {}
         self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
-        self._committed: dict[str, int] = {}
-        self._offered: defaultdict[str, set[int]] = defaultdict(set)
+        self._committed: dict[str, Commit] = {}
+        self._offered: defaultdict[str, dict[int, Bind]] = defaultdict(dict)
         self._closing = Closing(self._traffic, self._registers)
+        self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
         self._hang_ups: list[HangUp] = []
         self._awaited: frozenset[str] | None = None
+        self._needs_retry = False
 
     def add_links(self, fabric: Fabric) -> None:
         """Takes on the links that this node has gained. Those that it had are not disturbed."""
@@ -83,11 +97,11 @@ class NodeMachine:
         self._bind_segments(generation)
         self._generations[generation.number] = generation
         self._traffic.vertices.update((vertex.tag, vertex) for vertex in generation.vertices)
+        bind = Bind(generation.number, generation.own_owner_runs())
         for neighbour in generation.neighbours:
-            self._traffic.send(neighbour, Bind(generation.number))
-            if generation.number in self._offered[neighbour]:
-                self._offered[neighbour].remove(generation.number)
-                generation.unbound.remove(neighbour)
+            self._traffic.send(neighbour, bind)
+            if offer := self._offered[neighbour].pop(generation.number, None):
+                generation.bind(neighbour, offer)
         self._note_change()
 
     def remove(self, number: int) -> None:
@@ -98,10 +112,10 @@ class NodeMachine:
             self._closing.retire(vertex)
             self._registers.detach(vertex)
             self._traffic.forget(vertex)
-        for neighbour in generation.live_neighbours():
+        for neighbour in generation.listeners():
             if not generation.awake:
                 self._traffic.send(neighbour, Unbind(number))
-            elif generation.has_open_edge(neighbour):
+            elif generation.has_open_edge(neighbour) or generation.has_promised(neighbour):
                 self._hang_up(neighbour)
         if generation.admitted and self._name not in self._traffic.endpoints:
             self._once_admitted.append((number, dict(generation.admitted)))
@@ -109,21 +123,22 @@ class NodeMachine:
         self._note_change()
 
     def commit(self, deployment: str, generations: tuple[int, ...]) -> None:
-        newest = max(generations, default=0)
-        if newest <= self._committed.get(deployment, 0):
+        newest, known = max(generations, default=0), self._committed.get(deployment)
+        if newest <= (max(known.generations) if known else 0):
             return
-        self._committed[deployment] = newest
+        commit = self._committed[deployment] = Commit(deployment, generations)
         self._closing.account()
         held = sorted(self._generations_of(deployment), key=lambda generation: generation.number)
-        for neighbour in sorted({n for generation in held for n in generation.live_neighbours()}):
-            self._traffic.send(neighbour, Commit(deployment, generations))
+        for neighbour in sorted({n for generation in held for n in generation.listeners()}):
+            self._traffic.send(neighbour, commit)
         for generation in held:
             if generation.awake and not generation.superseded:
-                generation.superseded = True
+                self._rebinding.supersede(generation)
                 self._traffic.stop_entering(generation)
                 self._closing.examine(generation.vertices)
             elif not generation.awake and generation.number in generations:
-                generation.superseded = generation.number < newest
+                if generation.number < newest:
+                    self._rebinding.supersede(generation)
                 self._wake(generation)
         self._note_change()
 
@@ -157,16 +172,14 @@ class NodeMachine:
             return
         generation = self._generations.get(message.generation)
         if generation is None:
-            if isinstance(message, Bind):
-                self._offered[neighbour].add(message.generation)
-            elif isinstance(message, Unbind):
-                self._offered[neighbour].discard(message.generation)
+            self._receive_about_unknown(neighbour, message)
+        elif isinstance(message, Claim):
+            self._rebinding.claim(generation, message.segment)
         elif neighbour in generation.dead:
-            if isinstance(message, Bind):
-                self._traffic.send(neighbour, Unbind(generation.number))
+            self._receive_from_lost(neighbour, generation, message)
         elif isinstance(message, Close | Writes):
             self._receive_on_edge(neighbour, generation, message)
-        elif neighbour in generation.neighbours:
+        elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
             self._receive_about(neighbour, generation, message)
 
     def end_session(self, neighbour: str) -> None:
@@ -174,10 +187,17 @@ class NodeMachine:
         self._traffic.sort_output()
         self._offered.pop(neighbour, None)
         for generation in self._generations.values():
-            if neighbour in generation.live_neighbours():
-                self._lose(generation, neighbour)
+            self._rebinding.lose(generation, neighbour)
+            self._needs_retry |= neighbour in generation.recovering
+        self._awaited = None
         self._traffic.take_backups(neighbour)
         self._closing.examine(self._closing.behind_packets)
+
+    def retry(self) -> None:
+        """Asks lost neighbours to come back. To be called a few times a second while `needs_retry`."""
+        for generation in self._generations.values():
+            self._rebinding.recall(generation)
+        self._awaited, self._needs_retry = None, False
 
     def tick(self) -> None:
         """To be called every few tens of milliseconds while `needs_tick`. Safety never depends on it."""
@@ -196,6 +216,8 @@ class NodeMachine:
         traffic.sort_output()
         if self.settled:
             return []
+        while traffic.to_claim:
+            self._rebinding.claim(*traffic.to_claim.pop())
         if closing.to_examine or traffic.buffer.news:
             closing.settle()
             self._awaited = None
@@ -230,6 +252,7 @@ class NodeMachine:
             closing.to_examine
             or closing.changed
             or traffic.buffer.news
+            or traffic.to_claim
             or traffic.for_hosts
             or self._hang_ups
         )
@@ -237,6 +260,10 @@ class NodeMachine:
     @property
     def needs_turn(self) -> bool:
         return bool(self._closing.releasing)
+
+    @property
+    def needs_retry(self) -> bool:
+        return self._needs_retry
 
     @property
     def needs_tick(self) -> bool:
@@ -314,25 +341,35 @@ class NodeMachine:
     def _wake(self, generation: Generation) -> None:
         for neighbour in sorted(generation.unbound - generation.dead):
             self._traffic.send(neighbour, Unbind(generation.number))
-            generation.lose(neighbour)
+            generation.give_up(neighbour)
         self._closing.wake(generation, self._generations)
 
-    def _lose(self, generation: Generation, neighbour: str) -> None:
-        generation.lose(neighbour)
-        for vertex in generation.vertices:
-            if vertex.is_open:
-                self._traffic.open(vertex)
-        self._closing.examine(generation.vertices)
-        self._note_change()
+    def _receive_about_unknown(self, neighbour: str, message: Message) -> None:
+        if isinstance(message, Bind):
+            self._offered[neighbour][message.generation] = message
+        elif isinstance(message, Unbind):
+            self._offered[neighbour].pop(message.generation, None)
+        elif isinstance(message, Recall | Rebind):
+            self._traffic.send(neighbour, Unbind(message.generation))
+
+    def _receive_from_lost(self, neighbour: str, generation: Generation, message: Message) -> None:
+        if isinstance(message, Recall | Rebind):
+            self._rebinding.receive(neighbour, generation, message)
+        elif isinstance(message, Bind):
+            # It has only now installed the generation, so it is not the process that was lost.
+            self._traffic.send(neighbour, Unbind(generation.number))
+        if isinstance(message, Bind | Unbind) and neighbour in generation.recovering:
+            self._rebinding.give_up(generation, neighbour)
+        self._awaited = None
 
     def _receive_about(
         self, neighbour: str, generation: Generation, message: Bind | Unbind | Confirm
     ) -> None:
         phase = generation.phase
         if isinstance(message, Bind):
-            generation.unbound.discard(neighbour)
+            generation.bind(neighbour, message)
         elif isinstance(message, Unbind):
-            self._lose(generation, neighbour)
+            self._rebinding.give_up(generation, neighbour)
         elif not generation.outbound[neighbour]:
             generation.unconfirmed.discard(neighbour)
         self._awaited = None

@@ -1,12 +1,22 @@
 """One node's share of one generation, and which of its edges are still open."""
 
+import enum
 from collections import Counter, deque
 from collections.abc import Iterator
 
 from tasuki.forwarding.entries import Entry, Export, Hop, Import, Ingress, Register, Resume, Run
 from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.messages import Bind
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
 from tasuki.forwarding.packets import Runner
+
+
+class Recovery(enum.Enum):
+    """How far a node has come in getting a lost neighbour back. See `rebinding.py`."""
+
+    DOWN = enum.auto()
+    RECALLED = enum.auto()
+    PROMISED = enum.auto()
 
 
 class Vertex:
@@ -46,7 +56,24 @@ class Vertex:
         """Whether packets can still arrive."""
         if isinstance(self.entry.action, Ingress):
             return not self.generation.superseded
+        if self.owned_segment in self.generation.claimed:
+            # A lost neighbour hears of the claim before it can send again.
+            return not set(self.sources).isdisjoint(self.generation.listeners())
         return bool(self.sources)
+
+    @property
+    def owned_segment(self) -> int | None:
+        """The segment that this entry runs as the owner of its registers, if any."""
+        action = self.entry.action
+        return action.segment if isinstance(action, Run) and self.registers and not action.standby else None
+
+    @property
+    def segment_to_claim(self) -> int | None:
+        """The segment that this entry would run as a standby, until that has been claimed."""
+        action = self.entry.action
+        if isinstance(action, Run) and action.standby and action.segment not in self.generation.claimed:
+            return action.segment
+        return None
 
     @property
     def admits(self) -> bool:
@@ -69,18 +96,29 @@ class Vertex:
         return (self.index, group) in self.generation.routes.waits
 
     def next_hop(self, group: int) -> Hop | None:
-        return next(
-            (hop for hop in self.entry.groups.get(group, ()) if hop.node not in self.generation.dead), None
-        )
+        return next(filter(self.is_live, self.entry.groups.get(group, ())), None)
+
+    def hops(self) -> list[Hop]:
+        """Each distinct hop of every group, once."""
+        return list(dict.fromkeys(hop for group in self.entry.groups.values() for hop in group))
 
     def live_hops(self) -> list[Hop]:
-        """Each distinct hop of every group, once."""
-        hops = dict.fromkeys(hop for group in self.entry.groups.values() for hop in group)
-        return [hop for hop in hops if hop.node not in self.generation.dead]
+        return list(filter(self.is_live, self.hops()))
+
+    def is_live(self, hop: Hop) -> bool:
+        """Whether this entry may send to a hop now."""
+        generation = self.generation
+        if hop.node in generation.dead or (self.entry.watched and hop.node in generation.restored):
+            return False
+        return generation.owner_runs.get(hop) not in generation.claimed
 
 
 class Generation:
-    """A neighbour in `dead` stays there, whatever sessions come later."""
+    """Nothing is sent to a neighbour in `dead`. Its edges are closed, or only down if it is `recovering`.
+
+    `restored` has each neighbour that has ever come back, with the packets that its link had lost by then.
+    `owner_runs` has the hops that run a segment as its owner, and `claimed` the segments taken from theirs.
+    """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
         self.routes = routes
@@ -88,6 +126,10 @@ class Generation:
         self.vertices = [Vertex(self, entry, i, first_tag + i) for i, entry in enumerate(routes.entries)]
         self.open_vertices = len(self.vertices)
         self.dead: set[str] = set()
+        self.recovering: dict[str, Recovery] = {}
+        self.restored: dict[str, int] = {}
+        self.owner_runs: dict[Hop, int] = {}
+        self.claimed: set[int] = set()
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
         self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())
         self.neighbours = sorted({*self.inbound, *self.outbound})
@@ -122,27 +164,78 @@ class Generation:
             dict(self.admitted),
             frozenset(self.buffered),
             {neighbour: self.net_sent[neighbour] for neighbour in self.dead},
+            {neighbour: lost for neighbour, lost in self.restored.items() if neighbour not in self.dead},
         )
+
+    def own_owner_runs(self) -> tuple[tuple[int, int], ...]:
+        """Each entry here that runs a segment as the owner of its registers, with that segment."""
+        return tuple((v.index, v.owned_segment) for v in self.vertices if v.owned_segment is not None)
+
+    def bind(self, neighbour: str, bind: Bind) -> None:
+        self.unbound.discard(neighbour)
+        for entry, segment in bind.owner_runs:
+            self.owner_runs[Hop(neighbour, entry)] = segment
 
     def live_neighbours(self) -> list[str]:
         return [neighbour for neighbour in self.neighbours if neighbour not in self.dead]
 
+    def listeners(self) -> list[str]:
+        """The neighbours that may send this generation's packets, and so must hear of commits and claims."""
+        return [n for n in self.neighbours if n not in self.dead or self.has_promised(n)]
+
+    def has_promised(self, neighbour: str) -> bool:
+        return self.recovering.get(neighbour) is Recovery.PROMISED
+
+    def live_edges_to_owner(self, segment: int) -> list[Hop]:
+        """The far end of each open edge from here to an entry that runs a segment as its owner."""
+        hops = (hop for vertex in self.vertices if not vertex.closed for hop in vertex.live_hops())
+        return [hop for hop in hops if self.owner_runs.get(hop) == segment]
+
     def has_open_edge(self, neighbour: str) -> bool:
         return self.inbound[neighbour] > 0 or self.outbound[neighbour] > 0
 
-    def lose(self, neighbour: str) -> None:
+    def take_down(self, neighbour: str) -> None:
+        """Stops using a neighbour's edges until it is restored. Those of register writes close."""
+        self._cut(neighbour, [vertex for vertex in self.vertices if vertex.entry.watched])
+        self.recovering[neighbour] = Recovery.DOWN
+
+    def give_up(self, neighbour: str) -> None:
         """Closes every edge to and from a neighbour."""
+        self._cut(neighbour, self.vertices)
+        self.recovering.pop(neighbour, None)
+
+    def restore(self, neighbour: str, lost_packets: int) -> list[Hop]:
+        """Brings a neighbour's edges up again. Gives the far end of each that this node has closed."""
+        del self.recovering[neighbour]
+        self.dead.remove(neighbour)
+        self.restored[neighbour] = lost_packets
+        closed = []
+        for vertex in (vertex for vertex in self.vertices if not vertex.entry.watched):
+            if not vertex.closed:
+                edges_in = vertex.entry.sources.count(neighbour)
+                vertex.sources = [s for s in vertex.sources if s != neighbour] + [neighbour] * edges_in
+                self.inbound[neighbour] += edges_in
+            for hop in (hop for hop in vertex.hops() if hop.node == neighbour):
+                if vertex.is_live(hop) and not vertex.closed:
+                    self.outbound[neighbour] += 1
+                    self.unconfirmed.add(neighbour)
+                else:
+                    closed.append(hop)
+        return closed
+
+    def _cut(self, neighbour: str, closing_on: list[Vertex]) -> None:
         if self.has_open_edge(neighbour):
             self.cut.add(neighbour)
         self.dead.add(neighbour)
         self.unconfirmed.discard(neighbour)
         self.inbound[neighbour] = self.outbound[neighbour] = 0
-        for vertex in self.vertices:
+        for vertex in closing_on:
             vertex.sources = [source for source in vertex.sources if source != neighbour]
 
     def awaited(self) -> Iterator[str]:
         """The neighbours whose silence would hold something up, or hide an owner's death."""
         yield from self.unbound - self.dead
+        yield from (neighbour for neighbour, step in self.recovering.items() if step is not Recovery.DOWN)
         if self.superseded or not self.open_vertices:
             yield from self.unconfirmed
             yield from +self.inbound

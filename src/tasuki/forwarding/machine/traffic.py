@@ -22,6 +22,7 @@ from tasuki.forwarding.packets import (
     Loop,
     Rule,
     record,
+    vxlan_header,
 )
 
 NO_DEPLOYMENT = ""
@@ -65,6 +66,8 @@ class Traffic:
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self.for_hosts: list[Delivery | TooBig] = []
         self.buffer = PacketBuffer()
+        # The segments whose standby here has been sent its first packets.
+        self.to_claim: list[tuple[Generation, int]] = []
         # Set whenever packets move. One is cleared when counts are read, and the other at each tick.
         self.uncounted = self.unstamped = False
         self._most_bytes: dict[str, int] = {}
@@ -84,7 +87,8 @@ class Traffic:
     def open(self, vertex: Vertex) -> None:
         """Sets an entry's rule for its present sources, hops and hold."""
         action = vertex.entry.action
-        sources = frozenset([_RELEASED, *(self.links[source] for source in vertex.sources)])
+        senders = set(vertex.sources) - vertex.generation.dead
+        sources = frozenset([_RELEASED, *(self.links[sender] for sender in senders)])
         if isinstance(action, Ingress):
             self._set_entrance(vertex, action)
         elif vertex.holding or isinstance(action, Deliver):
@@ -129,6 +133,36 @@ class Traffic:
             self.loop.process(_RELEASED, records := b"".join(record(vertex.tag, p) for p in packets))
             turn_bytes += len(records)
         self.sort_output()
+
+    def send_buffered(self, place: NoRoute) -> None:
+        """Sends one turn's worth of buffered packets along their group, which has a live hop again."""
+        self.sort_output()
+        self._resend(place.vertex, place.group, self._take_one_turn(place))
+
+    def has_new_entrance(self, vertex: Vertex) -> bool:
+        """Whether this is a superseded `Ingress`, and a later generation takes the same port's packets."""
+        if not isinstance(ingress := vertex.entry.action, Ingress) or vertex.has_input:
+            return False
+        entrance = self._entrances.get(_port(vertex, ingress.port).vni, vertex)
+        deployment = vertex.generation.routes.deployment
+        return entrance.has_input and entrance.generation.routes.deployment == deployment
+
+    def enter_again(self, place: NoRoute, ingress: Ingress) -> None:
+        """Gives one turn's worth of an old `Ingress`'s buffered packets to the new one, as if just come."""
+        vertex, frames = place.vertex, self._take_one_turn(place)
+        self._book(vertex, -len(frames))
+        self.counts[vertex.generation.routes.deployment]["entered"] -= len(frames)
+        header = vxlan_header(_port(vertex, ingress.port).vni)
+        self.loop.enter(b"".join(record(0, header + frame) for frame in frames))
+        self.uncounted = True
+        self.sort_output()
+
+    def _take_one_turn(self, place: NoRoute) -> list[bytes]:
+        packets, turn_bytes = [], 0
+        while place in self.buffer and turn_bytes < TURN_BYTES:
+            packets += (taken := self.buffer.take(place))
+            turn_bytes += sum(map(len, taken))
+        return packets
 
     def expire_buffered(self) -> None:
         for end, packets in self.buffer.tick():
@@ -195,7 +229,14 @@ class Traffic:
         """Sends the packets that a dead link never took along the next hop of their groups."""
         self.waiting.pop(neighbour, None)
         items = self.outboxes.pop(neighbour, Outbox()).items
-        batches = [item for item in items if isinstance(item, Batch)]
+        self._take_back(neighbour, [item for item in items if isinstance(item, Batch)])
+
+    def route_again(self, neighbour: str) -> None:
+        """Sends the packets that wait for a live link to the hop that their groups now prefer."""
+        newest_first = self.outboxes[neighbour].shed(0)
+        self._take_back(neighbour, newest_first[::-1])
+
+    def _take_back(self, neighbour: str, batches: list[Batch]) -> None:
         for tag, count in Counter(tag for batch in batches for tag in batch.tags()).items():
             self._cross(tag, neighbour, -count)
         self._reroute(batches)
@@ -229,6 +270,8 @@ class Traffic:
         else:
             self._held_bytes += len(batch.records)
             vertex.held.append(batch)
+            if (segment := vertex.segment_to_claim) is not None:
+                self.to_claim.append((vertex.generation, segment))
 
     def _count_out(self, tag: int, reason: str, packets: int) -> None:
         self.uncounted = True

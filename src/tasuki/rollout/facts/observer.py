@@ -69,5 +69,5 @@ class Observer:
 
 def _standing(report: NodeReport) -> object:
     """All of a report but its counts."""
-    progress = {number: (p.phase, p.cut, p.took_over, p.buffered) for number, p in report.generations.items()}
+    progress = {n: (p.phase, p.cut, p.down, p.took_over, p.buffered) for n, p in report.generations.items()}
     return report.boot, report.pipeline, report.reprogramming, report.rejected, progress

@@ -120,7 +120,7 @@ def _is_dead(situation: Situation, current: Generation, *ends: str) -> bool:
     """Only the nodes' own word counts. That the control plane cannot reach one says nothing of its links."""
     for node, other in (ends, ends[::-1]):
         progress = situation.progress(node, current)
-        if situation.up(node) and (progress is None or other in progress.cut):
+        if situation.up(node) and (progress is None or other in progress.down):
             return True
     return False
 

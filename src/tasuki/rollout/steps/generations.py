@@ -194,7 +194,11 @@ def _is_damaged(situation: Situation, current: Generation) -> bool:
         progress = situation.progress(node, current) if situation.in_service(node) else None
         if progress is None or progress.cut or progress.took_over or progress.incomplete:
             return True
-    return False
+    # A switch that only passes on resumed packets cannot empty while it waits for a lost neighbour.
+    passing = (
+        situation.heard(node, current) for node in current.routing.entries.keys() - current.routing.lasting
+    )
+    return any(progress and progress.down and progress.phase < Phase.CLOSED for progress in passing)
 
 
 def is_worse(situation: Situation, current: Generation, proposal: Generation) -> bool:

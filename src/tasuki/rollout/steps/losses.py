@@ -27,6 +27,9 @@ def lost_at_dead_links(situation: Situation, generation: Generation) -> int | No
     if any(other in live and node not in live[other].severed for node, other in dead_links):
         return None
     sent = sum(packets for progress in live.values() for packets in progress.severed.values())
+    for node, progress in live.items():
+        # Both ends of a link that has come back report the same figure.
+        sent += sum(packets for other, packets in progress.restored.items() if node < other)
     return max(0, sent + sum(_last_balance(situation, node, generation) for node in silent))
 
 

@@ -1,0 +1,123 @@
+"""Losing a neighbour and getting it back, with no help from the control plane.
+
+A node that was only paused, or only cut off, still holds its generations. When a session ends, its edges
+therefore go *down* and do not close. Either end then sends `Recall` on a new session, and both exchange
+`Rebind`. A node uses the edges again once it has sent its own `Rebind` and received the other's.
+
+**Versions cannot mix.** A `Rebind` is a promise: the sender holds the generation, and will keep its tags
+until the edges close in order or this session ends. Packets flow only behind a promise made on the same
+session, so a tag means what it meant before. Only a node that had bound the generation takes part, which a
+restarted one has not, and a superseded generation makes no new promise.
+
+**Closing still proves a switch empty.** A down edge keeps its entry open, so nothing closed ever reopens. A
+superseded generation gives its down edges up at once, and so closes as fast as if they had been dead.
+A `Close` may have been lost with the old session, so the receiver counts its sources afresh and the
+sender repeats every one.
+
+**Stale registers are not served.** A standby runs nothing before it has flooded a `Claim`. Whoever hears it
+closes its edges into the owner's `Run` for good, and passes it on ahead of any `Rebind`. So an owner that
+returns forwards packets again, but is sent none to run. A route of register writes never returns, since it
+has missed some.
+
+**Losses stay counted.** Each `Rebind` says how many packets its sender has put into the link, less those it
+took out. Nothing crosses meanwhile, so the sum of the two is what the link has lost.
+"""
+
+from collections.abc import Mapping
+
+from tasuki.forwarding.machine.closing import Closing
+from tasuki.forwarding.machine.generation import Generation, Recovery
+from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.messages import Claim, Close, Commit, Rebind, Recall, Unbind
+
+
+class Rebinding:
+    def __init__(self, traffic: Traffic, closing: Closing, commits: Mapping[str, Commit]) -> None:
+        """`commits` has the newest that the node knows, by deployment."""
+        self._traffic = traffic
+        self._closing = closing
+        self._commits = commits
+
+    def lose(self, generation: Generation, neighbour: str) -> None:
+        """Takes a neighbour's edges down after its session has ended, or could not be opened."""
+        if neighbour in generation.recovering:
+            may_return = True
+        elif neighbour in generation.live_neighbours():
+            may_return = neighbour not in generation.unbound and generation.has_open_edge(neighbour)
+        else:
+            return
+        if generation.superseded or not may_return:
+            self.give_up(generation, neighbour)
+        elif generation.recovering.get(neighbour) in (Recovery.DOWN, Recovery.RECALLED):
+            generation.recovering[neighbour] = Recovery.DOWN  # Only a dial has failed, which is no news.
+        else:
+            generation.take_down(neighbour)
+            self._refresh(generation)
+
+    def give_up(self, generation: Generation, neighbour: str) -> None:
+        """Closes a neighbour's edges for good."""
+        generation.give_up(neighbour)
+        self._refresh(generation)
+
+    def supersede(self, generation: Generation) -> None:
+        """Gives up every lost neighbour, except those that have been promised the generation."""
+        generation.superseded = True
+        for neighbour, recovery in list(generation.recovering.items()):
+            if recovery is not Recovery.PROMISED:
+                self.give_up(generation, neighbour)
+
+    def recall(self, generation: Generation) -> None:
+        """Asks each lost neighbour whether it still holds the generation, unless that is being asked."""
+        for neighbour, recovery in generation.recovering.items():
+            if recovery is Recovery.DOWN:
+                generation.recovering[neighbour] = Recovery.RECALLED
+                self._traffic.send(neighbour, Recall(generation.number))
+
+    def receive(self, neighbour: str, generation: Generation, message: Recall | Rebind) -> None:
+        """Takes the next step with a neighbour whose edges are down or closed."""
+        if neighbour not in generation.recovering:
+            self._traffic.send(neighbour, Unbind(generation.number))
+            return
+        self._closing.account()
+        if generation.recovering[neighbour] is not Recovery.PROMISED:
+            self._promise(generation, neighbour)
+        if isinstance(message, Rebind):
+            self._restore(generation, neighbour, generation.net_sent[neighbour] + message.net_sent)
+
+    def claim(self, generation: Generation, segment: int) -> None:
+        """Passes on that a segment's standby has taken over, and sends its owner nothing more to run."""
+        if segment in generation.claimed or not generation.awake:
+            return
+        self._traffic.sort_output()
+        for neighbour in generation.listeners():
+            self._traffic.send(neighbour, Claim(generation.number, segment))
+        edges = generation.live_edges_to_owner(segment)
+        generation.claimed.add(segment)
+        self._refresh(generation)
+        for owner in sorted({hop.node for hop in edges}):
+            self._traffic.route_again(owner)
+        for hop in edges:
+            self._traffic.send(hop.node, Close(generation.number, hop.entry))
+            generation.outbound[hop.node] -= 1
+
+    def _promise(self, generation: Generation, neighbour: str) -> None:
+        """Sends `Rebind`, behind all that the neighbour may have missed and must know first."""
+        if commit := self._commits.get(generation.routes.deployment):
+            self._traffic.send(neighbour, commit)
+        for segment in sorted(generation.claimed):
+            self._traffic.send(neighbour, Claim(generation.number, segment))
+        self._traffic.send(neighbour, Rebind(generation.number, generation.net_sent[neighbour]))
+        generation.recovering[neighbour] = Recovery.PROMISED
+
+    def _restore(self, generation: Generation, neighbour: str, lost_packets: int) -> None:
+        for hop in generation.restore(neighbour, lost_packets):
+            self._traffic.send(neighbour, Close(generation.number, hop.entry))
+        self._refresh(generation)
+
+    def _refresh(self, generation: Generation) -> None:
+        """Brings the packet loop's rules up to date, and has every entry examined."""
+        for vertex in generation.vertices:
+            if vertex.is_open:
+                self._traffic.open(vertex)
+        self._closing.examine(generation.vertices)
+        self._closing.changed = True
