@@ -178,6 +178,8 @@ class Wiring:
                 process.write(config)
             if tick and process.machine.needs_tick:
                 process.machine.tick()
+            if tick and process.machine.needs_retry:
+                process.machine.retry()
             self._receive(process)
             while not process.machine.settled or process.stirred or process.machine.waiting:
                 self._act(process)

@@ -70,6 +70,7 @@ class World:
         self.wiring = Wiring(self.rng, self.fabric, self.promises)
         self.leader: Leader | None = None
         self.deposed: Leader | None = None
+        self.has_election = True
         self.now_s = 100.0
         self.out_of_reach: set[str] = set()
         self.nodes_failed = self.endpoints_died = False
@@ -117,7 +118,7 @@ class World:
             [a for a in self._later if a[0] <= self.now_s],
             [a for a in self._later if a[0] > self.now_s],
         )
-        if self.leader is None and self.rng.random() < 0.3:
+        if self.leader is None and self.has_election and self.rng.random() < 0.3:
             self.leader = self.leader_type(self.rng, self.network, self.store, self.wiring, self.promises)
         for action in [*(action for _, action in due), happen, self._move_copies]:
             self._attempt(action)
@@ -311,6 +312,9 @@ class World:
             self.rng.choice(["kill", "pause", "cut", "isolate"]),
             self.rng.choice([0.3, 1.5, 3, 10]),
         )
+        self.fail_node(name, kind, seconds)
+
+    def fail_node(self, name: str, kind: str, seconds: float) -> None:
         self.note(f"! {kind} {name} for {seconds} s")
         self.nodes_failed = True
         if kind == "kill":

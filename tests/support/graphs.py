@@ -10,6 +10,7 @@ from itertools import combinations
 
 from tasuki.fabric import Endpoint, Fabric, Link, Port, Switch
 from tasuki.forwarding import (
+    TO_STANDBY,
     Binding,
     Deliver,
     Entry,
@@ -86,8 +87,8 @@ def stateful(generation, owner, *, earlier="", **options):
     """The owner is b or d, and the other is its standby. `earlier` holders hand over to the owner."""
     graph, standby = Graph(generation, registers=(COUNT,), **options), "d" if owner == "b" else "b"
     deliver = graph.add("east", Deliver(2))
-    run = graph.add(owner, Run(0, 1), {2: (deliver,)})
     spare = graph.add(standby, Run(0, 1, standby=True), {2: (deliver,)})
+    run = graph.add(owner, Run(0, 1), {2: (deliver,), TO_STANDBY: (spare,)})
     detour = graph.add("c", Forward(), {0: (run, spare)})
     first = graph.add("a", Forward(), {0: (run, detour, spare)})
     graph.add("west", Ingress(1, (1.0,)), {0: (first, detour)})

@@ -1,6 +1,7 @@
 """The forwarding protocol that planners write and nodes follow. See docs/forwarding.md."""
 
 from tasuki.forwarding.entries import (
+    TO_STANDBY,
     Action,
     Deliver,
     Entry,
@@ -42,6 +43,7 @@ from tasuki.forwarding.node import (
 __all__ = [
     "NOT_DROPS",
     "NO_DEPLOYMENT",
+    "TO_STANDBY",
     "Action",
     "Batch",
     "Binding",

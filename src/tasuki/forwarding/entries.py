@@ -5,6 +5,9 @@ from dataclasses import dataclass
 
 import msgspec
 
+TO_STANDBY = 0xFFFF
+"""The next-hop group by which an owner's `Run` passes packets on, unrun, once its standby has taken over."""
+
 
 @dataclass(frozen=True, slots=True)
 class Register:

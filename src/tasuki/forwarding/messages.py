@@ -10,13 +10,9 @@ class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Bind(_Message, frozen=True):
-    """The sender has installed this generation, and ties its edges to this session.
-
-    `owner_runs` has each entry that runs a segment as the owner of its registers, with that segment.
-    """
+    """The sender has installed this generation, and ties its edges to this session."""
 
     generation: int
-    owner_runs: tuple[tuple[int, int], ...] = ()
 
 
 class Unbind(_Message, frozen=True):
@@ -42,7 +38,7 @@ class Rebind(_Message, frozen=True):
 
 
 class Claim(_Message, frozen=True):
-    """A segment's standby has been sent packets. In this generation its owner must be sent no more."""
+    """A segment's standby has been sent packets. In this generation its owner must run it no more."""
 
     generation: int
     segment: int

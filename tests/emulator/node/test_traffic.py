@@ -81,6 +81,19 @@ async def test_packets_for_a_frozen_owner_are_held_and_then_go_to_the_standby(fr
     assert frozen_owner.progress(1)["d"].cut == {"b"}
 
 
+async def test_a_frozen_owner_that_wakes_is_used_again_and_leaves_the_count_to_the_standby(frozen_owner):
+    rig = frozen_owner
+    await rig.traffic(40)
+    await rig.all_delivered()
+    os.kill(rig.owner_pid, signal.SIGCONT)
+    await until(lambda: "b" in rig.progress(1)["a"].restored and "b" in rig.progress(1)["d"].restored)
+    through_b = []
+    with rig.nodes["a"].tap("b", lambda *packet: through_b.append(packet)):
+        await rig.traffic(40)
+        assert counts_are_exact(await rig.all_delivered())
+    assert len(through_b) == 40
+
+
 async def test_a_silent_neighbour_is_not_fenced_while_its_machine_sees_it_working(frozen_owner):
     rig = frozen_owner
     with process_probe_of(rig.directory):

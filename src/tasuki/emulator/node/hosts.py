@@ -2,7 +2,6 @@
 
 import functools
 import socket
-import struct
 
 from tasuki.emulator.engine import connected_socket, receive_datagrams, send_datagrams
 from tasuki.emulator.node.icmp import answer_too_big

@@ -71,7 +71,7 @@ class NodeMachine:
         self._generations: dict[int, Generation] = {}
         self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
         self._committed: dict[str, Commit] = {}
-        self._offered: defaultdict[str, dict[int, Bind]] = defaultdict(dict)
+        self._offered: defaultdict[str, set[int]] = defaultdict(set)
         self._closing = Closing(self._traffic, self._registers)
         self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
         self._hang_ups: list[HangUp] = []
@@ -97,11 +97,11 @@ class NodeMachine:
         self._bind_segments(generation)
         self._generations[generation.number] = generation
         self._traffic.vertices.update((vertex.tag, vertex) for vertex in generation.vertices)
-        bind = Bind(generation.number, generation.own_owner_runs())
         for neighbour in generation.neighbours:
-            self._traffic.send(neighbour, bind)
-            if offer := self._offered[neighbour].pop(generation.number, None):
-                generation.bind(neighbour, offer)
+            self._traffic.send(neighbour, Bind(generation.number))
+            if generation.number in self._offered[neighbour]:
+                self._offered[neighbour].remove(generation.number)
+                generation.unbound.remove(neighbour)
         self._note_change()
 
     def remove(self, number: int) -> None:
@@ -346,9 +346,9 @@ class NodeMachine:
 
     def _receive_about_unknown(self, neighbour: str, message: Message) -> None:
         if isinstance(message, Bind):
-            self._offered[neighbour][message.generation] = message
+            self._offered[neighbour].add(message.generation)
         elif isinstance(message, Unbind):
-            self._offered[neighbour].pop(message.generation, None)
+            self._offered[neighbour].discard(message.generation)
         elif isinstance(message, Recall | Rebind):
             self._traffic.send(neighbour, Unbind(message.generation))
 
@@ -367,7 +367,7 @@ class NodeMachine:
     ) -> None:
         phase = generation.phase
         if isinstance(message, Bind):
-            generation.bind(neighbour, message)
+            generation.unbound.discard(neighbour)
         elif isinstance(message, Unbind):
             self._rebinding.give_up(generation, neighbour)
         elif not generation.outbound[neighbour]:

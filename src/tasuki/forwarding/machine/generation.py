@@ -6,7 +6,6 @@ from collections.abc import Iterator
 
 from tasuki.forwarding.entries import Entry, Export, Hop, Import, Ingress, Register, Resume, Run
 from tasuki.forwarding.machine.outbox import Batch
-from tasuki.forwarding.messages import Bind
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
 from tasuki.forwarding.packets import Runner
 
@@ -56,16 +55,13 @@ class Vertex:
         """Whether packets can still arrive."""
         if isinstance(self.entry.action, Ingress):
             return not self.generation.superseded
-        if self.owned_segment in self.generation.claimed:
-            # A lost neighbour hears of the claim before it can send again.
-            return not set(self.sources).isdisjoint(self.generation.listeners())
         return bool(self.sources)
 
     @property
-    def owned_segment(self) -> int | None:
-        """The segment that this entry runs as the owner of its registers, if any."""
+    def is_deposed(self) -> bool:
+        """Whether this is an owner's `Run` whose standby has taken over."""
         action = self.entry.action
-        return action.segment if isinstance(action, Run) and self.registers and not action.standby else None
+        return isinstance(action, Run) and not action.standby and action.segment in self.generation.claimed
 
     @property
     def segment_to_claim(self) -> int | None:
@@ -108,16 +104,15 @@ class Vertex:
     def is_live(self, hop: Hop) -> bool:
         """Whether this entry may send to a hop now."""
         generation = self.generation
-        if hop.node in generation.dead or (self.entry.watched and hop.node in generation.restored):
-            return False
-        return generation.owner_runs.get(hop) not in generation.claimed
+        has_missed_writes = self.entry.watched and hop.node in generation.restored
+        return hop.node not in generation.dead and not has_missed_writes
 
 
 class Generation:
     """Nothing is sent to a neighbour in `dead`. Its edges are closed, or only down if it is `recovering`.
 
     `restored` has each neighbour that has ever come back, with the packets that its link had lost by then.
-    `owner_runs` has the hops that run a segment as its owner, and `claimed` the segments taken from theirs.
+    `claimed` has the segments whose standby has taken over.
     """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
@@ -128,7 +123,6 @@ class Generation:
         self.dead: set[str] = set()
         self.recovering: dict[str, Recovery] = {}
         self.restored: dict[str, int] = {}
-        self.owner_runs: dict[Hop, int] = {}
         self.claimed: set[int] = set()
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
         self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())
@@ -167,15 +161,6 @@ class Generation:
             {neighbour: lost for neighbour, lost in self.restored.items() if neighbour not in self.dead},
         )
 
-    def own_owner_runs(self) -> tuple[tuple[int, int], ...]:
-        """Each entry here that runs a segment as the owner of its registers, with that segment."""
-        return tuple((v.index, v.owned_segment) for v in self.vertices if v.owned_segment is not None)
-
-    def bind(self, neighbour: str, bind: Bind) -> None:
-        self.unbound.discard(neighbour)
-        for entry, segment in bind.owner_runs:
-            self.owner_runs[Hop(neighbour, entry)] = segment
-
     def live_neighbours(self) -> list[str]:
         return [neighbour for neighbour in self.neighbours if neighbour not in self.dead]
 
@@ -185,11 +170,6 @@ class Generation:
 
     def has_promised(self, neighbour: str) -> bool:
         return self.recovering.get(neighbour) is Recovery.PROMISED
-
-    def live_edges_to_owner(self, segment: int) -> list[Hop]:
-        """The far end of each open edge from here to an entry that runs a segment as its owner."""
-        hops = (hop for vertex in self.vertices if not vertex.closed for hop in vertex.live_hops())
-        return [hop for hop in hops if self.owner_runs.get(hop) == segment]
 
     def has_open_edge(self, neighbour: str) -> bool:
         return self.inbound[neighbour] > 0 or self.outbound[neighbour] > 0
@@ -216,11 +196,11 @@ class Generation:
                 vertex.sources = [s for s in vertex.sources if s != neighbour] + [neighbour] * edges_in
                 self.inbound[neighbour] += edges_in
             for hop in (hop for hop in vertex.hops() if hop.node == neighbour):
-                if vertex.is_live(hop) and not vertex.closed:
+                if vertex.closed:
+                    closed.append(hop)
+                else:
                     self.outbound[neighbour] += 1
                     self.unconfirmed.add(neighbour)
-                else:
-                    closed.append(hop)
         return closed
 
     def _cut(self, neighbour: str, closing_on: list[Vertex]) -> None:

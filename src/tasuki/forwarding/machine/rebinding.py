@@ -14,10 +14,10 @@ superseded generation gives its down edges up at once, and so closes as fast as 
 A `Close` may have been lost with the old session, so the receiver counts its sources afresh and the
 sender repeats every one.
 
-**Stale registers are not served.** A standby runs nothing before it has flooded a `Claim`. Whoever hears it
-closes its edges into the owner's `Run` for good, and passes it on ahead of any `Rebind`. So an owner that
-returns forwards packets again, but is sent none to run. A route of register writes never returns, since it
-has missed some.
+**Stale registers are not served.** A standby runs nothing before it has flooded a `Claim`, and whoever has
+heard one repeats it ahead of any `Rebind`. So an owner that returns learns of it before any packet from such
+a neighbour, and from then on passes its packets to the standby, unrun. A route of register writes never
+returns, since it has missed some.
 
 **Losses stay counted.** Each `Rebind` says how many packets its sender has put into the link, less those it
 took out. Nothing crosses meanwhile, so the sum of the two is what the link has lost.
@@ -85,20 +85,14 @@ class Rebinding:
             self._restore(generation, neighbour, generation.net_sent[neighbour] + message.net_sent)
 
     def claim(self, generation: Generation, segment: int) -> None:
-        """Passes on that a segment's standby has taken over, and sends its owner nothing more to run."""
+        """Passes on that a segment's standby has taken over. On its owner, this ends the segment's runs."""
         if segment in generation.claimed or not generation.awake:
             return
-        self._traffic.sort_output()
+        self._closing.account()
+        generation.claimed.add(segment)
         for neighbour in generation.listeners():
             self._traffic.send(neighbour, Claim(generation.number, segment))
-        edges = generation.live_edges_to_owner(segment)
-        generation.claimed.add(segment)
         self._refresh(generation)
-        for owner in sorted({hop.node for hop in edges}):
-            self._traffic.route_again(owner)
-        for hop in edges:
-            self._traffic.send(hop.node, Close(generation.number, hop.entry))
-            generation.outbound[hop.node] -= 1
 
     def _promise(self, generation: Generation, neighbour: str) -> None:
         """Sends `Rebind`, behind all that the neighbour may have missed and must know first."""

@@ -44,9 +44,9 @@ class _Array:
         self.imported = (0, True)
 
     def open_users(self, kinds: type | tuple[type, ...], newest: int) -> bool:
+        users = (user for user in self.users if user.is_open and not user.is_deposed)
         return any(
-            user.is_open and user.generation.number <= newest and isinstance(user.entry.action, kinds)
-            for user in self.users
+            user.generation.number <= newest and isinstance(user.entry.action, kinds) for user in users
         )
 
     def updates(self, cells: bytes, *, replace: bool) -> Iterator[Update]:

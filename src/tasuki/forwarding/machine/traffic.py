@@ -6,7 +6,7 @@ from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
 from tasuki.fabric import Port
-from tasuki.forwarding.entries import Deliver, Export, Import, Ingress, Run
+from tasuki.forwarding.entries import TO_STANDBY, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.generation import Generation, Vertex
@@ -22,6 +22,7 @@ from tasuki.forwarding.packets import (
     Loop,
     Rule,
     record,
+    split_records,
     vxlan_header,
 )
 
@@ -91,7 +92,7 @@ class Traffic:
         sources = frozenset([_RELEASED, *(self.links[sender] for sender in senders)])
         if isinstance(action, Ingress):
             self._set_entrance(vertex, action)
-        elif vertex.holding or isinstance(action, Deliver):
+        elif vertex.holding or vertex.is_deposed or isinstance(action, Deliver):
             self.loop.set_rule(vertex.tag, Rule(sources, {0: Exit(_OWN + vertex.tag, vertex.tag)}))
         elif not isinstance(action, Export | Import):
             in_port = action.in_port if isinstance(action, Run) else 0
@@ -190,6 +191,8 @@ class Traffic:
             action = vertex.entry.action
             if vertex.holding:
                 self._hold(vertex, Batch(records, origins))
+            elif vertex.is_deposed:
+                self._pass_to_standby(vertex, [packet for _, packet in split_records(records)])
             elif isinstance(action, Deliver):
                 self._count_out(vertex.tag, "delivered", packets)
                 self.for_hosts.append(Delivery(_port(vertex, action.port), records))
@@ -229,14 +232,7 @@ class Traffic:
         """Sends the packets that a dead link never took along the next hop of their groups."""
         self.waiting.pop(neighbour, None)
         items = self.outboxes.pop(neighbour, Outbox()).items
-        self._take_back(neighbour, [item for item in items if isinstance(item, Batch)])
-
-    def route_again(self, neighbour: str) -> None:
-        """Sends the packets that wait for a live link to the hop that their groups now prefer."""
-        newest_first = self.outboxes[neighbour].shed(0)
-        self._take_back(neighbour, newest_first[::-1])
-
-    def _take_back(self, neighbour: str, batches: list[Batch]) -> None:
+        batches = [item for item in items if isinstance(item, Batch)]
         for tag, count in Counter(tag for batch in batches for tag in batch.tags()).items():
             self._cross(tag, neighbour, -count)
         self._reroute(batches)
@@ -263,6 +259,12 @@ class Traffic:
             origins = array("I", [vertex.tag << ORIGIN_SHIFT | group]) * len(fitting)
             self._cross(vertex.tag, neighbour := self._neighbours[exit_.outlet], len(fitting))
             self.send(neighbour, Batch(b"".join(fitting), origins.tobytes()))
+
+    def _pass_to_standby(self, vertex: Vertex, packets: list[bytes]) -> None:
+        if vertex.entry.groups.get(TO_STANDBY):
+            self._resend(vertex, TO_STANDBY, packets)
+        else:
+            self._count_out(vertex.tag, "no_path", len(packets))
 
     def _hold(self, vertex: Vertex, batch: Batch) -> None:
         if self._held_bytes + len(batch.records) > MOST_HELD_BYTES:
@@ -302,6 +304,7 @@ class Traffic:
         return {
             group: self._exit(vertex, group) if hops or vertex.waits(group) else None
             for group, hops in vertex.entry.groups.items()
+            if group != TO_STANDBY
         }
 
     def _set_entrance(self, vertex: Vertex, ingress: Ingress) -> None:

@@ -13,10 +13,10 @@ gets packets only once its owner is unreachable, and never because one link to t
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 
-from tasuki.forwarding import Deliver, Ingress, Run
+from tasuki.forwarding import TO_STANDBY, Deliver, Ingress, Run
 from tasuki.place.routes.graph import Graph, NextHopGroups, NextHops
 from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Obstacles, Path, Pathfinder, add_load
 from tasuki.place.routes.registers import Hosts
@@ -77,6 +77,7 @@ class Protector:
         course = _Course(ecmp_path, sum(tail_mbps.values()), tail_mbps, {})
         groups = self._tails(course, ecmp_path.legs[-1][-1], None)
         for segment, leg in reversed(list(enumerate(ecmp_path.legs))):
+            groups += self._owner_to_standby(course, segment, leg[-1])
             course.runs[segment] = self._run(course, segment, leg[-1], groups)
             groups = ((0, self._protected_leg(course, segment, leg)),)
         return groups[0][1]
@@ -134,6 +135,19 @@ class Protector:
         if standby and (path := self._path(start, standby, failure, course.mbps, round_node=True)):
             return (self._graph.follow(path, self._stand_in(course, segment, standby, failure)),)
         return ()
+
+    def _owner_to_standby(self, course: _Course, segment: int, owner: str) -> NextHopGroups:
+        """The group by which an owner that returns from a pause passes packets to the standby that took over.
+
+        It serves only until the next generation, so no capacity is reserved for it.
+        """
+        standby = self._hosts[segment].standby
+        if not standby or not (path := self._finder.find(owner, standby, slack_hops=_SLACK_HOPS)):
+            return ()
+        unloaded = replace(course, mbps=0.0, tail_mbps=dict.fromkeys(course.tail_mbps, 0.0))
+        # Going on as if the owner were dead shares the entries of its bypasses. No link is ruled out.
+        run = self._stand_in(unloaded, segment, standby, _Failure(owner, owner))
+        return ((TO_STANDBY, (self._graph.follow(path, run),)),)
 
     def _stand_in(self, course: _Course, segment: int, host: str, failure: _Failure) -> int:
         """Runs a segment on a copy that is not the ECMP path's, and bypasses onward from there."""

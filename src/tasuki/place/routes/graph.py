@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from tasuki.forwarding import Action, Entry, Forward, Hop, Ingress, Run
+from tasuki.forwarding import TO_STANDBY, Action, Entry, Forward, Hop, Ingress, Run
 from tasuki.place.routes.paths import Path
 
 NextHops = tuple[int, ...]
@@ -63,7 +63,8 @@ class Graph:
         }
         for number in reversed(range(len(self.vertices))):
             if number in reached:
-                reached.update(next_hops[0] for _, next_hops in self.vertices[number].groups if next_hops)
+                groups = self.vertices[number].groups
+                reached.update(hops[0] for group, hops in groups if hops and group != TO_STANDBY)
         return sorted(reached)
 
     def carrying(self) -> set[str]:

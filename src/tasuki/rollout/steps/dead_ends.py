@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
-from tasuki.forwarding import Deliver, Hop, Ingress, Phase, Resume, Run
+from tasuki.forwarding import TO_STANDBY, Deliver, Hop, Ingress, Phase, Resume, Run
 from tasuki.place import PickUp
 from tasuki.rollout.facts.situation import Situation
 from tasuki.rollout.facts.state import Generation, Release, Stage, Wait
@@ -99,6 +99,8 @@ def _dead_ends(situation: Situation, current: Generation) -> Iterator[_Way]:
     while ahead:
         at = ahead.pop()
         for way, hops in entries[at.node][at.entry].groups.items():
+            if way == TO_STANDBY:
+                continue
             hop = next((hop for hop in hops if not _is_dead(situation, current, at.node, hop.node)), None)
             if hop is None and (hops or _wait_at(current, at, way)):
                 yield at, way

@@ -1,0 +1,133 @@
+"""Nodes that were only paused or cut off carry their generations again, with no controller."""
+
+import pytest
+
+from tasuki.forwarding import NO_DEPLOYMENT, Phase
+from tests.forwarding.test_machine import SEEDS, Scene
+from tests.support.graphs import COUNT, stateful, stateless
+
+
+def fence(scene, name):
+    """Pauses a node for so long that all its sessions end."""
+    scene.paused.add(name)
+    for neighbour in scene.fabric.neighbours[name]:
+        scene.cut(neighbour, name)
+    scene.run(scene.rng)
+
+
+def retry(scene, **options):
+    for name in scene.rng.sample(sorted(scene.nodes), len(scene.nodes)):
+        scene.retry(name)
+    scene.run(scene.rng, **options)
+
+
+def wake(scene, name):
+    scene.resume(name)
+    retry(scene)
+
+
+def send(scene, packets):
+    scene.traffic(packets)
+    scene.run(scene.rng)
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("names", [("a", "c"), ("b", "d"), ("east",), ("a", "c", "a", "b", "d")])
+def test_nodes_that_pause_in_turn_carry_traffic_again(names, seed):
+    scene = Scene(stateless(1), seed)
+    for name in names:
+        fence(scene, name)
+        send(scene, 5)
+        wake(scene, name)
+    send(scene, 5)
+    assert scene.counts("tenant") == {"entered": scene.sent, "delivered": scene.sent}
+    assert scene.phases(1) == {Phase.AWAKE}
+    assert not any(progress.down or progress.buffered for progress in scene.progress(1).values())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_an_owner_that_returns_leaves_the_registers_to_the_standby_that_took_over(seed):
+    scene = Scene(stateful(1, "b"), seed)
+    send(scene, 10)
+    scene.tick_all()
+    fence(scene, "b")
+    send(scene, 10)
+    cells_of_the_owner = dict(scene.nodes["b"].cells(COUNT.id).values)
+    wake(scene, "b")
+    send(scene, 10)
+    assert len(scene.delivered) == 30
+    assert scene.counts_are_exact()
+    assert scene.nodes["b"].cells(COUNT.id).values == cells_of_the_owner
+
+
+def test_an_owner_that_returns_keeps_the_registers_if_its_standby_is_dead():
+    scene = Scene(stateful(1, "b"))
+    send(scene, 10)
+    scene.kill("d")
+    fence(scene, "b")
+    send(scene, 10)
+    wake(scene, "b")
+    send(scene, 10)
+    assert len(scene.delivered) == 30
+    assert not any(progress.took_over for progress in scene.progress(1).values())
+
+
+def test_packets_that_reach_the_standby_of_a_live_owner_have_it_hand_over():
+    scene = Scene(stateful(1, "b"))
+    send(scene, 10)
+    scene.cut("a", "b")
+    scene.cut("c", "b")
+    send(scene, 10)
+    assert len(scene.delivered) == 20
+    assert scene.counts_are_exact()
+    assert not scene.progress(1)["d"].incomplete
+
+
+@pytest.mark.parametrize("name", ["a", "west"])
+def test_a_node_paused_across_a_flip_returns_to_the_new_generation_only(name):
+    scene, second = Scene(stateless(1)), stateless(2)
+    scene.prepare(second)
+    fence(scene, name)
+    scene.commit("east", "tenant", (1, 2))
+    scene.run()
+    scene.resume(name)
+    send(scene, 5)
+    retry(scene)
+    scene.kill("c")
+    send(scene, 5)
+    assert [packet.steps[0].bank for _, packet in scene.delivered] == ["bank2"] * 10
+    assert scene.counts("tenant") == {"entered": 10, "delivered": 10}
+    assert scene.phases(1) == {Phase.CLOSED}
+
+
+def test_a_neighbour_that_has_restarted_is_asked_once_and_never_used():
+    scene = Scene(stateless(1))
+    scene.kill("a")
+    scene.bring_up("a")
+    retry(scene)
+    send(scene, 5)
+    assert len(scene.delivered) == 5
+    assert scene.progress(1)["west"].down == {"a"}
+    assert not any(node.needs_retry or node.awaited for node in scene.nodes.values())
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_links_that_flap_through_a_flip_mix_nothing_and_account_for_every_packet(seed):
+    scene, second = Scene(stateless(1, shares=(0.5, 0.5)), seed), stateless(2)
+    scene.prepare(second)
+    flip_at = scene.rng.randrange(30)
+    for turn in range(30):
+        name = scene.rng.choice(sorted(scene.nodes))
+        scene.cut(name, scene.rng.choice(scene.fabric.neighbours[name]))
+        scene.traffic(2)
+        if turn == flip_at:
+            scene.flip(second)
+        retry(scene, steps=scene.rng.randrange(12))
+    retry(scene)
+    assert not scene.counts(NO_DEPLOYMENT)
+    assert len({packet.number for _, packet in scene.delivered}) == len(scene.delivered)
+    assert all(p.phase is Phase.CLOSED or p.buffered for p in scene.progress(1).values())
+    newest = scene.progress(2).values()
+    assert not any(progress.down or progress.buffered for progress in newest)
+    # Both ends of a link report what it lost.
+    assert sum(sum(p.restored.values()) for p in newest) == 2 * sum(p.balance for p in newest)

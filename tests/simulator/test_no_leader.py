@@ -1,0 +1,73 @@
+"""Nodes are paused and links are cut while there is no leader. Once they are back, so is the traffic."""
+
+import pytest
+
+from tasuki.forwarding import NO_DEPLOYMENT
+from tasuki.rollout import packet_counts
+from tests.simulator.promises import NO_DROPS, expect
+from tests.simulator.world import TICK_S, Weather, World
+
+RECOVERY_S = 1.0
+
+
+class LeaderlessWorld(World):
+    """The leader dies amid edits, often halfway through a flip, and no other comes until all has healed."""
+
+    def __init__(self, seed, **options):
+        super().__init__(seed, Weather(maintenance=0), **options)
+
+    def run(self):
+        self._pass(self.rng.uniform(3, 8), self.storm)
+        self._lose_the_leader()
+        self._pass(self.rng.uniform(1, 6), self._interrupt)
+        self._pass(5 + RECOVERY_S, self.send_packets)
+        first = len(self.promises.packets)
+        self._pass(1, self.send_packets)
+        self._pass(1, lambda: None)
+        stuck = [packet for packet in self.promises.packets[first:] if not packet.delivered]
+        expect(not stuck, NO_DROPS, f"every node and link works, but {len(stuck)} are stuck: {stuck[:1]}")
+        self.has_election = True
+        self.settle()
+        self.promises.check_accounts(self.leader.state, nodes_failed=True, endpoints_died=False)
+        self._check_losses_are_exact()
+
+    def _pass(self, seconds, happen):
+        for _ in range(round(seconds / TICK_S)):
+            self.tick(happen)
+
+    def _lose_the_leader(self):
+        """Its last writes may still reach the nodes."""
+        self.has_election = False
+        self._depose()
+
+    def _interrupt(self):
+        self.send_packets()
+        if self.rng.random() < 0.25:
+            self._pause_or_cut(
+                self.rng.choice(sorted(self.wiring.processes)), self.rng.choice([0.3, 1, 1.3, 2, 5])
+            )
+
+    def _pause_or_cut(self, name, seconds):
+        kind = self.rng.choice(["pause", "pause", "cut", "isolate"])
+        self.fail_node(name, kind, seconds)
+
+    def _check_losses_are_exact(self):
+        """Only what was on a link when it broke may be lost. With no restart, nothing is overestimated."""
+        lost = [packet.deployment for packet in self.promises.packets if not packet.delivered]
+        for name, counts in packet_counts(self.leader.state).items():
+            if name != NO_DEPLOYMENT:
+                expect(
+                    counts["switch_failure"] == lost.count(name),
+                    NO_DROPS,
+                    f"{name} lost {lost.count(name)}: {counts}",
+                )
+
+
+@pytest.mark.parametrize("first", range(0, 120, 20))
+def test_traffic_returns_with_its_nodes_and_links(first):
+    for seed in range(first, first + 20):
+        try:
+            LeaderlessWorld(seed).run()
+        except Exception as error:
+            error.add_note(f"The seed was {seed}.")
+            raise
