@@ -12,7 +12,7 @@ from scapy.layers.inet import ICMP, IP, TCP, UDP
 from scapy.layers.l2 import Ether
 
 from tasuki import p4
-from tasuki.client.files import compile_p4
+from tasuki.p4c import compile_p4
 from tasuki.workload import Packet, record_vectors
 
 HERE = Path(__file__).parent

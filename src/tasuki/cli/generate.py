@@ -24,6 +24,10 @@ ReprogramMs = Annotated[int, typer.Option(min=0, help="How long a switch is out 
 def workload(
     preset: Annotated[str, typer.Argument(help="tiny, small, medium, mixed, wan or kestrel.")],
     out: Annotated[Path, typer.Argument(help="A new or empty folder.", file_okay=False)],
+    family: Annotated[
+        str,
+        typer.Option(help="Of programs: modular, tangled, tangled-guarded, chains (needs p4c) or planted."),
+    ] = "modular",
     seed: Annotated[int, typer.Option(help="Each seed gives another workload.")] = 0,
     edits: Annotated[int | None, typer.Option(min=0, help="How many.", show_default="the preset's")] = None,
 ) -> None:
@@ -31,14 +35,16 @@ def workload(
 
     Examples:
       tasuki workload small work
-      tasuki workload kestrel work --seed 7
+      tasuki workload kestrel work --family chains --seed 7
     """
-    from tasuki.workload import PRESETS, write_workload
+    from tasuki.workload import FAMILIES, PRESETS, write_workload
 
     if preset not in PRESETS:
         raise typer.BadParameter(f"the presets are {', '.join(PRESETS)}", param_hint="PRESET")
+    if family not in FAMILIES:
+        raise typer.BadParameter(f"the families are {', '.join(FAMILIES)}", param_hint="--family")
     chosen = PRESETS[preset] if edits is None else replace(PRESETS[preset], edits=edits)
-    write_workload(chosen, out, seed=seed, cores=len(os.sched_getaffinity(0)))
+    write_workload(chosen, out, family=family, seed=seed, cores=len(os.sched_getaffinity(0)))
     typer.echo(f"Wrote {chosen.deployments} deployments and {chosen.edits} edits to {out}.")
 
 

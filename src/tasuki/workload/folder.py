@@ -1,9 +1,9 @@
-"""Writes a workload folder. A preset and a seed always give the same bytes."""
+"""Writes a workload folder. A preset, a family and a seed always give the same bytes."""
 
 import itertools
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -12,27 +12,20 @@ import msgspec
 from tasuki import p4
 from tasuki.errors import InputError
 from tasuki.fabric import Demand, Fabric, Port, Service, dump_fabric, dump_service
+from tasuki.p4c import P4C, has_p4c
+from tasuki.workload.families import DEFAULT_FAMILY, FAMILIES, Family, Tenant
 from tasuki.workload.maintenance import draw_maintenance
 from tasuki.workload.presets import Preset
-from tasuki.workload.programs import draw_design, draw_packets, edit_entries, edit_tables
 from tasuki.workload.vectors import record_vectors
 
-_SHARE_STATEFUL = 0.5
-_SHARE_OF_ENTRY_EDITS = 0.5
 
-
-@dataclass(frozen=True, slots=True)
-class _Tenant:
-    """`edits` are the places of its edits among all."""
-
-    name: str
-    service: Service
-    tables: int
-    edits: tuple[int, ...]
-    seed: int
-
-
-def write_workload(preset: Preset, folder: Path, *, seed: int = 0, cores: int = 1) -> None:
+def write_workload(
+    preset: Preset, folder: Path, *, family: str = DEFAULT_FAMILY, seed: int = 0, cores: int = 1
+) -> None:
+    """The preset gives the fabric and the sizes, and `family`, one of `FAMILIES`, the programs."""
+    chosen = FAMILIES[family]
+    if chosen.needs_p4c and not has_p4c():
+        raise InputError(f"The family {family} is P4 source, and {P4C} is not on PATH. Install p4c.")
     if folder.exists() and any(folder.iterdir()):
         raise InputError(f"{folder} is not empty.")
     for part in ("deployments", "edits", "programs", "vectors", "maintenance"):
@@ -40,22 +33,22 @@ def write_workload(preset: Preset, folder: Path, *, seed: int = 0, cores: int = 
     random = Random(seed)
     fabric = preset.fabric(random)
     (folder / "fabric.json").write_bytes(dump_fabric(fabric))
-    tenants = _draw_tenants(preset, fabric, random)
+    tenants = chosen.attach(_draw_tenants(preset, fabric, random), fabric)
     used = {port.endpoint for tenant in tenants for port in tenant.service.ports}
     for case, switches in draw_maintenance(fabric, used, random).items():
         (folder / "maintenance" / f"{case}.json").write_bytes(msgspec.json.encode({"switches": switches}))
     with ProcessPoolExecutor(cores, multiprocessing.get_context("spawn")) as pool:
-        list(pool.map(_write_tenant, tenants, itertools.repeat(folder)))
+        list(pool.map(partial(_write_tenant, family=chosen, fabric=fabric, folder=folder), tenants))
 
 
-def _draw_tenants(preset: Preset, fabric: Fabric, random: Random) -> list[_Tenant]:
+def _draw_tenants(preset: Preset, fabric: Fabric, random: Random) -> list[Tenant]:
     """Edits come in rounds, each of which has one edit of every tenant."""
     count, (least, most) = preset.deployments, preset.tables
     rounds = (random.sample(range(count), count) for _ in itertools.count())
     editors = list(itertools.islice(itertools.chain.from_iterable(rounds), preset.edits))
     weights = [random.lognormvariate(0, 0.6) for _ in range(count)]
     return [
-        _Tenant(
+        Tenant(
             f"tenant-{number:02}",
             _draw_service(fabric, 100 * (number + 1), preset.pps * weight / sum(weights), random),
             random.randint(least, most),
@@ -76,24 +69,20 @@ def _draw_service(fabric: Fabric, first_vni: int, pps: float, random: Random) ->
     return Service(ports, tuple(demand))
 
 
-def _write_tenant(tenant: _Tenant, folder: Path) -> None:
-    random, name = Random(tenant.seed), tenant.name
-    packets = draw_packets(tenant.service, random)
-    ports = tuple(port.port for port in tenant.service.ports)
-    design = draw_design(tenant.tables, ports, random, stateful=random.random() < _SHARE_STATEFUL)
+def _write_tenant(tenant: Tenant, family: Family, fabric: Fabric, folder: Path) -> None:
+    name = tenant.name
     files = [folder / "deployments" / f"{name}.json"]
     files += [folder / "edits" / f"{place:04}-{name}.json" for place in tenant.edits]
-    paths: dict[str, str] = {}
-    for file in files:
-        keeps_tables = bool(paths) and random.random() < _SHARE_OF_ENTRY_EDITS
-        if paths:
-            design = edit_entries(design) if keeps_tables else edit_tables(design)
-        program, entries, stem = design.program(), design.entries(), f"../programs/{name}.v{design.version}"
-        if not keeps_tables:
-            paths["program"] = f"{stem}.json"
-            (file.parent / paths["program"]).write_bytes(p4.dump_program(program))
+    versions = family.versions(tenant, fabric, Random(tenant.seed))
+    program, paths = None, {}
+    for number, (file, version) in enumerate(zip(files, versions, strict=False), 1):
+        stem = f"../programs/{name}.v{number}"
+        if version.program is not program:
+            program, paths["program"] = version.program, f"{stem}.json"
+            for suffix, content in {".json": p4.dump_program(program), **version.files}.items():
+                (file.parent / f"{stem}{suffix}").write_bytes(content)
         paths["entries"] = f"{stem}.entries.json"
-        (file.parent / paths["entries"]).write_bytes(p4.dump_entries(entries, program))
+        (file.parent / paths["entries"]).write_bytes(p4.dump_entries(version.entries, program))
         file.write_bytes(msgspec.json.encode({"name": name, **paths, **dump_service(tenant.service)}))
-        vectors = record_vectors(program, entries, packets, counter_at=design.counter_at)
+        vectors = record_vectors(program, version.entries, version.packets, counter_at=version.counter_at)
         (folder / "vectors" / file.name).write_bytes(vectors)

@@ -67,10 +67,20 @@ def header_domains(ports: tuple[int, ...]) -> dict[Field, tuple[int, ...]]:
     return domains
 
 
-def declare(metadata_bits: Mapping[str, int]) -> dict[str, p4.Header]:
-    layouts = {p4.STANDARD_METADATA: _STANDARD, META: metadata_bits, **LAYOUTS}
+def pack(layout: Mapping[str, int], **values: int) -> bytes:
+    """A header's bytes. The fields that are not given are 0."""
+    packed = 0
+    for field, bits in layout.items():
+        packed = packed << bits | values.get(field, 0)
+    return packed.to_bytes(sum(layout.values()) // 8)
+
+
+def declare(
+    metadata_bits: Mapping[str, int], wire: Mapping[str, Mapping[str, int]] = LAYOUTS
+) -> dict[str, p4.Header]:
+    layouts = {p4.STANDARD_METADATA: _STANDARD, META: metadata_bits, **wire}
     return {
-        name: p4.Header(name, {f: p4.FieldType(bits) for f, bits in layout.items()}, name not in LAYOUTS)
+        name: p4.Header(name, {f: p4.FieldType(bits) for f, bits in layout.items()}, name not in wire)
         for name, layout in layouts.items()
     }
 
@@ -79,17 +89,17 @@ def parser() -> p4.Parser:
     network = {TYPE_IPV4: "ipv4", TYPE_IPV6: "ipv6"}
     transport = {PROTO_TCP: "tcp", PROTO_UDP: "udp"}
     states = [
-        _state("ethernet", "type", {TYPE_VLAN: "vlan", **network}),
-        _state("vlan", "type", network),
-        _state("ipv4", "protocol", {PROTO_IPV4: "inner_ipv4", **transport}),
-        _state("inner_ipv4", "protocol", transport),
-        _state("ipv6", "protocol", transport),
+        state("ethernet", "type", {TYPE_VLAN: "vlan", **network}),
+        state("vlan", "type", network),
+        state("ipv4", "protocol", {PROTO_IPV4: "inner_ipv4", **transport}),
+        state("inner_ipv4", "protocol", transport),
+        state("ipv6", "protocol", transport),
     ]
     for protocol, name in transport.items():
         copies = {L4_SRC: Field(name, "src"), L4_DST: Field(name, "dst")}
         steps = [p4.Assign(PROTOCOL, p4.Const(protocol)), *(p4.Assign(*copy) for copy in copies.items())]
         states.append(p4.ParserState(name, (p4.Extract(name), *steps)))
-    return p4.Parser("ethernet", {state.name: state for state in states})
+    return p4.Parser("ethernet", {each.name: each for each in states})
 
 
 def checksums() -> tuple[p4.Checksum, ...]:
@@ -100,7 +110,8 @@ def checksums() -> tuple[p4.Checksum, ...]:
     return of("ipv4"), of("inner_ipv4")
 
 
-def _state(header: str, key: str, following: Mapping[int, str]) -> p4.ParserState:
+def state(header: str, key: str, following: Mapping[int, str]) -> p4.ParserState:
+    """A parser state that extracts a header, and goes on by one of its fields."""
     ones = (1 << LAYOUTS[header][key]) - 1
-    cases = tuple(p4.Case((p4.Masked(value, ones),), state) for value, state in following.items())
+    cases = tuple(p4.Case((p4.Masked(value, ones),), name) for value, name in following.items())
     return p4.ParserState(header, (p4.Extract(header),), (Field(header, key),), cases)

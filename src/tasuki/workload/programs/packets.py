@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from random import Random
+from typing import NamedTuple
 
 from tasuki.fabric import Service
 from tasuki.p4 import Field
@@ -15,7 +16,18 @@ _FIRST_SOURCE_PORT = 0xC000
 _Domains = Mapping[Field, Sequence[int]]
 
 
+class Flow(NamedTuple):
+    """A packet, and the port by which its demand says that it leaves."""
+
+    packet: Packet
+    to_port: int
+
+
 def draw_packets(service: Service, random: Random) -> list[Packet]:
+    return [flow.packet for flow in draw_flows(service, random)]
+
+
+def draw_flows(service: Service, random: Random) -> list[Flow]:
     """Some flows for each pair in the demand, and one more for a port that access lists block."""
     domains = headers.header_domains(tuple(port.port for port in service.ports))
     flows = [
@@ -25,11 +37,11 @@ def draw_packets(service: Service, random: Random) -> list[Packet]:
     ]
     flows.append((*flows[0][:2], headers.BLOCKED_PORT))
     numbers = random.sample(range(1 << headers.FLOW_BITS), len(flows))
-    packets = []
+    drawn = []
     for number, (source, target, service_port) in zip(numbers, flows, strict=True):
         protocol, body = _transport(_FIRST_SOURCE_PORT + number, service_port, domains, random)
-        packets.append(Packet(source, _frame(source, target, protocol, body, domains, random)))
-    return packets
+        drawn.append(Flow(Packet(source, _frame(source, target, protocol, body, domains, random)), target))
+    return drawn
 
 
 def _transport(source: int, target: int, domains: _Domains, random: Random) -> tuple[int, bytes]:
@@ -63,7 +75,4 @@ def _frame(source: int, target: int, protocol: int, body: bytes, domains: _Domai
 
 
 def _header(name: str, **values: int) -> bytes:
-    packed, layout = 0, headers.LAYOUTS[name]
-    for field, bits in layout.items():
-        packed = packed << bits | values.get(field, 0)
-    return packed.to_bytes(sum(layout.values()) // 8)
+    return headers.pack(headers.LAYOUTS[name], **values)
