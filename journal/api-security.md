@@ -12,8 +12,11 @@ then needs no check in any route: there is no way to spell another's name. One l
 `waiting_for`, which quoted why a switch could not be drained, and so named whoever needed it. The test walks
 the OpenAPI description, so a new route is covered without anyone remembering to.
 
-**Not closed.** Tenants share the 4,096 stored events and receipts, so a very busy one can push out the
-others'. The logs keep the audit trail. A refusal tells how much room is free, which says something of others.
+**Closed later.** Tenants share the 4,096 stored events and receipts, and a busy one could push out all the others'.
+A quota for each would leave most of the room unused, and grow with the tenants. Now whoever holds most loses its
+oldest, so a tenant that is alone still gets all 4,096.
+
+**Not closed.** A refusal tells how much room is free, which says something of others.
 
 ## Bounds come before the framework
 

@@ -50,7 +50,9 @@ async def once_available(attempt):
 
 def connect(cluster, member):
     blueprint = Blueprint.read(cluster.state.blueprint_file)
-    return closing(EtcdConnection(str(blueprint.address(member, "client")), blueprint.tls(cluster.state)))
+    return closing(
+        EtcdConnection(str(blueprint.address(member, "client")), blueprint.store_tls(cluster.state))
+    )
 
 
 async def read_from(cluster, member, key):

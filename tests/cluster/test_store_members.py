@@ -128,7 +128,7 @@ async def test_a_client_without_a_certificate_is_turned_away(file):
         context = ssl.create_default_context(cafile=blueprint.tls(cluster.state).authority)
         async with httpx.AsyncClient(verify=context, trust_env=False) as client:
             with pytest.raises((httpx.TransportError, ssl.SSLError)):
-                await client.get(f"{blueprint.url(A, 'client')}/version")
+                await client.get(f"{blueprint.store_member_url(A, 'client')}/version")
 
 
 async def test_the_log_position_is_what_etcd_reports_and_stops_at_a_torn_entry(file):

@@ -13,7 +13,7 @@ import httpx
 import msgspec
 
 from tasuki import priorities
-from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
 from tasuki.cluster.processes.children import open_nursery
 from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.requests import GrowFabric, Reply, Request, StartProcess, StopProcess
@@ -90,10 +90,17 @@ class Service:
                 priorities.go_before_nodes()
             with self._state.socket_path() as path:
                 stack.callback((await asyncio.start_unix_server(self._answer, path)).close)
-            await self._announce(blueprint, tasks.create_task(_wait_until_ready(blueprint, self._state)))
+            await self._announce(blueprint, tasks.create_task(self._get_ready(blueprint)))
             while True:
                 await asyncio.to_thread(self._state.trim_logs)
                 await asyncio.sleep(_TRIM_LOGS_EVERY_S)
+
+    async def _get_ready(self, blueprint: Blueprint) -> None:
+        if any(PLAIN_PEER_PORT in process.ports for process in blueprint.processes.values()):
+            from tasuki.cluster.etcd import upgrade
+
+            await self._supervisor.restart_store(await upgrade.finish(blueprint, self._state))
+        await _wait_until_ready(blueprint, self._state)
 
     async def _announce(self, blueprint: Blueprint, ready: asyncio.Task[None]) -> None:
         """Among several machines, the others may start much later, so `cluster.json` does not wait."""

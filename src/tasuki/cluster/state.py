@@ -3,6 +3,7 @@
 import fcntl
 import os
 import shutil
+import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ import msgspec
 from tasuki.errors import ConflictError, NotFoundError
 
 _LONGEST_LOG_BYTES = 32 << 20
+_OWN_ENTRIES = ("blueprint.json", "store.db*", "disks", "logs", "tls", "lock")
 
 
 class Role(StrEnum):
@@ -87,9 +89,9 @@ class StateFolder:
 
     @contextmanager
     def held(self) -> Iterator[None]:
-        """Create the folder, and keep every other supervisor out of it."""
+        """Create the folder, and keep every other supervisor and every other user out of it."""
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with (self.path / "lock").open("w") as lock:
+        with self._private(), (self.path / "lock").open("w") as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
@@ -100,6 +102,28 @@ class StateFolder:
                 yield
             finally:
                 self.info_file.unlink(missing_ok=True)
+
+    @contextmanager
+    def _private(self) -> Iterator[None]:
+        """Closes what is ours in the folder to other users, and all that this process and its children add.
+
+        The folder itself stays readable if it was, since it may hold other things too.
+        """
+        mode = stat.S_IMODE(self.path.stat().st_mode)
+        if mode & stat.S_IWOTH:
+            if mode & stat.S_ISVTX:
+                raise ConflictError(
+                    f"{self.path} is shared by all users. Give the cluster a folder of its own."
+                )
+            self.path.chmod(mode & ~stat.S_IWOTH)
+        for pattern in _OWN_ENTRIES:
+            for entry in self.path.glob(pattern):
+                entry.chmod(entry.stat().st_mode & stat.S_IRWXU)
+        earlier_umask = os.umask(stat.S_IRWXG | stat.S_IRWXO)
+        try:
+            yield
+        finally:
+            os.umask(earlier_umask)
 
     @contextmanager
     def socket_path(self) -> Iterator[str]:

@@ -6,7 +6,7 @@ from contextlib import closing
 from dataclasses import dataclass, replace
 
 from tasuki.cluster.layout import drafting
-from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, Machine
+from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, Machine, install_certificate
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
 from tasuki.cluster.service import Conduct, Service
 from tasuki.cluster.state import Role, StateFolder
@@ -47,6 +47,8 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
                 fabric = grown
         else:
             blueprint = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, choices.store or "sqlite")
+        if blueprint.store == "etcd":
+            blueprint = _with_store_tls(blueprint, state, ports)
         blueprint = _as_chosen(blueprint, choices)
         Service(LOCAL_MACHINE, state, conduct, fit).run(fit(blueprint, fabric))
 
@@ -59,6 +61,16 @@ def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Condu
         if state.blueprint_file.exists() and Blueprint.read(state.blueprint_file).secret != blueprint.secret:
             raise ConflictError(f"{state.path} holds the state of another cluster.")
         Service(machine, state, conduct, fit=None).run(blueprint)
+
+
+def _with_store_tls(blueprint: Blueprint, state: StateFolder, ports: PortClaims) -> Blueprint:
+    """The certificate is made afresh at each start, since all who must know it start then too."""
+    from tasuki.cluster.etcd import upgrade
+    from tasuki.cluster.layout.machines import Authority
+
+    authority = Authority()
+    install_certificate(state, authority.pem, authority.certify(LOCAL_MACHINE, LOOPBACK))
+    return blueprint if blueprint.local_store_tls else upgrade.begin(blueprint, ports.take)
 
 
 def _as_chosen(blueprint: Blueprint, choices: Choices) -> Blueprint:

@@ -14,7 +14,7 @@ import structlog
 
 from tasuki.cluster.etcd.admission import Standing, may_vote
 from tasuki.cluster.etcd.wal import log_files, log_position
-from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
 from tasuki.cluster.state import Role, StateFolder, replace_file
 from tasuki.errors import TasukiError, UnavailableError
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
@@ -53,8 +53,8 @@ class Member:
             raise TasukiError("etcd is not installed: run `make etcd`, or put it on PATH.")
         self._name = name
         self._others = [other for other in blueprint.names(Role.STORE) if other != name]
-        self._blueprint = blueprint
-        self._tls = blueprint.tls(state)
+        self.blueprint = blueprint
+        self._tls = blueprint.store_tls(state)
         self._disk = state.disk(name)
         self._settings_file = state.path / f"{name}.json"
         self._seal = self._disk / "member" / "seal"
@@ -96,20 +96,22 @@ class Member:
             with closing(writer), suppress(OSError):
                 writer.write(msgspec.json.encode(await self._standing()) + b"\n")
 
-        address = self._blueprint.address(self._name, "witness")
+        address = self.blueprint.address(self._name, "witness")
         return await asyncio.start_server(tell, address.host, address.port, ssl=server_context(self._tls))
 
     def settings(self, *, founding: bool) -> dict[str, Any]:
-        url, members = self._blueprint.url, self._blueprint.names(Role.STORE)
+        url, members = self.blueprint.store_member_url, self.blueprint.names(Role.STORE)
+        ports = self.blueprint.processes[self._name].ports
+        peer_ports = [port for port in (PLAIN_PEER_PORT, "peer") if port in ports]
         settings = _TUNING | {
             "name": self._name,
             "data-dir": str(self._disk),
             "listen-client-urls": url(self._name, "client"),
             "advertise-client-urls": url(self._name, "client"),
-            "listen-peer-urls": url(self._name, "peer"),
-            "initial-advertise-peer-urls": url(self._name, "peer"),
-            "initial-cluster": ",".join(f"{name}={url(name, 'peer')}" for name in members),
-            "initial-cluster-token": hashlib.sha256(self._blueprint.secret).hexdigest()[:16],
+            "listen-peer-urls": ",".join(url(self._name, port) for port in peer_ports),
+            "initial-advertise-peer-urls": url(self._name, peer_ports[0]),
+            "initial-cluster": ",".join(f"{name}={url(name, peer_ports[0])}" for name in members),
+            "initial-cluster-token": hashlib.sha256(self.blueprint.secret).hexdigest()[:16],
             "initial-cluster-state": "new" if founding else "existing",
         }
         if self._tls:
@@ -145,7 +147,7 @@ class Member:
     async def _see_others_catch_up(self) -> None:
         """Rule 1. The two then swap the lead, since a leader never resends what it was once told is saved."""
         first, second = (
-            EtcdConnection(str(self._blueprint.address(name, "client")), self._tls) for name in self._others
+            EtcdConnection(str(self.blueprint.address(name, "client")), self._tls) for name in self._others
         )
         with closing(first), closing(second):
             for connection in (first, second):
@@ -165,7 +167,7 @@ class Member:
             await leader.call("Maintenance/MoveLeader", move, timeout_s=_WITNESS_TIMEOUT_S)
 
     async def _ask_witness(self, name: str) -> Standing:
-        address = self._blueprint.address(name, "witness")
+        address = self.blueprint.address(name, "witness")
         async with asyncio.timeout(_WITNESS_TIMEOUT_S):
             context = client_context(self._tls)
             reader, writer = await asyncio.open_connection(address.host, address.port, ssl=context)
@@ -175,7 +177,7 @@ class Member:
     async def _can_fetch_membership(self) -> bool:
         """With an empty disk, etcd gives up unless a running member tells it who the members are."""
         for name in self._others:
-            address = self._blueprint.address(name, "peer")
+            address = self.blueprint.address(name, "peer")
             with suppress(OSError):
                 async with asyncio.timeout(_CALL_TIMEOUT_S):
                     _, writer = await asyncio.open_connection(address.host, address.port)

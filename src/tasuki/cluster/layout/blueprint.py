@@ -14,6 +14,8 @@ from tasuki.wire.directory import Address, Directory, NodeAddresses, Tls
 
 LOCAL_MACHINE = "local"
 LOOPBACK_ONLY = ("127.0.0.0/8",)
+PLAIN_PEER_PORT = "plain_peer"
+"""A store member has one only while `etcd.upgrade` is under way."""
 
 PORTS_OF = {
     Role.STORE: ("client", "peer", "witness"),
@@ -47,7 +49,8 @@ class Process:
 class Blueprint:
     """`store` is `sqlite`, `etcd` for members of our own, or the URL of a store that someone else runs.
 
-    Without `vxlan_host`, an endpoint takes VXLAN on its machine's address.
+    Without `vxlan_host`, an endpoint takes VXLAN on its machine's address. `local_store_tls` is for a
+    cluster on one machine, which has no `authority`: its store's members then use TLS all the same.
     """
 
     machines: Mapping[str, Machine]
@@ -60,6 +63,7 @@ class Blueprint:
     fabric: Mapping[str, Any]
     vxlan_host: str | None = None
     exact_timing: bool = False
+    local_store_tls: bool = False
 
     @classmethod
     def read(cls, path: Path) -> Self:
@@ -89,17 +93,19 @@ class Blueprint:
         return tuple(self.url(name, "api") for name in self.names(Role.ORCHESTRATOR))
 
     def tls(self, state: StateFolder) -> Tls | None:
-        folder = state.tls_folder
-        files = Tls(folder / "authority.pem", folder / "certificate.pem", folder / "key.pem")
-        return files if self.authority else None
+        return _tls_files(state) if self.authority else None
+
+    def store_tls(self, state: StateFolder) -> Tls | None:
+        """What the store's own members take. A certificate is all that keeps other users out of etcd."""
+        return _tls_files(state) if self.authority or self.local_store_tls else None
+
+    def store_member_url(self, name: str, port: str) -> str:
+        return f"{'http' if port == PLAIN_PEER_PORT else 'https'}://{self.address(name, port)}"
 
     def install(self, state: StateFolder, machine: str) -> None:
         """Put in the state folder what this machine's processes read when they start."""
-        if tls := self.tls(state):
-            state.tls_folder.mkdir(exist_ok=True)
-            replace_file(tls.authority, self.authority.encode())
-            replace_file(tls.certificate, self.machines[machine].certificate.encode())
-            replace_file(tls.key, self.machines[machine].key.encode())
+        if self.authority:
+            install_certificate(state, self.authority, self.machines[machine])
         self.write(state.blueprint_file)
 
     def store_url(self, state: StateFolder) -> str:
@@ -108,7 +114,7 @@ class Blueprint:
         if self.store != "etcd":
             return self.store
         url = "etcd:" + ",".join(str(self.address(name, "client")) for name in self.names(Role.STORE))
-        if tls := self.tls(state):
+        if tls := self.store_tls(state):
             url += "?" + urlencode(
                 {"authority": tls.authority, "certificate": tls.certificate, "key": tls.key}
             )
@@ -137,3 +143,17 @@ class Blueprint:
             secret=self.secret,
             tls=self.tls(state),
         )
+
+
+def install_certificate(state: StateFolder, authority: str, machine: Machine) -> None:
+    """Writes the PEM files that this machine's processes read."""
+    tls = _tls_files(state)
+    state.tls_folder.mkdir(exist_ok=True)
+    replace_file(tls.authority, authority.encode())
+    replace_file(tls.certificate, machine.certificate.encode())
+    replace_file(tls.key, machine.key.encode())
+
+
+def _tls_files(state: StateFolder) -> Tls:
+    folder = state.tls_folder
+    return Tls(folder / "authority.pem", folder / "certificate.pem", folder / "key.pem")

@@ -105,6 +105,15 @@ class Supervisor:
         await asyncio.gather(*map(self.stop, control))
         await asyncio.gather(self.start_all(), *map(self.start, control))
 
+    async def restart_store(self, blueprint: Blueprint) -> None:
+        """Take on a blueprint in which the store's members have other ports."""
+        blueprint.install(self._state, self._machine)
+        self.blueprint, self._share = blueprint, blueprint.share(self._machine)
+        for name, member in self._members.items():
+            member.blueprint = blueprint
+            await self.stop(name)
+            await self.start(name)
+
     def pid_of(self, device_id: int) -> int | None:
         """None unless that node has a process here."""
         child = self._nodes.get(device_id)
