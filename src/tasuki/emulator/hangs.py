@@ -1,29 +1,28 @@
 """Ends a node that hangs, so that its neighbours fail over at once and its supervisor starts it again.
 
 From outside, a node that spins looks like one that waits for a core, and those are given a minute. The
-difference is the processor time that it uses while its event loop does not turn. So two of the kernel's
-timers run on that time. The shorter one only wakes the loop, which winds up the longer one. If the longer
-one runs out, its signal kills the process, whatever code it is stuck in.
+difference is that it uses processor time and gets nothing done. So a timer ticks on processor time, and the
+process dies after too many ticks in which its event loop did not turn and no segment finished a packet.
 
-A node that is paused, starved or idle uses no processor time. So it is never killed, and never woken.
+A node that is paused, starved or idle uses no processor time. So it is never killed, and never woken. One
+that works through a long batch of slow packets is not killed either, or any tenant could bring that about.
 """
 
 import asyncio
 import faulthandler
 import signal
 
+from tasuki.emulator.engine import count_ticks, note_progress
+
 HUNG_AFTER_CPU_S = 5.0
-_WIND_UP_EVERY_CPU_S = 0.5
+_TICK_CPU_S = 0.5
 
 
 def die_if_hung() -> None:
     """Watches the running event loop for the rest of the process's life. The log then shows where it hung."""
-    faulthandler.register(signal.SIGVTALRM, chain=True)
-    asyncio.get_running_loop().add_signal_handler(signal.SIGPROF, _wind_up)
-    _wind_up()
-
-
-def _wind_up() -> None:
-    # The fatal timer counts user time alone, and the other system time too, so the other always comes first.
-    signal.setitimer(signal.ITIMER_VIRTUAL, HUNG_AFTER_CPU_S)
-    signal.setitimer(signal.ITIMER_PROF, _WIND_UP_EVERY_CPU_S, _WIND_UP_EVERY_CPU_S)
+    faulthandler.register(signal.SIGALRM, chain=True)
+    count_ticks(round(HUNG_AFTER_CPU_S / _TICK_CPU_S))
+    signal.setitimer(signal.ITIMER_VIRTUAL, _TICK_CPU_S, _TICK_CPU_S)
+    # A second timer has the loop show that it turns. It counts system time too, so it is never the slower.
+    asyncio.get_running_loop().add_signal_handler(signal.SIGPROF, note_progress)
+    signal.setitimer(signal.ITIMER_PROF, _TICK_CPU_S, _TICK_CPU_S)

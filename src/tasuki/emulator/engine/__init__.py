@@ -12,6 +12,7 @@ native                   the C behind them
 ```
 """
 
+from tasuki.emulator.engine._native import count_ticks, note_progress
 from tasuki.emulator.engine.datagrams import (
     connected_socket,
     listening_socket,
@@ -45,7 +46,9 @@ __all__ = [
     "Segment",
     "SegmentImage",
     "connected_socket",
+    "count_ticks",
     "listening_socket",
+    "note_progress",
     "overflow_count",
     "receive_datagrams",
     "record_starts",

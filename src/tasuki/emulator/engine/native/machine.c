@@ -1,5 +1,6 @@
 /* Runs packets through a compiled segment. */
 #include "machine.h"
+#include "hangs.h"
 
 enum {
     END, ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, AND, OR, XOR, SHIFT_LEFT, SHIFT_RIGHT, SHIFT_SIGNED, EQUAL,
@@ -284,6 +285,7 @@ bool machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
     }
     /* From compiled code, only an output that is too long can cause a fault. */
     u32 faults = execute(self, packets, count);
+    ticks_without_progress = 0;
     for (size_t lane = 0; lane < count; lane++) {
         const Output *output = &workspace->outputs[lane];
         Frame frame = {output->bytes, Py_MIN(output->bits / 8, slots[SLOT_LIMIT][lane])};

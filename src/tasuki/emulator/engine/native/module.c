@@ -1,4 +1,5 @@
 /* What Python sees of the module. ../_native.pyi describes it. */
+#include "hangs.h"
 #include "records.h"
 
 static bool hold_words(PyObject *source, Py_buffer *view, int flags) {
@@ -95,6 +96,8 @@ static PyModuleDef definition = {
     .m_name = "_native",
     .m_size = -1,
     .m_methods = (PyMethodDef[]){
+        {"count_ticks", count_ticks, METH_VARARGS, NULL},
+        {"note_progress", note_progress, METH_NOARGS, NULL},
         {"receive_datagrams", receive_datagrams, METH_VARARGS, NULL},
         {"record_starts", record_starts, METH_O, NULL},
         {"send_datagrams", send_datagrams, METH_VARARGS, NULL},
