@@ -53,6 +53,7 @@ while the machine was shared, and rank options rather than measure the system. F
 ## The emulator
 
 - [Running segments fast](packet-engine.md)
+- [Bounding the work for one packet, and ending a switch that hangs](work-for-one-packet.md)
 - [When a node wakes up](batching.md)
 - [Kestrel under its real load](line-rate.md)
 - [Loading a large bank while the switch forwards](loading-a-bank.md)
@@ -63,6 +64,7 @@ while the machine was shared, and rank options rather than measure the system. F
 ## What people touch
 
 - [Tenants, and what fuzzing the API found](api-security.md)
+- [Closing the doors to a machine's other users](other-users.md)
 - [What a poll costs the leader](api-polling.md)
 - [How far `plan`, `drain --dry-run` and `trace` can be believed](dry-runs.md)
 - [A live map of 1,200 switches](a-map-of-1200-switches.md)

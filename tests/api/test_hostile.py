@@ -1,14 +1,20 @@
 """The API against generated requests: schemathesis's, from its own description, and damaged ones."""
 
+import json
 import resource
 import subprocess
 import sys
 from contextlib import ExitStack
+from dataclasses import replace
 
 import httpx
+import pytest
 
+from tasuki import p4
 from tasuki.control.http.connections import MOST_CONNECTIONS
 from tests.api.fuzzing import Fuzzer
+from tests.support.cluster import body
+from tests.support.programs import samples
 from tests.support.strangers import connect_as_stranger, has_ended, needs_root
 from tests.support.waiting import eventually
 
@@ -58,3 +64,19 @@ def test_a_strangers_idle_connections_push_out_only_each_other(rig):
         eventually(lambda: has_ended(oldest))
         ours.sendall(b"GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n")
         assert ours.recv(1000).startswith(b"HTTP/1.1 200")
+
+
+@pytest.mark.parametrize(("user", "status"), [("a table", 409), ("the parser", 409), ("nothing", 201)])
+def test_the_largest_counter_is_refused_or_left_out(rig, user, status):
+    counting = p4.Count("huge", p4.Const(0))
+    program = samples.running(counting) if user == "a table" else samples.running()
+    steps = (p4.Extract("h"), counting) if user == "the parser" else (p4.Extract("h"),)
+    program = replace(
+        program,
+        parser=p4.Parser("start", {"start": p4.ParserState("start", steps)}),
+        arrays={"huge": p4.Array("huge", "counter", (1 << 31) - 1)},
+    )
+    document = body(rig.vni(), program=json.loads(p4.dump_program(program)), entries=None)
+    assert rig.http().put("/v1/deployments/counting", content=document).status_code == status
+    if status == 201:
+        rig.client.wait_until_live("counting", 1)

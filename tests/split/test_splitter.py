@@ -68,7 +68,7 @@ def test_each_segment_fits_a_switch_and_the_chain_does_what_the_program_does(see
 
 def test_a_program_that_fits_one_switch_runs_as_it_was_written():
     result = split_of(chain(), model=RMT)
-    assert [segment.program for segment in result.segments] == [p4.dump_program(chain())]
+    assert [segment.program for segment in result.segments] == [p4.dump_program(replace(chain(), arrays={}))]
 
 
 def test_a_packet_dropped_early_still_writes_later_registers_and_a_tenant_may_use_port_0():

@@ -29,12 +29,17 @@ def _reflected_crc(polynomial: int) -> Callable[[bytes], int]:
     return lambda data: functools.reduce(lambda crc, byte: crc >> 8 ^ table[(crc ^ byte) & 0xFF], data, 0)
 
 
+@functools.cache
+def _crc8_of_byte(remainder: int) -> int:
+    for _ in range(8):
+        remainder = remainder << 1 ^ (0x107 if remainder & 0x80 else 0)
+    return remainder
+
+
 def _crc8(data: bytes) -> int:
     remainder = 0
     for byte in data:
-        remainder ^= byte
-        for _ in range(8):
-            remainder = remainder << 1 ^ (0x107 if remainder & 0x80 else 0)
+        remainder = _crc8_of_byte(remainder ^ byte)
     return remainder
 
 

@@ -19,6 +19,7 @@ MAX_MATCH_WORDS = 1 << 23  # of all entries together, counting the keys that the
 MAX_PARTS = 2_000_000  # operands and statements, counting what is shared once for each use
 MAX_VALUE_BITS = 1 << 15  # a product or a left shift keeps this many low bits
 MAX_PARSER_STEPS = 1 << 14  # states and their steps for one packet, after which the error is ParserTimeout
+MAX_PACKET_OPERATIONS = 1 << 18  # on the dearest way through a program, as `work` counts them
 
 
 def words(bits: int) -> int:

@@ -17,6 +17,7 @@ from tasuki.split.emit import segment_program
 from tasuki.split.parsing import PREFIX
 from tasuki.split.report import carried_values, over_budget
 from tasuki.split.result import ALL_PASSES, Limits, Pass, RegisterShape, Segment, Solver, Split
+from tasuki.split.verifier import verify, without_unused_arrays
 
 _SHARE_NEAR_PREVIOUS = 0.25
 _EMISSION_FACTOR = 2.0
@@ -46,7 +47,7 @@ def split(
     After `previous` it changes as few segments as it can, unless it is asked to `improve` on it.
     """
     started_s = clock()
-    if settled := _reserved_names(program) or _unsplit(program, limits, previous):
+    if settled := _reserved_names(program) or verify(program) or _unsplit(program, limits, previous):
         return settled
     try:
         abstraction = abstract(lower(program), passes)
@@ -117,7 +118,7 @@ def _unsplit(program: p4.Program, limits: Limits, previous: Split | None) -> Spl
     thorough = previous is None or len(previous.segments) == 1
     if needs.tables and pack(needs, limits.model, thorough=thorough) is None:
         return None
-    return Split((_segment(program),), 0, 0, "any")
+    return Split((_segment(without_unused_arrays(program)),), 0, 0, "any")
 
 
 def _segment(program: p4.Program) -> Segment:

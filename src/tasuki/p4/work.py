@@ -1,0 +1,367 @@
+"""The most work that one packet can cause, worked out from the program alone.
+
+Work is counted in *operations* on 64-bit words. Both pipelines are acyclic, so their worst case is their
+dearest path. Only the parser can loop, and each of its loops is charged for the most rounds that any packet
+can make it run. Conditions are not evaluated, so a path may be charged that no packet takes.
+
+A lookup costs the same whatever its table holds: the memory of a switch already bounds that.
+"""
+
+import graphlib
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
+
+from tasuki.p4.expressions import (
+    COMPARISONS,
+    CONNECTIVES,
+    Const,
+    Expression,
+    Field,
+    LastField,
+    Lookahead,
+    Op,
+    Param,
+    walk,
+)
+from tasuki.p4.limits import MAX_PARSER_STEPS, MAX_VALUE_BITS
+from tasuki.p4.program import (
+    Action,
+    Advance,
+    Conditional,
+    Extract,
+    ExtractNext,
+    Node,
+    ParserState,
+    ParserStep,
+    Pipeline,
+    Program,
+    Verify,
+)
+from tasuki.p4.statements import (
+    Assign,
+    Calculation,
+    CopyHeader,
+    CopyStack,
+    Hash,
+    If,
+    ReadRegister,
+    SetValid,
+    ShiftStack,
+    WriteRegister,
+    operands,
+)
+
+FRAME_BYTES = 1514
+"""The packet that is charged for. A longer one can cost more, but only in proportion to its length."""
+
+_WORD_BITS = 64
+_LOOKUP = 16
+
+# What a switch has no instruction for runs in software: rare hashes, and some arithmetic on wide values.
+_SOFTWARE_CALL = 400
+_SOFTWARE_HASH_PER_BYTE = 48
+_HARDWARE_HASHES = ("crc16", "crc32", "crc64", "csum16", "cksum16", "xor", "identity")
+_WIDEST_HARDWARE_WORDS = 16
+_BITWISE = frozenset({"&", "|", "^", "~", "?"})
+_SHIFTS_AND_CASTS = frozenset({"<<", ">>", "two_comp_mod", "sat_cast", "usat_cast"})
+
+# The low bits of these operators' results depend only on the low bits of their operands.
+_LOW_BITS_SUFFICE = _BITWISE | {"+", "-", "*"}
+
+_Graph = Mapping[str, Sequence[str]]
+
+
+@dataclass(frozen=True, slots=True)
+class Work:
+    """What one place costs. `description` names it for a person, and `names` are its states or its table."""
+
+    operations: int
+    description: str
+    names: tuple[str, ...] = ()
+
+
+def worst_case(program: Program) -> list[Work]:
+    """The places on the dearest way through the program, with what each costs."""
+    prices = _Prices(program)
+    places = _parser_work(program, prices)
+    places += _pipeline_work(program.ingress, prices)
+    places += _pipeline_work(program.egress, prices)
+    for checksum in program.checksums:
+        once = prices.value(checksum.condition) + prices.calculation(checksum.calculation)
+        name = str(checksum.target)
+        places.append(Work(once * (checksum.verify + checksum.update), f"the checksum in {name}", (name,)))
+    return [*places, Work(prices.headers(program.deparser), "the deparser")]
+
+
+def _pipeline_work(pipeline: Pipeline, prices: "_Prices") -> list[Work]:
+    work = {name: prices.node(node) for name, node in pipeline.nodes.items()}
+    following = {name: list(filter(None, node.successors)) for name, node in pipeline.nodes.items()}
+    return _dearest_path(pipeline.start, work, following)
+
+
+def _parser_work(program: Program, prices: "_Prices") -> list[Work]:
+    """Each loop is taken as one place, under the name of its first state. That leaves an acyclic graph."""
+    states = program.parser.states
+    graph = {}
+    for name, state in states.items():
+        graph[name] = list(filter(None, (state.default, *(case.next for case in state.cases))))
+    components = _strong_components(graph, program.parser.start)
+    first_of = {name: component[0] for component in components for name in component}
+
+    work, following = {}, {}
+    for component in components:
+        first = component[0]
+        if len(component) > 1 or first in graph[first]:
+            work[first] = _loop_work([states[name] for name in component], graph, prices)
+        else:
+            work[first] = Work(prices.state(states[first]), f"parser state {first}", (first,))
+        targets = {first_of[target] for name in component for target in graph[name]}
+        following[first] = sorted(targets - {first})
+    path = _dearest_path(program.parser.start, work, following)
+
+    # There is one timeout for all of a packet's loops.
+    most = _until_timeout(states.values(), prices)
+    if sum(place.operations for place in path) > most:
+        return [replace(max(path, key=lambda place: place.operations), operations=most)]
+    return path
+
+
+def _until_timeout(states: Iterable[ParserState], prices: "_Prices") -> int:
+    """The timeout counts states and their steps, so the worst is to stay where steps are dearest."""
+    return max(prices.state(state) * MAX_PARSER_STEPS // (1 + len(state.steps)) for state in states)
+
+
+def _loop_work(loop: Sequence[ParserState], graph: _Graph, prices: "_Prices") -> Work:
+    """A loop ends at the parser's timeout, or sooner if every round uses up some of a stack or the packet."""
+    costs = {state.name: prices.state(state) for state in loop}
+    operations = _until_timeout(loop, prices)
+    ending = "which runs until the parser times out"
+
+    most_visits = {state.name: visits for state in loop if (visits := prices.most_visits(state))}
+    others = costs.keys() - most_visits.keys()
+    if _is_acyclic({name: others.intersection(graph[name]) for name in others}):
+        # Between two visits to states that use something up, each of the others runs once at most.
+        rounds = sum(most_visits.values())
+        bounded = sum(costs[name] * visits for name, visits in most_visits.items())
+        bounded += (rounds + 1) * sum(costs[name] for name in others)
+        if bounded < operations:
+            operations, ending = bounded, f"which can run {rounds:,} times"
+    dearest_first = sorted(costs, key=costs.__getitem__, reverse=True)
+    return Work(
+        operations, f"the parser's loop through state {dearest_first[0]}, {ending}", (*dearest_first,)
+    )
+
+
+def _dearest_path(start: str | None, work: Mapping[str, Work], following: _Graph) -> list[Work]:
+    total: dict[str, int] = {}
+    best_next: dict[str, str | None] = {}
+    for name in _postorder(following, start, set()) if start else ():
+        best_next[name] = chosen = max(following[name], key=total.__getitem__, default=None)
+        total[name] = work[name].operations + (total[chosen] if chosen else 0)
+    path, at = [], start
+    while at:
+        path.append(work[at])
+        at = best_next[at]
+    return path
+
+
+def _strong_components(graph: _Graph, start: str) -> list[list[str]]:
+    """Kosaraju's algorithm, over what `start` reaches. `start` comes first in its component."""
+    finished = _postorder(graph, start, set())
+    backwards = defaultdict(list)
+    for name in finished:
+        for target in graph[name]:
+            backwards[target].append(name)
+    components = []
+    seen: set[str] = set()
+    for name in reversed(finished):
+        if name not in seen:
+            components.append(_postorder(backwards, name, seen)[::-1])
+    return components
+
+
+def _postorder(graph: _Graph, start: str, seen: set[str]) -> list[str]:
+    """What `start` reaches outside `seen`, each after those that it leads to. They are added to `seen`."""
+    seen.add(start)
+    finished, path = [], [(start, iter(graph[start]))]
+    while path:
+        name, targets = path[-1]
+        target = next((each for each in targets if each not in seen), None)
+        if target is None:
+            finished.append(name)
+            path.pop()
+        else:
+            seen.add(target)
+            path.append((target, iter(graph[target])))
+    return finished
+
+
+def _is_acyclic(graph: Mapping[str, Iterable[str]]) -> bool:
+    try:
+        graphlib.TopologicalSorter(graph).prepare()
+    except graphlib.CycleError:
+        return False
+    return True
+
+
+def _words(bits: int) -> int:
+    return max(1, -(-bits // _WORD_BITS))
+
+
+class _Prices:
+    """The operations that one run of each part of a program takes."""
+
+    def __init__(self, program: Program) -> None:
+        self._program = program
+        self._header_words = {}
+        for name, header in program.headers.items():
+            self._header_words[name] = 1 + _words(sum(kind.bits for kind in header.fields.values()))
+        self._rewound_stacks = set()
+        for state in program.parser.states.values():
+            for step in state.steps:
+                if isinstance(step, ShiftStack | CopyStack):
+                    self._rewound_stacks.add(step.stack if isinstance(step, ShiftStack) else step.target)
+
+    def node(self, node: Node) -> Work:
+        if isinstance(node, Conditional):
+            return Work(self.value(node.condition), f"conditional {node.name}", (node.name,))
+        operations = _LOOKUP + sum(self.value(key.field) for key in node.keys)
+        operations += self.calculation(node.selector) if node.selector else 0
+        by_action = {action.name: self._action(action) for action in node.actions}
+        dearest = max(by_action, key=by_action.__getitem__, default=None)
+        if dearest is None:
+            return Work(operations, f"table {node.name}", (node.name,))
+        return Work(operations + by_action[dearest], f"table {node.name} with action {dearest}", (node.name,))
+
+    def state(self, state: ParserState) -> int:
+        key_words = sum(map(self.value, state.keys))
+        return 1 + self._steps(state.steps) + key_words + len(state.cases) * len(state.keys)
+
+    def most_visits(self, state: ParserState) -> int | None:
+        """How often one packet can enter a state, the last time to fail. None if it may use nothing up."""
+        bounds, consumed_bits = [], 0
+        for step in state.steps:
+            match step:
+                case Extract(header):
+                    consumed_bits += self._program.headers[header].fixed_bits
+                case ExtractNext(stack) if elements := self._program.stacks[stack]:
+                    consumed_bits += self._program.headers[elements[0]].fixed_bits
+                    if stack not in self._rewound_stacks:
+                        bounds.append(len(elements))
+                case Advance(Const(bits)) if bits > 0:
+                    consumed_bits += bits
+        if consumed_bits:
+            bounds.append(8 * FRAME_BYTES // consumed_bits)
+        return min(bounds) + 1 if bounds else None
+
+    def headers(self, names: Iterable[str]) -> int:
+        return sum(self._header_words[name] for name in names)
+
+    def calculation(self, calculation: Calculation) -> int:
+        bits = sum(self._program.bits(p) if isinstance(p, Field) else p.bits for p in calculation.inputs)
+        size_bytes = bits // 8 + (FRAME_BYTES if calculation.with_payload else 0)
+        if calculation.algorithm.startswith(_HARDWARE_HASHES):
+            return len(calculation.inputs) + size_bytes
+        return len(calculation.inputs) + _SOFTWARE_CALL + size_bytes * _SOFTWARE_HASH_PER_BYTE
+
+    def value(self, expression: Expression, action: Action | None = None) -> int:
+        return self._evaluate(expression, MAX_VALUE_BITS, action)[0]
+
+    def _action(self, action: Action) -> int:
+        return sum(_words(each.bits) for each in action.parameters) + self._steps(action.body, action)
+
+    def _steps(self, steps: Iterable[ParserStep], action: Action | None = None) -> int:
+        return sum(self._step(step, action) for step in steps)
+
+    def _step(self, step: ParserStep, action: Action | None) -> int:
+        program = self._program
+        match step:
+            case Assign(target, value):
+                bits = program.bits(target)
+                wanted_bits = MAX_VALUE_BITS if program.type_of(target).saturating else bits
+                return _words(bits) + self._evaluate(value, wanted_bits, action)[0]
+            case Extract(header, length):
+                return self.headers([header]) + self.value(length or Const(0))
+            case ExtractNext(stack, length):
+                elements = program.stacks[stack]
+                return len(elements) + self.headers(elements[:1]) + self.value(length or Const(0))
+            case Advance(length):
+                return 1 + self.value(length)
+            case Verify(condition, error):
+                return self.value(condition) + self.value(error)
+            case If(condition, then, otherwise):
+                dearer_arm = max(self._steps(then, action), self._steps(otherwise, action))
+                return self.value(condition, action) + dearer_arm
+            case SetValid(header) | CopyHeader(header):
+                return self.headers([header])
+            case CopyStack(stack) | ShiftStack(stack):
+                return self.headers(program.stacks[stack])
+        operations = 1 + sum(self.value(operand, action) for operand in operands(step))
+        if isinstance(step, ReadRegister | WriteRegister):
+            operations += _words(program.arrays[step.array].bits)
+        elif isinstance(step, Hash):
+            operations += self.calculation(step.calculation)
+        return operations
+
+    def _evaluate(self, expression: Expression, wanted_bits: int, action: Action | None) -> tuple[int, int]:
+        """(operations, width of the result), where only so many of its low bits are of use."""
+        search = 0
+        match expression:
+            case Op():
+                return self._apply(expression, wanted_bits, action)
+            case Field():
+                bits = self._program.bits(expression)
+            case Const(value):
+                bits = value.bit_length()
+            case Param(index) if action:
+                bits = action.parameters[index].bits
+            case Lookahead():
+                bits = expression.bits
+            case LastField(stack, name) if elements := self._program.stacks[stack]:
+                bits, search = self._program.bits(Field(elements[0], name)), len(elements)
+            case _:
+                bits = _WORD_BITS
+        bits = min(bits, wanted_bits)
+        return search + _words(bits), bits
+
+    def _apply(self, applied: Op, wanted_bits: int, action: Action | None) -> tuple[int, int]:
+        operator, last = applied.operator, applied.operands[-1]
+        if operator == "&" and isinstance(last, Const) and last.value >= 0:
+            wanted_bits = min(wanted_bits, last.value.bit_length())
+        operand_bits = wanted_bits if operator in _LOW_BITS_SUFFICE else MAX_VALUE_BITS
+        costs, widths = zip(*(self._evaluate(o, operand_bits, action) for o in applied.operands), strict=True)
+        bits = min(wanted_bits, _result_bits(applied, widths))
+        words = _words(max(bits, *widths))
+        if _runs_in_software(applied, words):
+            # For each word of the result, software works out the whole expression.
+            parts = sum(1 for _ in walk(applied))
+            return sum(costs) + _words(bits) * parts * (_SOFTWARE_CALL + words * words), bits
+        # Each word of a sum needs the carry of all those below it.
+        return sum(costs) + (words * words if operator in ("+", "-") else words), bits
+
+
+def _runs_in_software(applied: Op, words: int) -> bool:
+    """`words` is the width of its widest operand or of its result."""
+    operator = applied.operator
+    by_a_constant = operator in _SHIFTS_AND_CASTS and isinstance(applied.operands[-1], Const)
+    if operator in _BITWISE or by_a_constant:
+        return False
+    if operator in ("/", "%") or words > _WIDEST_HARDWARE_WORDS:
+        return True
+    return words > 1 and (operator in _SHIFTS_AND_CASTS or operator == "*")
+
+
+def _result_bits(applied: Op, widths: Sequence[int]) -> int:
+    if applied.operator in COMPARISONS or applied.operator in CONNECTIVES:
+        return 1
+    match applied.operator, applied.operands[-1]:
+        case "*", _:
+            return sum(widths)
+        case "+" | "-", _:
+            return max(widths) + 1
+        case "<<", Const(count):
+            return widths[0] + max(count, 0)
+        case "<<", _:
+            return widths[0] + (1 << min(widths[1], MAX_VALUE_BITS.bit_length()))
+    return max(widths)
