@@ -9,8 +9,10 @@ that works through a long batch of slow packets is not killed either, or any ten
 """
 
 import asyncio
+import contextlib
 import faulthandler
 import signal
+from collections.abc import Iterator
 
 from tasuki.emulator.engine import count_ticks, note_progress
 
@@ -18,11 +20,17 @@ HUNG_AFTER_CPU_S = 5.0
 _TICK_CPU_S = 0.5
 
 
-def die_if_hung() -> None:
-    """Watches the running event loop for the rest of the process's life. The log then shows where it hung."""
+@contextlib.contextmanager
+def dying_if_hung() -> Iterator[None]:
+    """Watches the running event loop. If it kills the process, the log shows where it hung."""
     faulthandler.register(signal.SIGALRM, chain=True)
     count_ticks(round(HUNG_AFTER_CPU_S / _TICK_CPU_S))
     signal.setitimer(signal.ITIMER_VIRTUAL, _TICK_CPU_S, _TICK_CPU_S)
     # A second timer has the loop show that it turns. It counts system time too, so it is never the slower.
     asyncio.get_running_loop().add_signal_handler(signal.SIGPROF, note_progress)
     signal.setitimer(signal.ITIMER_PROF, _TICK_CPU_S, _TICK_CPU_S)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+        signal.setitimer(signal.ITIMER_PROF, 0)

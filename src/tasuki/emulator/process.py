@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Callable
 import uvloop
 
 from tasuki.emulator.device import Device, P4RuntimeServer, use_one_heap
-from tasuki.emulator.hangs import die_if_hung
+from tasuki.emulator.hangs import dying_if_hung
 from tasuki.emulator.node import FENCE_S
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Fabric
@@ -78,12 +78,12 @@ async def _serve_for_ever(
     name: str, fabric: Fabric, directory: Directory, fence_s: float, exact_timing: bool, reread: Reread | None
 ) -> None:
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
-    die_if_hung()
     grown = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, grown.set)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # a parent may hold it back until now
     async with serving(name, fabric, directory, fence_s=fence_s, exact_timing=exact_timing) as device:
-        while await grown.wait():
-            grown.clear()
-            if reread:
-                device.add_links(*await asyncio.to_thread(reread))
+        with dying_if_hung():
+            while await grown.wait():
+                grown.clear()
+                if reread:
+                    device.add_links(*await asyncio.to_thread(reread))

@@ -41,13 +41,13 @@ def work_through_slow_packets():
     """Keeps the event loop from turning for twice as long as a hang may last."""
 
     async def work():
-        hangs.die_if_hung()
         segment = Segment(rigging.program())
         runner = segment.bind(segment.load_bank(p4.load_entries(b'{"table_entries": []}', segment.program)))
         until_s = time.process_time() + 2 * hangs.HUNG_AFTER_CPU_S
-        while time.process_time() < until_s:
-            sum(range(100_000))
-            runner.process(1, bytes(64))
+        with hangs.dying_if_hung():
+            while time.process_time() < until_s:
+                sum(range(100_000))
+                runner.process(1, bytes(64))
 
     asyncio.run(work())
 
