@@ -61,8 +61,10 @@ def whole_fields(program: p4.Program) -> Problem:
         arrays = tuple(array_need(program.arrays[name]) for name in sorted(p4.arrays(table)))
         after = tuple((position[i], later_than >> i & 1) for i in members(later_than | not_before))
         units.append(Unit(table.name, *table_blocks(table, program), not p4.is_glue(table), arrays, after))
+    readers[p4.EGRESS_SPEC].append(len(units))
+    units.append(Unit("the output", staged=False, follows=tuple(range(len(units)))))
     values = (
-        Value(str(field), program.bits(field), tuple(own), tuple(readers[field]), field == p4.EGRESS_SPEC)
+        Value(str(field), program.bits(field), tuple(own), tuple(readers[field]))
         for field, own in writers.items()
         if program.headers[field.header].metadata
     )

@@ -49,7 +49,7 @@ def carried_bytes(source, passes, *, repeated=()):
     abstraction = abstract(lower(source), passes)
     units, later = abstraction.problem.units, set()
     for i, unit in enumerate(units):
-        if unit.name.startswith("read") or any(earlier in later for earlier, _ in unit.after):
+        if unit.name.startswith(("read", "the output")) or any(earlier in later for earlier, _ in unit.after):
             later.add(i)
     again = {i for i, unit in enumerate(units) if unit.name in repeated and unit.repeatable}
     segments = [sorted(set(range(len(units))) - later), sorted(later | again)]
@@ -75,14 +75,6 @@ CASES = {
         ),
         1,
     ),
-    "a sum crosses in place of its inputs": (
-        "hoist",
-        program(
-            table("write", KIND, (*SET_X, Assign(Y, Param(1))), then="read"),
-            table("read", KIND, (Assign(ADDRESS, op("+", op("+", Param(0), X), Y)),)),
-        ),
-        4,
-    ),
     "a value waits in bits that the parser has matched": (
         "park",
         program(
@@ -98,7 +90,7 @@ CASES = {
         0,
     ),
     "a header that the packet will leave with goes ahead": (
-        "ahead",
+        "grow",
         program(
             table(
                 "write", KIND, (p4.SetValid("added"), Assign(Field("added", "value"), Param(0))), then="read"
@@ -110,7 +102,8 @@ CASES = {
     "the values of two branches share their bits": (
         "overlay",
         program(
-            p4.Conditional("if", op("==", ADDRESS, 0), "write_x", "write_y"),
+            table("write_flag", ADDRESS, (Assign(FLAG, Param(0)),), then="if"),
+            p4.Conditional("if", op("==", FLAG, 0), "write_x", "write_y"),
             table("write_x", KIND, SET_X, then="read_x"),
             table("write_y", KIND, (Assign(Y, Param(0)),), then="read_y"),
             reader("read_x", X),
@@ -138,7 +131,7 @@ def test_a_repeated_table_carries_nothing_and_counts_each_packet_once():
 def test_a_header_does_not_go_ahead_if_the_packet_may_lose_another():
     adding = (p4.SetValid("added"), Assign(Field("added", "value"), Param(0)))
     source = program(
-        table("write", KIND, adding, then="read"), table("read", KIND, (p4.SetInvalid("inner"),))
+        table("write", KIND, adding, then="read"), table("read", KIND, (p4.SetInvalid("inner"),), ())
     )
     assert carried_bytes(source, ALL_PASSES) == 4
 

@@ -14,7 +14,7 @@ import pytest
 from tasuki import p4
 from tasuki.fabric import Refusal, pack
 from tasuki.p4 import Assign, Const, Field, Param, op
-from tasuki.split import Limits, Split, dependency_graph, segment_entries, split
+from tasuki.split import ALL_PASSES, Limits, Split, dependency_graph, segment_entries, split
 from tasuki.workload import RMT
 from tests.support.chains import differences
 from tests.support.programs import samples
@@ -123,7 +123,7 @@ def test_a_split_can_be_stored_and_sent_to_another_process():
 
 
 def test_a_refusal_for_bytes_names_the_values_and_claims_no_proof():
-    (reason,) = split_of(chain(), budget_bytes=3).reasons
+    (reason,) = split_of(chain(), budget_bytes=3, passes=ALL_PASSES - {"park"}).reasons
     assert (reason.code, reason.needed, reason.available, reason.proven) == ("metadata_budget", 4, 3, False)
     assert reason.subjects[0].startswith("chain.v")
     assert "8 bits" in reason.remedy

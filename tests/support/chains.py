@@ -30,13 +30,13 @@ def random_cuts(problem: search.Problem, random: Random) -> list[list[int]]:
             of_array |= {array: max(chosen[i], of_array.get(array, 0)) for array in unit.arrays}
         for i, unit in enumerate(units):
             chosen[i] = max([chosen[i], *(of_array[array] for array in unit.arrays)])
-    if units and len(units[-1].follows) == len(units) - 1:
-        chosen[-1] = count - 1
+    chosen[-1] = count - 1
     segments = [{i for i in range(len(units)) if chosen[i] == k} for k in range(count)]
     for segment in segments:
         for i in reversed(range(len(units))):
             if i in segment:
-                segment |= {a for a, _ in units[i].after if units[a].repeatable and random.random() < 0.3}
+                inputs = sorted({*dict(units[i].after), *units[i].follows})
+                segment |= {a for a in inputs if units[a].repeatable and random.random() < 0.3}
     return [sorted(segment) for segment in segments]
 
 

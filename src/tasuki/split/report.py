@@ -22,7 +22,7 @@ def carried_values(
                 readers[point].append(node.table.name)
     values = [CarriedValue(str(field), bits, (), ("the parser",), field) for field, bits in layout.restored]
     received = received_fields(layout, abstraction.flow.program)
-    for coding in (value.coding for value in layout.values if value.coding.bits):
+    for coding in (value for value in layout.values if value.bits):
         term = coding.term
         writers = tuple(unit.table.name for unit in abstraction.flow.units if term.origins >> unit.number & 1)
         values.append(

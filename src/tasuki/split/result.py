@@ -7,7 +7,7 @@ from tasuki.fabric import Needs, SwitchModel
 from tasuki.p4 import Field
 
 Solver = Literal["default", "exact", "hermes", "source-order"]
-Pass = Literal["rename", "recompute", "repeat", "narrow", "hoist", "park", "ahead", "overlay"]
+Pass = Literal["rename", "recompute", "repeat", "narrow", "park", "grow", "overlay"]
 """The ways to carry less than whole fields, which docs/compiler.md explains and measures."""
 ALL_PASSES: frozenset[Pass] = frozenset(get_args(Pass))
 

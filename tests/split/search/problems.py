@@ -29,19 +29,18 @@ def random_problem(seed, size, *, passes=True):
         units.append(
             Unit(f"t{i}", sram, tcam, staged, (array,) * (i in array_users), tuple(after), follows, i in pure)
         )
-        values.append(_random_value(rng, i, tuple(r for r in range(size) if i in reads[r]), pure, passes))
+        values.append(_random_value(rng, i, tuple(r for r in range(size) if i in reads[r]), passes))
     values.append(Value("port", 9, (), (rng.randrange(size),)))
     overhead_bits = tuple(rng.randint(-8, 3) for _ in range(2)) if passes else (0,)
     return Problem(tuple(units), tuple(values), overhead_bits=overhead_bits)
 
 
-def _random_value(rng, writer, readers, pure, passes):
+def _random_value(rng, writer, readers, passes):
     return Value(
         f"v{writer}",
         rng.choice([1, 4, 8, 16, 32]),
         (writer,),
         readers,
-        needed_at_end=writer not in pure and rng.random() < 0.15,
         classes=rng.choice([EVERY_CLASS, 1, 2]) if passes else EVERY_CLASS,
     )
 
@@ -84,7 +83,7 @@ def cut_bits(problem, segments):
             value
             for value in problem.values
             if (not value.writers or done & set(value.writers))
-            and (value.needed_at_end or any(_imports(segment, value) for segment in segments[cut:]))
+            and any(_imports(segment, value) for segment in segments[cut:])
         ]
         by_class = [
             overhead + sum(value.bits for value in live if value.classes >> number & 1)

@@ -2,19 +2,19 @@
 
 from tasuki.split.carry.abstraction import Abstraction, abstract
 from tasuki.split.carry.coding import Coding
+from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, gates_of
 from tasuki.split.carry.cuts import Part, parts_of
-from tasuki.split.carry.layout import WORD_BITS, Layout, Piece, Placed
-from tasuki.split.carry.slots import Slot
+from tasuki.split.carry.layout import Layout
 
 __all__ = [
-    "WORD_BITS",
+    "ALWAYS",
+    "NEVER",
     "Abstraction",
     "Coding",
+    "Condition",
     "Layout",
     "Part",
-    "Piece",
-    "Placed",
-    "Slot",
     "abstract",
+    "gates_of",
     "parts_of",
 ]

@@ -2,14 +2,18 @@
 
 from dataclasses import dataclass
 
-from tasuki.split.dataflow import Facts, Term, Use, all_bits
+from tasuki.split.dataflow import Demand, Facts, Term, Use, all_bits
 
 
 @dataclass(frozen=True, slots=True)
 class Coding:
-    """What crosses is the `sent` bits of the value or, where there are `codes`, of its position in them."""
+    """What crosses is the `sent` bits of the value or, where there are `codes`, of its position in them.
+
+    `cases` are as `Demand` gives them.
+    """
 
     use: Use
+    cases: tuple[Facts, ...]
     sent: int
     codes: tuple[int, ...] = ()
 
@@ -27,12 +31,13 @@ class Coding:
         return self.use.care | self.term.support
 
 
-def coding_of(use: Use, *, narrow: bool) -> Coding:
+def coding_of(term: Term, demand: Demand, *, narrow: bool) -> Coding:
+    use, cases = demand.uses[term], demand.cases(term)
     if not narrow and use.term.ones > 0:
         whole = all_bits(use.term.ones.bit_length())
-        return Coding(use._replace(bits=whole), whole)
+        return Coding(use._replace(bits=whole), cases, whole)
     if use.term.choices:
         codes = tuple(sorted({choice & use.bits for choice in use.term.choices}))
         if (bits := (len(codes) - 1).bit_length()) < use.bits.bit_count():
-            return Coding(use, all_bits(bits), codes)
-    return Coding(use, use.bits)
+            return Coding(use, cases, all_bits(bits), codes)
+    return Coding(use, cases, use.bits)

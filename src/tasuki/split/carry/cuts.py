@@ -1,14 +1,12 @@
 """From the search's choice of segments to what each must compute, and what crosses between them."""
 
-from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
-from tasuki import p4
 from tasuki.split.carry.abstraction import Abstraction
-from tasuki.split.carry.coding import Coding, coding_of
-from tasuki.split.carry.layout import Layout, lay_out
-from tasuki.split.carry.slots import Slot, dead_slots, known_slots
+from tasuki.split.carry.coding import coding_of
+from tasuki.split.carry.layout import Layout, Planner
+from tasuki.split.carry.slots import best_matched
 from tasuki.split.dataflow import Demand, Term, Unit, Use
 
 
@@ -23,40 +21,31 @@ class Part:
 
 
 def parts_of(abstraction: Abstraction, segments: Sequence[Sequence[int]]) -> list[Part]:
-    """A flag can add to an earlier cut what it saves on its own, so overlays stay only if the worst gains."""
-    plain = _Cutter(abstraction, segments, overlay=False).parts()
-    if "overlay" not in abstraction.passes or len(segments) == 1:
-        return plain
-    overlaid = _Cutter(abstraction, segments, overlay=True).parts()
-    return min(plain, overlaid, key=lambda parts: max(part.incoming.bytes for part in parts))
+    """Works from the last segment back, since a cut carries only what is needed after it."""
+    return _Cutter(abstraction, segments).parts()
 
 
 class _Cutter:
-    """Works from the last segment back, since a cut carries only what is needed after it."""
-
-    def __init__(self, abstraction: Abstraction, segments: Sequence[Sequence[int]], *, overlay: bool) -> None:
+    def __init__(self, abstraction: Abstraction, segments: Sequence[Sequence[int]]) -> None:
         self._abstraction, self._flow, self._segments = abstraction, abstraction.flow, segments
-        self._overlay = overlay
         self._first_segment = {node: k for k, nodes in reversed(list(enumerate(segments))) for node in nodes}
-        self._still_read: dict[p4.Field, int] = defaultdict(int)
+        self._frame = abstraction.points.frame
+        self._still_read = Demand(self._frame.kept())
 
     def parts(self) -> list[Part]:
         parts: list[Part] = []
         outgoing: Layout | None = None
-        narrow = "narrow" in self._abstraction.passes
         for k in reversed(range(len(self._segments))):
             units, earlier = self._units(k), self._from_earlier(k)
             wanted = [use for unit in units for use in unit.uses]
             wanted += (outgoing or self._flow.departure).uses()
-            uses = Demand(wanted, earlier.__contains__).uses
+            demand = Demand(wanted, earlier.__contains__)
+            uses = demand.uses
             _check_sources((uses.keys() - earlier) & self._abstraction.writer.keys(), units)
-            for term, use in uses.items():
-                if term.source:
-                    self._still_read[term.source] |= use.bits
-            # By name, so that a value keeps its place when an edit gives it another writer.
-            crossing = sorted(earlier & uses.keys(), key=lambda term: (term.description, term.index))
-            values = [coding_of(uses[term], narrow=narrow) for term in crossing]
-            incoming = self._layout(values, k) if k else Layout()
+            for use in (use for use in uses.values() if use.term.kind == "parsed"):
+                for care in demand.cases(use.term):
+                    self._still_read.add(self._frame.occupied(use._replace(care=care)))
+            incoming = self._layout(earlier & uses.keys(), demand) if k else Layout()
             parts.append(Part(units, uses, incoming, outgoing))
             outgoing = incoming
         return parts[::-1]
@@ -77,31 +66,13 @@ class _Cutter:
         made = {point for point, i in writers.items() if i not in here and self._first_segment[i] < k}
         return made | {leaf for leaf in self._flow.parsed.values() if leaf.kind == "arrival" and k}
 
-    def _layout(self, values: Sequence[Coding], k: int) -> Layout:
-        """The shortest, and of equals the simplest."""
-        flow, points = self._flow, self._abstraction.points
-        restored = tuple((field, flow.program.bits(field)) for field in flow.parser_facts.restored)
-        nodes = (self._abstraction.nodes[i] for i, first in self._first_segment.items() if first < k)
-        done = sum(1 << node.number for node in nodes if isinstance(node, Unit))
-        ahead = {name: fact for name, fact in points.ahead.items() if not fact.origins & ~done}
-
-        def may_choose_by(fact: Term) -> bool:
-            return self._overlay and fact.portable and not fact.origins & ~done and self._is_yielded(fact)
-
-        options = [[], *self._slot_options(values, ahead)]
-        layouts = [lay_out(values, slots, restored, may_choose_by) for slots in options]
-        return min(layouts, key=lambda layout: layout.bytes)
-
-    def _is_yielded(self, fact: Term) -> bool:
-        """Tables compute only the bits that the program itself reads, and a fact may be about others."""
-        results = (use for use in Demand([Use(fact)]).uses.values() if use.term.kind == "result")
-        return all(not bits & ~self._abstraction.points.demand.bits(term) for term, bits, _ in results)
-
-    def _slot_options(self, values: Collection[Coding], ahead: Mapping[str, Term]) -> list[list[Slot]]:
-        flow, fields = self._flow, self._abstraction.points.overwritable
-        known = known_slots(flow, values) if "park" in self._abstraction.passes else []
-        dead = [dead_slots(flow, fields, self._still_read, some) for some in ([{}, ahead] if ahead else [{}])]
-        return [slots + more for slots in dead for more in ([[], known] if known else [[]]) if slots + more]
+    def _layout(self, crossing: Iterable[Term], demand: Demand) -> Layout:
+        passes = self._abstraction.passes
+        # By name, so that a value keeps its place when an edit gives it another writer.
+        by_name = sorted(crossing, key=lambda term: (term.description, term.index))
+        values = [coding_of(term, demand, narrow="narrow" in passes) for term in by_name]
+        matched = best_matched(self._flow, values) if "park" in passes else None
+        return Planner(self._flow, self._frame, passes, self._still_read).lay_out(values, matched)
 
 
 def _check_sources(needed_here: Collection[Term], units: Sequence[Unit]) -> None:

@@ -1,162 +1,192 @@
-"""Where each bit that crosses a cut sits in the packet.
+"""What crosses one cut, and the room that it crosses in.
 
-A value need only be right where all the facts of its `when` hold. So it may be parked in a slot that exists
-under one of those facts, and may share a word with a value that needs a rival fact. In any other packet the
-receiver unpacks 0, which is what the value is there, or what nobody cares about.
+The sender strings together the values that this packet needs, and pours the string into the room that this
+packet has: first the carried header, then the frame's free slots, and then bytes by which the packet will
+have grown when it leaves. The receiver does the reverse, and takes 0 for a value that was not sent. So any
+value can use any room, and the carried header need only be as long as the worst packet's excess.
 """
 
-from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
-from typing import NamedTuple
+from collections import Counter, defaultdict
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, replace
 
 from tasuki import p4
-from tasuki.fabric.cost import members
 from tasuki.split.carry.coding import Coding
-from tasuki.split.carry.slots import Slot
-from tasuki.split.dataflow import Term, Use, in_order
+from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, Conditions, subjects_of
+from tasuki.split.carry.slots import Frame, Matched, Slot, free_bits
+from tasuki.split.carry.worst_case import most_excess_bits
+from tasuki.split.dataflow import Dataflow, Demand, Term, Use, all_bits, validity_facts
+from tasuki.split.result import Pass
 
-WORD_BITS = 32
-
-
-class Cell(NamedTuple):
-    """One bit of a slot, or of the word of the carried header with this number."""
-
-    holder: Slot | int
-    bit: int
+_WIDEST_DECIDER_BITS = 6
+_LEAST_DECIDED_BITS = 8
 
 
 @dataclass(frozen=True, slots=True)
-class Piece:
-    """`bits` bits of what is sent of a value, from `first_bit` up, lie from `at` up."""
+class Group:
+    """Values that are sent where a condition holds."""
 
-    first_bit: int
-    bits: int
-    at: Cell
+    when: Condition
+    values: tuple[Coding, ...]
 
 
 @dataclass(frozen=True, slots=True)
-class Placed:
-    """A value with `only_if` shares its words with others, and has them where each fact is as given."""
+class Room:
+    """Slots that are free where a condition holds."""
 
-    coding: Coding
-    pieces: tuple[Piece, ...]
-    only_if: tuple[tuple[Term, bool], ...] = ()
+    when: Condition
+    slots: tuple[Slot, ...]
 
 
 @dataclass(frozen=True, slots=True)
 class Layout:
-    """The carried header has the `restored` fields, a bit for each of `flags`, and then words."""
+    """The carried header has the `restored` fields, the `deciders`, the flags, and then the string's head.
+
+    One flag says that the `matched` bits are in use, and one for each of the `overflow_headers`, of 1, 2, 4
+    and more bytes, says that it follows. `excess_bits` is the head that the worst packet needs.
+    """
 
     restored: tuple[tuple[p4.Field, int], ...] = ()
-    values: tuple[Placed, ...] = ()
-    word_bits: int = 0
+    deciders: tuple[Coding, ...] = ()
+    groups: tuple[Group, ...] = ()
+    rooms: tuple[Room, ...] = ()
+    matched: Room | None = None
+    overflow_headers: int = 0
+    excess_bits: int = 0
 
     @property
-    def slots(self) -> list[Slot]:
-        holders = (piece.at.holder for value in self.values for piece in value.pieces)
-        return list(dict.fromkeys(holder for holder in holders if isinstance(holder, Slot)))
+    def values(self) -> list[Coding]:
+        return [*self.deciders, *(value for group in self.groups for value in group.values)]
 
     @property
-    def known(self) -> list[Slot]:
-        return [slot for slot in self.slots if slot.known is not None]
+    def string_bits(self) -> int:
+        return sum(value.bits for group in self.groups for value in group.values)
 
     @property
-    def ahead(self) -> dict[str, Term]:
-        """The headers that go ahead where the packet came without them, and if what."""
-        return {slot.field.header: slot.ahead for slot in self.slots if slot.ahead}
-
-    @property
-    def choices(self) -> list[Term]:
-        """The facts that say which of several values a word holds."""
-        return list(dict.fromkeys(fact for value in self.values for fact, _ in value.only_if))
-
-    @property
-    def flags(self) -> list[str]:
-        flags = ["parked"] * bool(self.known) + [f"ahead_{i}" for i in range(len(self.ahead))]
-        return flags + [f"choice_{i}" for i in range(len(self.choices))]
+    def fixed_bits(self) -> int:
+        flags = bool(self.matched) + self.overflow_headers
+        return sum(bits for _, bits in self.restored) + sum(value.bits for value in self.deciders) + flags
 
     @property
     def bits(self) -> int:
-        return sum(bits for _, bits in self.restored) + len(self.flags) + self.word_bits
+        return self.fixed_bits + self.excess_bits
 
     @property
     def bytes(self) -> int:
         return -(-self.bits // 8)
 
+    @property
+    def head_bits(self) -> int:
+        return 8 * self.bytes - self.fixed_bits
+
     def uses(self) -> list[Use]:
         """All that the sender must know."""
-        facts = [*(slot.when for slot in self.slots), *self.ahead.values(), *self.choices]
-        return [value.coding.use for value in self.values] + [Use(fact) for fact in dict.fromkeys(facts)]
+        return [value.use._replace(care=care) for value in self.values for care in value.cases]
 
 
-def lay_out(
-    values: Sequence[Coding],
-    slots: Sequence[Slot],
-    restored: tuple[tuple[p4.Field, int], ...],
-    may_choose_by: Callable[[Term], bool],
-) -> Layout:
-    """Parks what it can, the values that have the least choice first, and packs the rest."""
-    free = {slot: [Cell(slot, bit) for bit in sorted(members(slot.bits))] for slot in slots}
-    usable = {value.term: [slot for slot in slots if slot.suits(value)] for value in values}
-    cells: dict[Term, list[Cell]] = {}
-    for value in sorted(values, key=lambda value: len(usable[value.term])):
-        taken = cells[value.term] = []
-        for slot in usable[value.term]:
-            count = value.bits - len(taken)
-            taken += free[slot][:count]
-            del free[slot][:count]
-    left = {value: count for value in values if (count := value.bits - len(cells[value.term]))}
-    words = _Words(left, may_choose_by)
-    word_bits = words.fill(list(left), 0, ())
-    for value, count in left.items():
-        first = words.first_bit[value]
-        cells[value.term] += (Cell(*divmod(bit, WORD_BITS)) for bit in range(first, first + count))
-    placed = (Placed(v, tuple(_pieces(v, cells[v.term])), words.only_if.get(v, ())) for v in values)
-    return Layout(restored, tuple(placed), word_bits)
+class Planner:
+    """Lays out one cut. `still_read` has the uses that later segments make of overwritable fields."""
 
+    def __init__(self, flow: Dataflow, frame: Frame, passes: Collection[Pass], still_read: Demand) -> None:
+        self._flow, self._frame, self._passes, self._still_read = flow, frame, passes, still_read
 
-@dataclass(slots=True)
-class _Words:
-    """Overlays the values that need a fact on those that rule it out, where that saves more than a flag."""
+    def lay_out(self, values: Sequence[Coding], matched: Matched | None) -> Layout:
+        """The shortest layout that is found, and of equals the simplest."""
+        layout = self._measured(self._arranged(values, [], matched))
+        if layout.bytes > 1 and "overlay" in self._passes and (deciders := self._deciders(values)):
+            layout = _shorter(layout, self._measured(self._arranged(values, deciders, matched)))
+        if layout.matched and layout.bits % 8 == 1:
+            layout = _shorter(self._measured(replace(layout, matched=None)), layout)
+        if layout.excess_bits and "grow" in self._passes and self._flow.departure.growth:
+            layout = _shorter(layout, self._with_overflow(layout))
+        bare = replace(layout, rooms=(), matched=None, overflow_headers=0, excess_bits=layout.string_bits)
+        return _shorter(bare, layout)
 
-    bits: Mapping[Coding, int]
-    may_choose_by: Callable[[Term], bool]
-    first_bit: dict[Coding, int] = field(default_factory=dict)
-    only_if: dict[Coding, tuple[tuple[Term, bool], ...]] = field(default_factory=dict)
+    def _deciders(self, values: Sequence[Coding]) -> list[Coding]:
+        """The narrow values on which enough bits depend to be worth a place in every packet."""
+        narrow = [value for value in values if can_decide(value)]
+        trial = self._arranged(values, narrow, None)
+        decided_bits: Counter[Term] = Counter()
+        for condition, bits in _weights(trial).items():
+            decided_bits.update(dict.fromkeys(subjects_of(condition), abs(bits)))
+        return [value for value in narrow if decided_bits[value.term] >= _LEAST_DECIDED_BITS]
 
-    def fill(self, values: list[Coding], at: int, only_if: tuple[tuple[Term, bool], ...]) -> int:
-        """Returns the first bit after them."""
-        while fact := self._best_choice(values):
-            need = [value for value in values if fact in value.when]
-            rule_out = [v for v in values if v not in need and not fact.rivals.isdisjoint(v.when)]
-            values = [value for value in values if value not in need and value not in rule_out]
-            at = max(
-                self.fill(need, at, (*only_if, (fact, True))),
-                self.fill(rule_out, at, (*only_if, (fact, False))),
-            )
+    def _arranged(
+        self, values: Sequence[Coding], deciders: Sequence[Coding], matched: Matched | None
+    ) -> Layout:
+        # A decider is tested in more packets than the program cares about, so it must be right in them.
+        exact = [replace(value, cases=(validity_facts(value.use.care),)) for value in deciders]
+        conditions = Conditions(self._frame.is_stable, {value.term: value.cases[0] for value in exact})
+        groups: dict[Condition, list[Coding]] = {ALWAYS: []}
         for value in values:
-            self.first_bit[value], self.only_if[value] = at, only_if
-            at += self.bits[value]
-        return at
+            if value not in deciders:
+                cases = [care | value.term.support for care in value.cases]
+                when = conditions.one_may_hold(cases)
+                groups.setdefault(when, []).append(value)
+        layout = Layout(
+            tuple((field, self._flow.program.bits(field)) for field in self._flow.parser_facts.restored),
+            tuple(exact),
+            tuple(Group(when, tuple(members)) for when, members in groups.items() if members),
+        )
+        rooms = (
+            Room(when, _first(slots, layout.string_bits)) for when, slots in self._free(conditions).items()
+        )
+        layout = replace(layout, rooms=tuple(room for room in rooms if room.slots and room.when is not NEVER))
+        if not matched:
+            return layout
+        return replace(layout, matched=Room(conditions.may_hold(frozenset({matched.valid})), matched.slots))
 
-    def _best_choice(self, values: list[Coding]) -> Term | None:
-        need: Counter[Term] = Counter()
-        rule_out: Counter[Term] = Counter()
-        for value in values:
-            when = value.when
-            need.update(dict.fromkeys(when, self.bits[value]))
-            rule_out.update(dict.fromkeys({r for fact in when for r in fact.rivals} - when, self.bits[value]))
-        saved_bits = need & rule_out
-        facts = [fact for fact in in_order(saved_bits) if saved_bits[fact] > 1 and self.may_choose_by(fact)]
-        return max(facts, key=saved_bits.__getitem__, default=None)
+    def _free(self, conditions: Conditions) -> dict[Condition, list[Slot]]:
+        """Bits that nobody reads are free wherever their header is, and the others where nobody cares."""
+        flow = self._flow
+        free: dict[Condition, list[Slot]] = defaultdict(list)
+        for field in self._frame.overwritable:
+            parsed = flow.parsed[field]
+            present = conditions.may_hold(frozenset({flow.parsed[p4.valid(field.header)]}))
+            read_bits = self._still_read.bits(parsed)
+            if unread_bits := parsed.ones & ~read_bits:
+                free[present].append(Slot(field, unread_bits))
+            if read_bits:
+                cases = [care - parsed.support for care in self._still_read.cases(parsed)]
+                unwanted = conditions.negation(conditions.one_may_hold(cases))
+                free[conditions.all_of([present, unwanted])].append(Slot(field, read_bits))
+        return free
+
+    def _measured(self, layout: Layout) -> Layout:
+        return replace(layout, excess_bits=most_excess_bits(_weights(layout)))
+
+    def _with_overflow(self, layout: Layout) -> Layout:
+        """What the head has no room for follows it, in packets that will leave at least that much longer."""
+        excess_bits = most_excess_bits(_weights(layout), self._flow.departure.growth)
+        overflow_bytes = -(-(layout.excess_bits - excess_bits) // 8)
+        return replace(layout, overflow_headers=overflow_bytes.bit_length(), excess_bits=excess_bits)
 
 
-def _pieces(value: Coding, cells: Sequence[Cell]) -> Iterator[Piece]:
-    positions = sorted(members(value.sent))
-    start = 0
-    for end in range(1, len(cells) + 1):
-        next_cell = Cell(cells[start].holder, cells[start].bit + end - start)
-        if end == len(cells) or (positions[end], cells[end]) != (positions[start] + end - start, next_cell):
-            yield Piece(positions[start], end - start, cells[start])
-            start = end
+def _shorter(preferred: Layout, other: Layout) -> Layout:
+    return other if other.bytes < preferred.bytes else preferred
+
+
+def can_decide(value: Coding) -> bool:
+    """It must be narrow, and cross whole."""
+    is_whole = value.use.bits == value.term.ones and (value.codes or value.sent == all_bits(value.bits))
+    return bool(is_whole) and 0 < value.bits <= _WIDEST_DECIDER_BITS
+
+
+def _weights(layout: Layout) -> dict[Condition, int]:
+    """The bits that each condition adds to a packet's excess."""
+    weights: Counter[Condition] = Counter()
+    for group in layout.groups:
+        weights[group.when] += sum(value.bits for value in group.values)
+    for room in (*layout.rooms, *filter(None, [layout.matched])):
+        weights[room.when] -= free_bits(room.slots)
+    return {condition: bits for condition, bits in weights.items() if bits}
+
+
+def _first(slots: Sequence[Slot], bits: int) -> tuple[Slot, ...]:
+    """Enough of the slots to hold so many bits. More would only cost each packet time."""
+    taken = []
+    for slot in slots:
+        if bits > 0:
+            taken.append(slot)
+            bits -= slot.bits.bit_count()
+    return tuple(taken)

@@ -1,89 +1,104 @@
-"""Bits of the tenant's own headers in which values can be parked between segments.
+"""Bits of the tenant's own headers that can hold values between segments.
 
-Parking is safe where no later segment can tell. Every segment parses the frame anew, so a slot is never a
-field that the parser or a verified checksum reads, unless its bits are known and put back first. And the
-packet must not leave with it as it is: the last segment overwrites the field, or takes its header off.
+That is safe where no later segment can tell. Every segment parses the frame anew, so a slot never steers the
+parser, unless its bits are known and put back first. And nothing may need the field as it arrived: no later
+table, nothing that the parser makes of it, and not the packet that leaves.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from tasuki import p4
 from tasuki.split.carry.coding import Coding
-from tasuki.split.dataflow import Dataflow, Term, all_bits
-from tasuki.split.parsing import checksum_fields
+from tasuki.split.dataflow import Dataflow, Term, Use
+
+_SWITCH_HEADERS = (p4.STANDARD_METADATA, "intrinsic_metadata", "queueing_metadata")
 
 
 @dataclass(frozen=True, slots=True)
 class Slot:
-    """These `bits` of the field are free in the packets of which `when` holds.
-
-    Either nobody will read them again, or the parser has shown that they are `known`, and the next
-    segment's parser puts that back. Where `ahead` holds and the packet came without the field's header,
-    a copy of that header is sent ahead and has the bits.
-    """
+    """These `bits` of a field. Where the parser has shown them to be `known`, the next one puts that back."""
 
     field: p4.Field
     bits: int
-    when: Term
-    ahead: Term | None = None
     known: int | None = None
 
-    def suits(self, value: Coding) -> bool:
-        if self.when in value.when:
-            return True
-        return self.ahead is not None and (self.ahead.kind == "const" or self.ahead in value.when)
+
+@dataclass(frozen=True, slots=True)
+class Matched:
+    """What the parser has matched on its way to a header, such as an EtherType. `valid` is that header's."""
+
+    valid: Term
+    slots: tuple[Slot, ...]
 
 
-def overwritable_fields(flow: Dataflow, *, verifies: bool) -> list[p4.Field]:
-    """Those that the packet will not leave with as they came, and that do not steer the parser."""
-    read = set(flow.parser_facts.read)
-    for checksum in flow.program.checksums if verifies else ():
-        if checksum.verify:
-            read |= checksum_fields(checksum, flow.program)
-    in_place = [name for name in flow.wire.order if name in flow.program.headers]
-    never_parsed = [
-        name for name in flow.departure.valid if name not in flow.wire.extracted | flow.wire.edited
-    ]
-    kept = {field for field in flow.departure.kept if field.header in in_place}
-    fields = (field for name in in_place + never_parsed for field in flow.program.headers[name].all_fields())
-    return [field for field in fields if _is_plain(field, flow) and field not in read and field not in kept]
+class Frame:
+    """`overwritable` are the fields that some packet does not leave with as they came."""
+
+    def __init__(self, flow: Dataflow, *, in_place: bool) -> None:
+        self._flow = flow
+        self.overwritable = _overwritable_fields(flow) if in_place else []
+        self._is_overwritable = set(self.overwritable)
+        self._by_name = {str(field): field for field in self.overwritable}
+
+    def named(self, label: str) -> p4.Field | None:
+        """The overwritable field that a term is labelled with, if it is one."""
+        return self._by_name.get(label)
+
+    def is_stable(self, parsed: Term) -> bool:
+        """Whether every segment reads the same in this field, whatever has been put in slots."""
+        flow, field = self._flow, parsed.source
+        if field is None or field.header in _SWITCH_HEADERS or field in flow.program.aliases.values():
+            return False
+        if field.name == p4.VALID:
+            return not flow.program.headers[field.header].metadata
+        is_edited = field.header in flow.wire.edited and not flow.program.headers[field.header].metadata
+        return _is_plain(field, flow) and not is_edited and not any(self.occupied(Use(parsed)))
+
+    def occupied(self, use: Use) -> Iterator[Use]:
+        """The uses of overwritable fields that a use of a parsed value comes to."""
+        field = use.term.source
+        if use.term.kind != "parsed" or field is None:
+            return
+        if field in self._is_overwritable:
+            yield use
+        for source in self._flow.parser_facts.sources.get(field, ()):
+            if source in self._is_overwritable:
+                parsed = self._flow.parsed[source]
+                yield Use(parsed, parsed.ones, use.care)
+
+    def kept(self) -> list[Use]:
+        """The overwritable fields that leave as they came in the packets that keep their header."""
+        kept: Mapping[p4.Field, Use] = self._flow.departure.kept
+        return [kept[field] for field in self.overwritable if field in kept]
 
 
-def dead_slots(
-    flow: Dataflow, fields: Iterable[p4.Field], still_read: Mapping[p4.Field, int], ahead: Mapping[str, Term]
-) -> list[Slot]:
-    slots = (
-        Slot(
-            f,
-            all_bits(flow.program.bits(f)) & ~still_read.get(f, 0),
-            flow.parsed[p4.valid(f.header)],
-            ahead.get(f.header),
-        )
-        for f in fields
-    )
-    return [slot for slot in slots if slot.bits and (slot.ahead or slot.when.source)]
-
-
-def known_slots(flow: Dataflow, values: Iterable[Coding]) -> list[Slot]:
-    """What the parser matched on its way to one header: that for which these values gain most."""
+def best_matched(flow: Dataflow, values: Iterable[Coding]) -> Matched | None:
+    """The header whose matched bits these values gain most from."""
     values = list(values)
-    best: list[Slot] = []
-    most_bits = 0
+    best, most_bits = None, 0
     for header, context in sorted(flow.parser_facts.contexts.items()):
-        when = flow.parsed[p4.valid(header)]
-        matched = dict(sorted(context.matched, key=lambda m: (m[0], m[1].mask.bit_count(), m[1].mask)))
-        slots = [
-            Slot(f, m.mask, when, known=m.value) for f, m in matched.items() if m.mask and _is_plain(f, flow)
-        ]
-        bits = min(free_bits(slots), sum(value.bits for value in values if when in value.when))
+        valid = flow.parsed[p4.valid(header)]
+        widest = dict(sorted(context.matched, key=lambda m: (m[0], m[1].mask.bit_count(), m[1].mask)))
+        slots = tuple(Slot(f, m.mask, m.value) for f, m in widest.items() if m.mask and _is_plain(f, flow))
+        bits = min(free_bits(slots), sum(value.bits for value in values if valid in value.when))
         if bits > most_bits:
-            best, most_bits = slots, bits
+            best, most_bits = Matched(valid, slots), bits
     return best
 
 
 def free_bits(slots: Iterable[Slot]) -> int:
     return sum(slot.bits.bit_count() for slot in slots)
+
+
+def _overwritable_fields(flow: Dataflow) -> list[p4.Field]:
+    departure, fields = flow.departure, []
+    for name in flow.wire.order:
+        for field in flow.program.headers[name].all_fields() if name in flow.program.headers else ():
+            always_leaves = field in departure.kept and name not in departure.valid
+            if _is_plain(field, flow) and field not in flow.parser_facts.steering and not always_leaves:
+                fields.append(field)
+    return fields
 
 
 def _is_plain(field: p4.Field, flow: Dataflow) -> bool:

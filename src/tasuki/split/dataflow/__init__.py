@@ -2,15 +2,17 @@
 
 from tasuki.split.dataflow.demand import Demand, operand_uses
 from tasuki.split.dataflow.lowering import lower
-from tasuki.split.dataflow.model import Dataflow, Digest, HashInput, Step, Unit, Use
-from tasuki.split.dataflow.terms import NO_FACTS, Facts, Term, all_bits, clash, in_order
+from tasuki.split.dataflow.model import Dataflow, Departure, Digest, Growth, HashInput, Step, Unit, Use
+from tasuki.split.dataflow.terms import NO_FACTS, Facts, Term, all_bits, clash, in_order, validity_facts
 
 __all__ = [
     "NO_FACTS",
     "Dataflow",
     "Demand",
+    "Departure",
     "Digest",
     "Facts",
+    "Growth",
     "HashInput",
     "Step",
     "Term",
@@ -21,4 +23,5 @@ __all__ = [
     "in_order",
     "lower",
     "operand_uses",
+    "validity_facts",
 ]

@@ -4,18 +4,22 @@ import heapq
 from collections.abc import Callable, Iterable, Iterator
 
 from tasuki.split.dataflow.model import Use
-from tasuki.split.dataflow.terms import UNBOUNDED, Term, all_bits, plain_shift, shifted
+from tasuki.split.dataflow.terms import UNBOUNDED, Facts, Term, all_bits, plain_shift, shifted
+
+_MOST_CASES = 6
 
 
 class Demand:
     """Follows uses down to the leaves, or to the terms at which `stops_at` says so.
 
     A term that is absent from `uses` can be taken as 0, and so can a term's other bits, and its value
-    in the packets that nobody cares about.
+    in the packets that nobody cares about. A term's `care` is what all its users have in common, and
+    `cases` tells them apart.
     """
 
     def __init__(self, uses: Iterable[Use] = (), stops_at: Callable[[Term], bool] | None = None) -> None:
         self.uses: dict[Term, Use] = {}
+        self._cares: dict[Term, dict[Facts, None]] = {}
         self._stops_at = stops_at
         self._pending: list[tuple[int, Term]] = []
         self._queued: set[Term] = set()
@@ -25,12 +29,23 @@ class Demand:
     def bits(self, term: Term) -> int:
         return use.bits if (use := self.uses.get(term)) else 0
 
+    def cases(self, term: Term) -> tuple[Facts, ...]:
+        """The term is needed only in the packets of which all the facts of one of these hold."""
+        cases: list[Facts] = []
+        for care in sorted(self._cares.get(term, ()), key=len):
+            if not any(wider <= care for wider in cases):
+                cases.append(care)
+            if len(cases) > _MOST_CASES:
+                break
+        return tuple(cases) if 0 < len(cases) <= _MOST_CASES else (self.uses[term].care,)
+
     def add(self, uses: Iterable[Use]) -> None:
         for term, wanted, care in uses:
             bits = wanted & term.ones
             if not bits or term.kind == "const":
                 continue
             if old := self.uses.get(term):
+                self._cares.setdefault(term, {old.care: None})[care] = None
                 if bits | old.bits == old.bits and old.care <= care:
                     continue
                 bits, care = bits | old.bits, care & old.care

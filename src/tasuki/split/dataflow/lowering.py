@@ -1,12 +1,13 @@
 """From a program to its data flow, by following a packet through the steps that `p4.program` lists."""
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 from tasuki import p4
 from tasuki.split.dataflow.actions import EXITED, Fields, Ledger, Results
 from tasuki.split.dataflow.control import Lowering, Written, walk
-from tasuki.split.dataflow.model import Dataflow, Departure, Step, Unit, Use
+from tasuki.split.dataflow.model import Dataflow, Departure, Growth, Step, Unit, Use
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.pruning import prune
 from tasuki.split.dataflow.terms import NO_FACTS, Term, Terms, all_bits, assuming
@@ -46,6 +47,13 @@ def lower(program: p4.Program) -> Dataflow:
     _truncate(lowering, at_end)
 
     departure = _departure(at_end, parsed, wire, port)
+    dropped = terms.among(port, [p4.DROP_PORT])
+    growth = (
+        _growth(at_end, parsed, wire, terms.negate(dropped)),
+        _growth(after_ingress, parsed, wire, dropped),
+    )
+    if not (wire.logs or lowering.ledger.truncated) and any(size > 0 for _, size in growth[0].bytes_if):
+        departure = replace(departure, growth=growth)
     units = prune(_skipping_dropped(lowering.units, port, terms), departure, terms)
     return Dataflow(program, wire, facts, terms, parsed, units, departure)
 
@@ -151,7 +159,7 @@ def _departure(at: Fields, parsed: Parsed, wire: WireFormat, port: Term) -> Depa
     tested = {field for checksum in updates for field in p4.fields_in(checksum.condition)}
     summed = {field for checksum in updates for field in p4.calculation_reads(checksum.calculation, program)}
     recomputed = {c.target: at.terms.truth(at.evaluate(c.condition)) for c in updates}
-    valid, fields, kept = {}, {}, set()
+    valid, fields, kept = {}, {}, {}
     for name in dict.fromkeys([*program.deparser, *sorted(field.header for field in tested | summed)]):
         header = program.headers[name]
         *own_fields, valid_bit = header.all_fields()
@@ -168,8 +176,28 @@ def _departure(at: Fields, parsed: Parsed, wire: WireFormat, port: Term) -> Depa
             elif field not in summed and recomputed.get(field) in (at.terms.true, *present.support):
                 fields[field] = Use(at.terms.false, care=present.support)
             elif stays_as_parsed and value is parsed.initial(field):
-                kept.add(field)
+                kept[field] = Use(value, care=present.support)
             else:
                 fields[field] = Use(value, care=present.support)
     dropped = at.terms.among(at.read(p4.EGRESS_SPEC), [p4.DROP_PORT])
-    return Departure(port, dropped, valid, fields, frozenset(kept))
+    return Departure(port, dropped, valid, fields, kept)
+
+
+def _growth(at: Fields, parsed: Parsed, wire: WireFormat, when: Term) -> Growth:
+    """Headers that the packet has by now, less those that it came with. Doubt counts against it."""
+    program, true = at.program, at.terms.true
+    bytes_if: Counter[Term] = Counter()
+    for name in dict.fromkeys(program.deparser):
+        bytes_if[at.read(p4.valid(name))] += program.headers[name].fixed_bits // 8
+    for name in wire.order:
+        header = wire.headers[name]
+        if name not in program.headers:  # a shadow, of which no term says whether it is valid
+            bytes_if[true] -= sum(kind.bits for kind in header.fields.values()) // 8
+            continue
+        came_with = parsed[p4.valid(name)]
+        bytes_if[came_with] -= header.fixed_bits // 8
+        for field in (field for field in header.all_fields() if program.type_of(field).varbit):
+            stays = name in program.deparser and at.read(p4.valid(name)) is came_with
+            if not stays or at.read(field) is not parsed.initial(field):
+                bytes_if[came_with] -= program.bits(field) // 8
+    return Growth(when, tuple((fact, size) for fact, size in bytes_if.items() if size and fact.ones))

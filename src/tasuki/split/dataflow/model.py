@@ -119,18 +119,27 @@ class Unit:
 
 
 @dataclass(frozen=True, slots=True)
+class Growth:
+    """Where `when` holds, the packet ends up longer by at least the bytes of those facts that hold."""
+
+    when: Term
+    bytes_if: tuple[tuple[Term, int], ...]
+
+
+@dataclass(frozen=True, slots=True)
 class Departure:
     """What the last segment must do to the packet as it arrived.
 
     `port` is the drop port where ingress drops it. `valid` and `fields` hold only what has changed,
-    and the fields in `kept` leave as they came.
+    and the fields in `kept` leave as they came. `growth` is empty if no packet is known to grow.
     """
 
     port: Term
     dropped_in_egress: Term
     valid: Mapping[str, Term]
     fields: Mapping[p4.Field, Use]
-    kept: frozenset[p4.Field]
+    kept: Mapping[p4.Field, Use]
+    growth: tuple[Growth, ...] = ()
 
     def uses(self) -> list[Use]:
         verdicts = (self.port, self.dropped_in_egress, *self.valid.values())

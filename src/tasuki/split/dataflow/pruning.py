@@ -6,7 +6,7 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.split.dataflow.demand import Demand
 from tasuki.split.dataflow.model import Departure, Step, Unit, Use
-from tasuki.split.dataflow.terms import UNBOUNDED, Facts, Terms
+from tasuki.split.dataflow.terms import NO_FACTS, UNBOUNDED, Facts, Term, Terms, validity_facts
 
 
 def prune(units: Sequence[Unit], departure: Departure, terms: Terms) -> tuple[Unit, ...]:
@@ -40,10 +40,20 @@ class _Pruner:
             pruned = replace(pruned, branch=None, branch_codes=None)
         if results or pruned.has_effects:
             masks = (UNBOUNDED if key.mask is None else key.mask for key in unit.table.keys)
-            self._note([Use(unit.guard), *(Use(k, m, care) for k, m in zip(unit.keys, masks, strict=True))])
+            wanted_in = NO_FACTS if pruned.has_effects else self._headers_needed_for(results)
+            care |= wanted_in
+            self._note([Use(unit.guard, care=wanted_in)])
+            self._note(Use(key, mask, care) for key, mask in zip(unit.keys, masks, strict=True))
             self._note(unit.selector.uses(care) if unit.selector else [])
             self._note([Use(unit.meter[1], self._demand.bits(unit.meter[0]), care)] if unit.meter else [])
         return replace(pruned, uses=tuple(dict.fromkeys(self._uses)))
+
+    def _headers_needed_for(self, results: Iterable[Term]) -> Facts:
+        """Nobody reads these results in a packet that lacks any of those headers.
+
+        So their inputs need not cross in such a packet, whether or not the author tested for the header.
+        """
+        return validity_facts(frozenset.intersection(*(self._demand.uses[r].care for r in results)))
 
     def _note(self, uses: Iterable[Use]) -> None:
         uses = [use for use in uses if use.term.kind != "const"]
@@ -64,7 +74,10 @@ class _Pruner:
             elif not wanted and isinstance(step.statement, p4.Assign | p4.Hash | p4.Random):
                 continue
             bits = wanted if isinstance(step.statement, p4.Assign) else UNBOUNDED
-            self._note(Use(operand, bits, care) for operand in step.operands)
-            self._note(step.digest.uses(care) if step.digest else [])
+            own_care = care
+            if step.target and isinstance(step.statement, p4.Assign | p4.Hash):
+                own_care |= self._headers_needed_for([step.target])
+            self._note(Use(operand, bits, own_care) for operand in step.operands)
+            self._note(step.digest.uses(own_care) if step.digest else [])
             kept.append(step)
         return tuple(reversed(kept))

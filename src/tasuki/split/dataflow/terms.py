@@ -78,6 +78,11 @@ def in_order(terms: Iterable[Term]) -> list[Term]:
     return sorted(terms, key=lambda term: term.index)
 
 
+def validity_facts(facts: Facts) -> Facts:
+    """Those that say of a header that the packet arrived with it."""
+    return frozenset(fact for fact in facts if fact.source and fact.source.name == p4.VALID)
+
+
 def clash(some: Facts, others: Facts) -> bool:
     """Whether no packet satisfies both."""
     return any(not fact.rivals.isdisjoint(others) for fact in some)

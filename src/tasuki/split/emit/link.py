@@ -1,36 +1,54 @@
-"""The two ends of a cut: packing values into a packet, and taking them out again."""
+"""The two ends of a cut: packing values into a packet, and taking them out again.
+
+Both are glue on one wide field, the *string*. Where a condition holds, bits are pushed onto its low end or
+popped off it. The sender pushes values and pops into room, and the receiver pushes room and pops values.
+"""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
 from tasuki import p4
 from tasuki.fabric import CARRIED_HEADER_PREFIX
-from tasuki.split.carry import WORD_BITS, Layout, Piece, Placed, Slot
+from tasuki.split.carry import ALWAYS, NEVER, Coding, Condition, Layout, gates_of
 from tasuki.split.dataflow import Term, all_bits
 from tasuki.split.emit.control import Item, When
-from tasuki.split.emit.values import ZERO, Scratch, Values, balanced
+from tasuki.split.emit.values import ONE, ZERO, Scratch, Values, balanced
 from tasuki.split.parsing import PREFIX
 
-_INCOMING, _INCOMING_AHEAD = f"{PREFIX}in", f"{PREFIX}came_ahead_"
-_OUTGOING, _OUTGOING_AHEAD = CARRIED_HEADER_PREFIX, f"{PREFIX}ahead_"
+_INCOMING, _INCOMING_OVERFLOW = f"{PREFIX}in", f"{PREFIX}came_ahead_"
+_OUTGOING, _OUTGOING_OVERFLOW = CARRIED_HEADER_PREFIX, f"{PREFIX}ahead_"
+_BUNDLE_BITS = 64
+"""Bits are gathered into machine words first, so that few operations are on the whole string."""
+
+_Bits = tuple[p4.Field, int]
+"""A field, and a mask of some of its bits."""
 
 
-def _headers(layout: Layout, program: p4.Program, name: str, ahead_prefix: str) -> list[p4.Header]:
-    """What goes in front of the frame."""
-    widths = {field.name: bits for field, bits in layout.restored} | dict.fromkeys(layout.flags, 1)
-    spare_bits = 8 * layout.bytes - sum(widths.values())
-    for word, first in enumerate(range(0, spare_bits, WORD_BITS)):
-        widths[f"word_{word}"] = min(WORD_BITS, spare_bits - first)
-    carried = p4.Header(name, {field: p4.FieldType(bits) for field, bits in widths.items()})
-    ahead = [
-        p4.Header(
-            ahead_prefix + header,
-            {f: kind for f, kind in program.headers[header].fields.items() if not kind.varbit},
-        )
-        for header in layout.ahead
-    ]
-    return [carried, *ahead] if widths else []
+class _Piece(NamedTuple):
+    """`bits` bits of a field, from `first_bit` up, lie in their bundle from `at` up."""
+
+    field: p4.Field
+    first_bit: int
+    bits: int
+    at: int
+
+
+def _bundles(parts: Iterable[_Bits]) -> list[list[_Piece]]:
+    bundles: list[list[_Piece]] = []
+    at = _BUNDLE_BITS
+    for field, mask in parts:
+        while mask:
+            if at == _BUNDLE_BITS:
+                bundles.append([])
+                at = 0
+            first_bit = (mask & -mask).bit_length() - 1
+            run = mask >> first_bit
+            bits = min((~run & run + 1).bit_length() - 1, _BUNDLE_BITS - at)
+            bundles[-1].append(_Piece(field, first_bit, bits, at))
+            mask, at = mask ^ all_bits(bits) << first_bit, at + bits
+    return bundles
 
 
 def _moved(source: p4.Expression, first_bit: int, bits: int, to_bit: int) -> p4.Expression:
@@ -39,30 +57,109 @@ def _moved(source: p4.Expression, first_bit: int, bits: int, to_bit: int) -> p4.
     return p4.op("&", source, all_bits(bits) << to_bit)
 
 
+def _where(when: p4.Expression, then: p4.Expression, otherwise: p4.Expression) -> p4.Expression:
+    return then if when == ONE else p4.op("?", when, then, otherwise)
+
+
 def _lookup(key: p4.Expression, pairs: list[tuple[int, int]]) -> p4.Expression:
     cases = [p4.op("?", p4.op("==", key, given), found, 0) for given, found in pairs if found]
     return balanced("|", cases) if cases else ZERO
 
 
-def _if_chosen(value: Placed, choices: Sequence[Term], header: str, bits: p4.Expression) -> p4.Expression:
-    for fact, holds in value.only_if:
-        bits = p4.op(
-            "?", p4.Field(header, f"choice_{choices.index(fact)}"), *((bits, 0) if holds else (0, bits))
-        )
-    return bits
+class _End:
+    """What the two ends have in common. `headers` go in front of the frame."""
+
+    def __init__(self, layout: Layout, program: p4.Program, scratch: Scratch, names: tuple[str, str]) -> None:
+        self._layout, self._program, self._scratch = layout, program, scratch
+        self._name, overflow_prefix = names
+        sizes = [1 << power for power in reversed(range(layout.overflow_headers))]
+        self._overflow = {
+            self._own(f"ahead_{size}"): p4.Header(
+                f"{overflow_prefix}{size}", {"bits": p4.FieldType(8 * size)}
+            )
+            for size in sizes
+        }
+        self._deciders = {value.term: self._own(f"decider_{i}") for i, value in enumerate(layout.deciders)}
+        widths = {field.name: bits for field, bits in layout.restored}
+        widths |= {self._deciders[value.term].name: value.bits for value in layout.deciders}
+        widths |= {"matched": int(bool(layout.matched)), **{flag.name: 1 for flag in self._overflow}}
+        widths["head"] = layout.head_bits
+        carried = p4.Header(self._name, {name: p4.FieldType(bits) for name, bits in widths.items() if bits})
+        self.headers = [carried, *self._overflow.values()] if carried.fields else []
+        self._holds: dict[Condition, p4.Expression] = {ALWAYS: ONE, NEVER: ZERO}
+
+    def _own(self, name: str) -> p4.Field:
+        return p4.Field(self._name, name)
+
+    def _evaluating_conditions(self) -> Iterator[p4.Statement]:
+        layout = self._layout
+        wanted = dict.fromkeys(each.when for each in (*layout.groups, *layout.rooms, layout.matched) if each)
+        for gate in gates_of(wanted):
+            if gate in self._holds:
+                continue
+            operands = [self._holds[operand] for operand in gate.operands]
+            if gate.subject:
+                self._holds[gate] = self._test(gate.subject, gate.values)
+            elif gate.kind == "not":
+                self._holds[gate] = p4.op("not", *operands)
+            else:
+                self._holds[gate] = balanced("and" if gate.kind == "all" else "or", operands)
+            if gate in wanted:
+                field = self._scratch.field("holds", 1)
+                yield p4.Assign(field, self._holds[gate])
+                self._holds[gate] = field
+
+    def _test(self, subject: Term, values: frozenset[int]) -> p4.Expression:
+        held: p4.Expression
+        if subject in self._deciders:
+            held = self._deciders[subject]
+            if codes := next(value.codes for value in self._layout.deciders if value.term is subject):
+                values = frozenset(position for position, code in enumerate(codes) if code in values)
+        else:
+            held = field = subject.source or p4.EGRESS_SPEC
+            if field.name != p4.VALID and not self._program.headers[field.header].metadata:
+                held = p4.op("?", p4.valid(field.header), field, 0)
+        return balanced("or", [p4.op("==", held, value) for value in sorted(values)]) if values else ZERO
+
+    def _pushing(
+        self, string: p4.Field, when: p4.Expression, parts: Iterable[_Bits]
+    ) -> Iterator[p4.Statement]:
+        for bundle in reversed(_bundles(parts)):
+            gathered = balanced("|", [_moved(*piece) for piece in bundle])
+            longer = p4.op("|", p4.op("<<", string, bundle[-1].at + bundle[-1].bits), gathered)
+            yield p4.Assign(string, _where(when, longer, string))
+
+    def _popping(
+        self, string: p4.Field, when: p4.Expression, parts: Sequence[_Bits], kept: Mapping[p4.Field, int]
+    ) -> Iterator[p4.Statement]:
+        """Each field keeps the bits that `kept` gives for it."""
+        contents: dict[p4.Field, list[p4.Expression]] = defaultdict(list)
+        for bundle in _bundles(parts):
+            bits = bundle[-1].at + bundle[-1].bits
+            word = self._scratch.field("bundle", bits)
+            yield p4.Assign(word, p4.op("&", string, all_bits(bits)))
+            yield p4.Assign(string, _where(when, p4.op(">>", string, bits), string))
+            for piece in bundle:
+                contents[piece.field].append(_moved(word, piece.at, piece.bits, piece.first_bit))
+        for field, pieces in contents.items():
+            others = [p4.op("&", field, kept[field])] if kept.get(field) else []
+            yield p4.Assign(field, _where(when, balanced("|", pieces + others), field))
+
+    def _head(self) -> list[_Bits]:
+        return [(self._own("head"), all_bits(self._layout.head_bits))]
 
 
-class Receiver:
+class Receiver(_End):
     """`fields` will hold the values, once the parser and then `unpack` have run."""
 
     def __init__(self, layout: Layout, program: p4.Program, scratch: Scratch) -> None:
-        self._layout, self._program = layout, program
-        self._saved = {slot: scratch.field("parked", program.bits(slot.field)) for slot in layout.known}
-        self.headers = _headers(layout, program, _INCOMING, _INCOMING_AHEAD)
+        super().__init__(layout, program, scratch, (_INCOMING, _INCOMING_OVERFLOW))
         self.fields: dict[Term, p4.Field] = {
-            value.coding.term: scratch.field(value.coding.term.label, value.coding.use.bits.bit_length())
+            value.term: scratch.field(value.term.label, value.use.bits.bit_length())
             for value in layout.values
         }
+        known = layout.matched.slots if layout.matched else ()
+        self._saved = {slot: scratch.field("matched", program.bits(slot.field)) for slot in known}
 
     def first_states(self, following: str, *, fix_length: bool) -> list[p4.ParserState]:
         """They take off what is in front of the frame, and with `fix_length` off packet_length too."""
@@ -72,60 +169,60 @@ class Receiver:
             return (p4.Extract(header.name), *[shorter] * fix_length)
 
         states = []
-        for number, header in reversed(list(enumerate(self.headers[1:]))):
-            flag, present = p4.Field(_INCOMING, f"ahead_{number}"), p4.Case((p4.Masked(1, 1),), header.name)
+        for flag, header in reversed(self._overflow.items()):
+            present = p4.Case((p4.Masked(1, 1),), header.name)
             states.append(p4.ParserState(header.name, extract(header), default=following))
             states.append(p4.ParserState(f"{header.name}_test", (), (flag,), (present,), following))
             following = states[-1].name
         for header in self.headers[:1]:
-            restored = (
-                p4.Assign(field, p4.Field(_INCOMING, field.name)) for field, _ in self._layout.restored
-            )
+            restored = (p4.Assign(field, self._own(field.name)) for field, _ in self._layout.restored)
             states.append(p4.ParserState(header.name, (*extract(header), *restored), default=following))
         return states[::-1]
 
     def restoring(self, state: p4.ParserState) -> p4.ParserState:
-        """The state, which now puts known bits back before anything can look at them."""
+        """The state, which now puts matched bits back before anything can look at them."""
         steps: list[p4.ParserStep] = []
         for step in state.steps:
             steps.append(step)
             for slot, saved in self._saved.items():
                 if isinstance(step, p4.Extract) and step.header == slot.field.header:
                     others = p4.op("&", saved, all_bits(self._program.bits(slot.field)) & ~slot.bits)
-                    known = p4.op(
-                        "?", p4.Field(_INCOMING, "parked"), p4.op("|", others, slot.known or 0), saved
-                    )
+                    known = p4.op("?", self._own("matched"), p4.op("|", others, slot.known or 0), saved)
                     steps += [p4.Assign(saved, slot.field), p4.Assign(slot.field, known)]
         return replace(state, steps=tuple(steps))
 
     def unpack(self) -> Iterator[p4.Statement]:
-        choices = self._layout.choices
-        for value in self._layout.values:
-            field, coding = self.fields[value.coding.term], value.coding
-            pieces = [self._piece(value, piece, choices) for piece in value.pieces]
-            yield p4.Assign(field, balanced("|", pieces) if pieces else ZERO)
-            if coding.codes:
-                yield p4.Assign(field, _lookup(field, list(enumerate(coding.codes))))
+        layout = self._layout
+        for term, field in self._deciders.items():
+            yield p4.Assign(self.fields[term], field)
+        if layout.string_bits:
+            yield from self._evaluating_conditions()
+            yield from self._taking_values(self._scratch.field("string", layout.string_bits))
+        for value in layout.values:
+            if value.codes:
+                field = self.fields[value.term]
+                yield p4.Assign(field, _lookup(field, list(enumerate(value.codes))))
 
-    def _piece(self, value: Placed, piece: Piece, choices: Sequence[Term]) -> p4.Expression:
-        slot = piece.at.holder
-        if not isinstance(slot, Slot):
-            held = _if_chosen(value, choices, _INCOMING, p4.Field(_INCOMING, f"word_{slot}"))
-            return _moved(held, piece.at.bit, piece.bits, piece.first_bit)
-        held = ZERO
-        if slot.ahead:
-            ahead = _INCOMING_AHEAD + slot.field.header
-            held = p4.op("?", p4.valid(ahead), p4.Field(ahead, slot.field.name), 0)
-        if slot.when.source:
-            held = p4.op("?", slot.when.source, self._saved.get(slot, slot.field), held)
-        return _moved(held, piece.at.bit, piece.bits, piece.first_bit)
+    def _taking_values(self, string: p4.Field) -> Iterator[p4.Statement]:
+        layout = self._layout
+        for flag, header in reversed(self._overflow.items()):
+            yield from self._pushing(string, flag, [(header.all_fields()[0], all_bits(header.fixed_bits))])
+        if layout.matched:
+            saved = [(field, slot.bits) for slot, field in self._saved.items()]
+            yield from self._pushing(string, self._own("matched"), saved)
+        for room in reversed(layout.rooms):
+            yield from self._pushing(string, self._holds[room.when], [(s.field, s.bits) for s in room.slots])
+        yield from self._pushing(string, ONE, self._head())
+        for group in layout.groups:
+            wanted = [(self.fields[value.term], value.sent) for value in group.values]
+            yield from self._popping(string, self._holds[group.when], wanted, {})
 
 
-class Sender:
+class Sender(_End):
     def __init__(self, layout: Layout, program: p4.Program, values: Values, scratch: Scratch) -> None:
-        self._layout, self._program, self._values, self._scratch = layout, program, values, scratch
+        super().__init__(layout, program, scratch, (_OUTGOING, _OUTGOING_OVERFLOW))
+        self._values = values
         self._kept = {field: scratch.field(field.name, bits) for field, bits in layout.restored}
-        self.headers = _headers(layout, program, _OUTGOING, _OUTGOING_AHEAD)
 
     def first_steps(self) -> list[p4.Statement]:
         """Keeps what steers the parser, before the parser can change it."""
@@ -133,57 +230,45 @@ class Sender:
 
     def pack(self) -> list[Item]:
         """Everything is read before any slot is written."""
+        layout = self._layout
         items: list[Item] = [p4.SetValid(header.name) for header in self.headers[:1]]
-        items += (p4.Assign(p4.Field(_OUTGOING, field.name), kept) for field, kept in self._kept.items())
-        items += (p4.Assign(p4.Field(_OUTGOING, name), fact) for name, fact in self._flags().items())
-        for number, header in enumerate(self.headers[1:]):
-            items.append(When(p4.Field(_OUTGOING, f"ahead_{number}"), (p4.SetValid(header.name),)))
-        contents: dict[Slot | int, list[p4.Expression]] = defaultdict(list)
-        used: dict[Slot | int, int] = defaultdict(int)
-        choices = self._layout.choices
-        for value in self._layout.values:
-            sent = self._sent(value, items)
-            for piece in value.pieces:
-                holder, bits = piece.at.holder, _moved(sent, piece.first_bit, piece.bits, piece.at.bit)
-                contents[holder].append(
-                    bits if isinstance(holder, Slot) else _if_chosen(value, choices, _OUTGOING, bits)
-                )
-                used[holder] |= all_bits(piece.bits) << piece.at.bit
-        for holder, pieces in contents.items():
-            items += self._writing(holder, balanced("|", pieces), used[holder])
-        return items
+        items += (p4.Assign(self._own(field.name), kept) for field, kept in self._kept.items())
+        sent = {value.term: self._sent(value, items) for value in layout.values}
+        items += (p4.Assign(field, sent[term]) for term, field in self._deciders.items())
+        if not layout.string_bits:
+            return items
+        items += self._evaluating_conditions()
+        string = self._scratch.field("string", layout.string_bits)
+        for group in reversed(layout.groups):
+            wanted = [(sent[value.term], value.sent) for value in group.values]
+            items += self._pushing(string, self._holds[group.when], wanted)
+        return [*items, *self._pouring(string)]
 
-    def _flags(self) -> Mapping[str, p4.Expression]:
-        layout, expression = self._layout, self._values.expression
-        came_with = {slot.field.header: slot.when for slot in layout.slots if slot.ahead}
-        facts = [expression(slot.when) for slot in layout.known[:1]]
-        for header, leaves_with in layout.ahead.items():
-            facts.append(p4.op("and", expression(leaves_with), p4.op("not", expression(came_with[header]))))
-        return dict(zip(layout.flags, [*facts, *map(expression, layout.choices)], strict=True))
+    def _pouring(self, string: p4.Field) -> Iterator[Item]:
+        layout = self._layout
+        yield from self._popping(string, ONE, self._head(), {})
+        for room in (*layout.rooms, *filter(None, [layout.matched])):
+            slots = [(slot.field, slot.bits) for slot in room.slots]
+            kept = {field: all_bits(self._program.bits(field)) & ~bits for field, bits in slots}
+            yield from self._popping(string, self._holds[room.when], slots, kept)
+        if layout.matched:
+            yield p4.Assign(self._own("matched"), self._holds[layout.matched.when])
+        # The longest header comes first, and each is sent only if what is left reaches its last byte.
+        for flag, header in self._overflow.items():
+            yield p4.Assign(flag, p4.op("!=", p4.op(">>", string, header.fixed_bits - 8), 0))
+            filling = self._popping(string, ONE, [(header.all_fields()[0], all_bits(header.fixed_bits))], {})
+            yield When(flag, (p4.SetValid(header.name), *filling))
 
-    def _sent(self, value: Placed, items: list[Item]) -> p4.Field:
+    def _sent(self, value: Coding, items: list[Item]) -> p4.Field:
         """A field that holds what is sent of the value. Adds what fills it to `items`."""
-        coding = value.coding
-        width = coding.term.ones.bit_length() if coding.term.portable else coding.use.bits.bit_length()
-        field = self._values.field(coding.term, width)
-        if not coding.codes or not coding.bits:
+        width = value.term.ones.bit_length() if value.term.portable else value.use.bits.bit_length()
+        field = self._values.field(value.term, width)
+        if not value.codes or not value.bits:
             return field
-        code = self._scratch.field("code", coding.bits)
-        positions = [(choice, position) for position, choice in enumerate(coding.codes)]
-        items.append(p4.Assign(code, _lookup(p4.op("&", field, coding.use.bits), positions)))
+        code = self._scratch.field("code", value.bits)
+        positions = [(choice, position) for position, choice in enumerate(value.codes)]
+        items.append(p4.Assign(code, _lookup(p4.op("&", field, value.use.bits), positions)))
         return code
-
-    def _writing(self, holder: Slot | int, content: p4.Expression, used: int) -> Iterator[p4.Statement]:
-        if not isinstance(holder, Slot):
-            yield p4.Assign(p4.Field(_OUTGOING, f"word_{holder}"), content)
-            return
-        field = holder.field
-        if holder.ahead:
-            yield p4.Assign(p4.Field(_OUTGOING_AHEAD + field.header, field.name), content)
-        if holder.when.source:
-            if others := all_bits(self._program.bits(field)) & ~used:
-                content = p4.op("|", content, p4.op("&", field, others))
-            yield p4.Assign(field, p4.op("?", holder.when.source, content, field))
 
 
 def received_fields(layout: Layout, program: p4.Program) -> dict[Term, p4.Field]:

@@ -107,7 +107,9 @@ class _Writer:
         )
 
     def _checksums(self) -> tuple[p4.Checksum, ...]:
-        verifies, updates = self._reads(self._source.intrinsic(p4.CHECKSUM_ERROR)), not self._part.outgoing
+        error = self._source.intrinsic(p4.CHECKSUM_ERROR)
+        is_received = error is not None and self._flow.parsed[error] in self._receiver.fields
+        verifies, updates = self._reads(error) and not is_received, not self._part.outgoing
         wanted = (
             replace(c, verify=c.verify and verifies, update=c.update and updates)
             for c in self._source.checksums

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki import p4
-from tasuki.split.parsing.steps import checksum_fields, following, step_expressions, step_reads, step_writes
+from tasuki.split.parsing.steps import following, step_expressions, step_reads, step_writes
 from tasuki.split.parsing.wire import WireFormat
 
 _WHOLE_FRAME_BITS = 8 << 16
@@ -31,14 +31,20 @@ class ParserFacts:
     """`contexts` says what holds of a packet that has a header. `peeked` are the fields that a lookahead
     or a hash of the payload may see before they are extracted.
 
+    `steering` are the fields that decide which way the parser goes, however indirectly, and `sources` those
+    that each written field may be made of.
+
     `restored` are the fields that differ from switch to switch and steer the parser, so that every cut
-    must carry them. `first_only` are those that differ and do not, with what the parser makes of them.
+    must carry them. `first_only` are those that differ and do not, with what the parser makes of them, and
+    the verdict on checksums, whose fields later segments may find overwritten.
     """
 
     contexts: Mapping[str, Context]
     read: frozenset[p4.Field]
     peeked: frozenset[p4.Field]
     written: frozenset[p4.Field]
+    steering: frozenset[p4.Field]
+    sources: Mapping[p4.Field, tuple[p4.Field, ...]]
     restored: tuple[p4.Field, ...]
     first_only: frozenset[p4.Field]
 
@@ -46,25 +52,48 @@ class ParserFacts:
 def parser_facts(program: p4.Program, wire: WireFormat) -> ParserFacts:
     program = replace(program, headers=wire.headers)
     states = wire.parser.states.values()
-    steering = {key for state in states for key in state.keys if isinstance(key, p4.Field)}
     flows = [(step_reads(s, program), step_writes(s, program)) for state in states for s in state.steps]
+    sources = _sources(flows)
+    steering = {key for state in states for key in state.keys if isinstance(key, p4.Field)}
     steering.update(*(reads for reads, writes in flows if not writes))
-    error = set(filter(None, [program.intrinsic(p4.CHECKSUM_ERROR)]))
-    checks = [
-        (checksum_fields(checksum, program), error) for checksum in program.checksums if checksum.verify
-    ]
+    read = steering.union(*(reads for reads, _ in flows))
+    steering.update(*[sources.get(field, ()) for field in steering])
+
     restored, first_only = [], set()
     for field in filter(None, [p4.INGRESS_PORT, program.intrinsic(p4.ARRIVAL_TIME)]):
-        derived = {field}
-        while more := {f for reads, writes in flows + checks if reads & derived for f in writes} - derived:
-            derived |= more
-        if derived & steering or any(not program.headers[f.header].metadata for f in derived):
+        derived = {field, *(written for written, made_of in sources.items() if field in made_of)}
+        if field in steering or any(not program.headers[f.header].metadata for f in derived):
             restored.append(field)
         else:
             first_only |= derived
-    read = frozenset(steering.union(*(reads for reads, _ in flows)))
-    written = frozenset(field for _, writes in flows for field in writes)
-    return ParserFacts(_contexts(wire), read, _peeked(wire), written, tuple(restored), frozenset(first_only))
+    error = program.intrinsic(p4.CHECKSUM_ERROR)
+    if error and any(checksum.verify for checksum in program.checksums):
+        first_only.add(error)
+    return ParserFacts(
+        _contexts(wire),
+        frozenset(read),
+        _peeked(wire),
+        frozenset(sources),
+        frozenset(steering),
+        {field: tuple(sorted(made_of)) for field, made_of in sources.items()},
+        tuple(restored),
+        frozenset(first_only),
+    )
+
+
+def _sources(flows: Iterable[tuple[set[p4.Field], set[p4.Field]]]) -> dict[p4.Field, set[p4.Field]]:
+    """For each field that a step writes, all that may flow into it by any number of steps."""
+    sources: dict[p4.Field, set[p4.Field]] = {}
+    for reads, writes in flows:
+        for field in writes:
+            sources.setdefault(field, set()).update(reads)
+    for made_of in sources.values():
+        pending = list(made_of)
+        while pending:
+            further = sources.get(pending.pop(), set()) - made_of
+            made_of.update(further)
+            pending += further
+    return sources
 
 
 def _peeked(wire: WireFormat) -> frozenset[p4.Field]:

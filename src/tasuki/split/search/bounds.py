@@ -77,9 +77,7 @@ def _cheapest_cuts(graph: Graph, values: list[Value], pairs: list[tuple[int, int
         written, read = sink + 1 + 2 * number, sink + 2 + 2 * number
         edges[written, read] = value.bits
         edges |= {(writer, written): _UNCUTTABLE_BITS for writer in value.writers or [source]}
-        edges |= {
-            (read, reader): _UNCUTTABLE_BITS for reader in ([sink] if value.needed_at_end else value.readers)
-        }
+        edges |= {(read, reader): _UNCUTTABLE_BITS for reader in value.readers}
     for first, last in pairs:
         network = edges | {(source, first): _UNCUTTABLE_BITS, (last, sink): _UNCUTTABLE_BITS}
         flow = SimpleMaxFlow()

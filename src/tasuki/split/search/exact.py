@@ -168,8 +168,6 @@ class _Model:
             self.cp.add_bool_or(live, ~written, *repeated).only_enforce_if(needed_later)
 
     def _needs_after(self, value: Value, cut: int) -> Iterator["cp_model.LiteralT"]:
-        if value.needed_at_end:
-            yield self._in_use[cut + 1]
         for reader in value.readers:
             yield ~self._done[reader][cut]
             if self._graph.repeatable[reader]:

@@ -70,7 +70,7 @@ class Graph:
         for index, earlier in enumerate(self.predecessors):
             barred.update(unit for unit in earlier if index not in self.consumers[unit])
         for value in self.problem.values:
-            if value.needed_at_end or len(value.writers) > 1:
+            if len(value.writers) > 1:
                 barred.update(value.writers)
         return [
             unit.repeatable
@@ -116,10 +116,10 @@ class Graph:
             runs[unit] = union_of(runs, self.consumers[unit])
         return runs
 
-    def live_cuts(self, runs: Sequence[int], repeated: Set[int], last_segment: int) -> list[range]:
+    def live_cuts(self, runs: Sequence[int], repeated: Set[int]) -> list[range]:
         """For each value, the cuts that it crosses."""
         return [
-            _live_cuts(value, runs, last_segment) if repeated.isdisjoint(value.writers) else range(0)
+            _live_cuts(value, runs) if repeated.isdisjoint(value.writers) else range(0)
             for value in self.problem.values
         ]
 
@@ -140,7 +140,7 @@ class Graph:
         runs = self.runs(assignment)
         occupied = sorted(members(union_of(runs, range(len(runs))))) or [0]
         segments = tuple(tuple(u for u, where in enumerate(runs) if where >> s & 1) for s in occupied)
-        live_cuts = self.live_cuts(runs, assignment.repeated, occupied[-1])
+        live_cuts = self.live_cuts(runs, assignment.repeated)
         bits = self.cut_bits(live_cuts, occupied[-1])
         cut_bits = tuple(bits[cut] for cut in occupied[:-1])
         carried = tuple(values_on(cut, live_cuts) for cut in occupied[:-1])
@@ -171,8 +171,8 @@ def _digraph(nodes: int, edges: list[tuple[int, int]]) -> "rustworkx.PyDiGraph[i
     return graph
 
 
-def _live_cuts(value: Value, runs: Sequence[int], last_segment: int) -> range:
+def _live_cuts(value: Value, runs: Sequence[int]) -> range:
     written = union_of(runs, value.writers)
     first = (written & -written).bit_length() - 1 if value.writers else 0
-    last = last_segment if value.needed_at_end else union_of(runs, value.readers).bit_length() - 1
+    last = union_of(runs, value.readers).bit_length() - 1
     return range(first, last)

@@ -18,7 +18,7 @@ def cut_source_order(graph: Graph, max_segments: int | None) -> Assignment:
     order = _Order(graph)
     runs = graph.runs(order.assignment(list(range(1, len(graph.blocks)))))
     cuts = len(graph.blocks) - 1
-    bits_before = [0, *graph.cut_bits(graph.live_cuts(runs, set(), cuts), cuts)]
+    bits_before = [0, *graph.cut_bits(graph.live_cuts(runs, set()), cuts)]
 
     def within(limit_bits: int) -> list[int] | None:
         found = order.fewest_cuts([bits <= limit_bits for bits in bits_before])

@@ -4,11 +4,13 @@ Each unit gets a segment. Cut `k` lies between segments `k` and `k + 1`, and cos
 values that are live across it. Units and values are referred to by their index.
 """
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 
 from tasuki.fabric import ArrayNeed
 
 EVERY_CLASS = -1
+MAX_CLASSES = 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,9 +42,8 @@ class Unit:
 class Value:
     """Bits that cross every cut between their first writer and their last reader, counted once.
 
-    With no `writers` the value is there from the start, and with `needed_at_end` it lasts to the last
-    segment. It counts only in the classes of packet whose bits are set in `classes`, so values of
-    different classes overlay.
+    With no `writers` the value is there from the start. It counts only in the classes of packet whose bits
+    are set in `classes`, so values of different classes overlay.
 
     A field whose readers want different bits is given as one value for each slice.
     """
@@ -51,7 +52,6 @@ class Value:
     bits: int
     writers: tuple[int, ...]
     readers: tuple[int, ...]
-    needed_at_end: bool = False
     classes: int = EVERY_CLASS
 
 
@@ -68,6 +68,25 @@ class Problem:
     values: tuple[Value, ...]
     overhead_bits: tuple[int, ...] = (0,)
     cost_model: str = "whole fields"
+
+
+def without_dominated_classes(
+    values: Sequence[Value], overhead_bits: Sequence[int]
+) -> tuple[list[Value], list[int]]:
+    """Leaves out each class that can never cost more than another, since the search pays for each in time."""
+    masks = {value.classes for value in values}
+
+    def dominates(one: int, other: int) -> bool:
+        has_all = all(mask >> one & 1 for mask in masks if mask >> other & 1)
+        return has_all and overhead_bits[one] >= overhead_bits[other]
+
+    kept = list(range(len(overhead_bits)))
+    for number in reversed(range(len(overhead_bits))):
+        if any(other != number and dominates(other, number) for other in kept):
+            kept.remove(number)
+    renumbered = {mask: sum((mask >> old & 1) << new for new, old in enumerate(kept)) for mask in masks}
+    values = [replace(value, classes=renumbered[value.classes]) for value in values]
+    return values, [overhead_bits[number] for number in kept]
 
 
 @dataclass(frozen=True, slots=True)

@@ -19,7 +19,7 @@ typedef const int32_t *Ragged;
 
 typedef struct { int32_t stages, tables, sram, tcam, arrays; } Model;
 typedef struct { int32_t sram, tcam, span, total_sram, repeatable; } Unit;
-typedef struct { int32_t bits, classes, needed_at_end; } Value;
+typedef struct { int32_t bits, classes; } Value;
 typedef struct { int32_t sram, tcam, units; uint64_t signature; } Load;
 typedef struct { int32_t slot, repeated; Slots runs; } Place;
 typedef struct { int32_t first, last; } Life;
@@ -112,7 +112,7 @@ static Life life_of(const Walk *w, int v) {
     if (row_length(w->writers, v) && w->place[w->writers[w->writers[v]]].repeated) return (Life){0, 0};
     Slots written = runs_of(w, w->writers, v);
     int first = written ? __builtin_ctzll(written) : 0;
-    int last = w->value[v].needed_at_end ? w->slots : 63 - __builtin_clzll(runs_of(w, w->readers, v) | 1);
+    int last = 63 - __builtin_clzll(runs_of(w, w->readers, v) | 1);
     return (Life){first, last};
 }
 

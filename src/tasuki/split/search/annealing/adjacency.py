@@ -8,7 +8,6 @@ from tasuki.fabric.packing import least_stages
 from tasuki.split.search.graph import Graph
 
 MAX_SLOTS = 63
-MAX_CLASSES = 16
 MAX_STAGES = 64
 
 _LINK_WEIGHT_PER_BIT = 16

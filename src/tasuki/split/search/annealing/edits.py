@@ -109,7 +109,7 @@ def _old_live_cuts(graph: Graph, start: Start, old_runs: Sequence[int], repeated
 
     If it is there from the start and was on no cut, it rode all the way in its header.
     """
-    live_cuts = graph.live_cuts(old_runs, repeated, len(start.carried))
+    live_cuts = graph.live_cuts(old_runs, repeated)
     for number, (value, live) in enumerate(zip(graph.problem.values, live_cuts, strict=True)):
         if value.writers and not union_of(old_runs, value.writers):
             live_cuts[number] = range(0)

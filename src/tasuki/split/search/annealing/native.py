@@ -43,7 +43,7 @@ def _encode_adjacency(adjacency: Adjacency) -> tuple[bytes, ...]:
     return (
         _flat([model.stages, *per_stage, model.registers_per_stage]),
         _flat(*units),
-        _flat(*((v.bits, v.classes % (1 << len(overhead_bits)), v.needed_at_end) for v in values)),
+        _flat(*((v.bits, v.classes % (1 << len(overhead_bits))) for v in values)),
         _flat(overhead_bits),
         _ragged(adjacency.predecessors),
         _ragged(adjacency.successors),

@@ -13,13 +13,13 @@ from dataclasses import dataclass, replace
 from itertools import count
 
 from tasuki.split.result import Limits
-from tasuki.split.search.annealing.adjacency import MAX_CLASSES, MAX_SLOTS, MAX_STAGES, adjacency_of
+from tasuki.split.search.annealing.adjacency import MAX_SLOTS, MAX_STAGES, adjacency_of
 from tasuki.split.search.annealing.edits import Mended, mend
 from tasuki.split.search.annealing.native import NativeWalk
 from tasuki.split.search.annealing.prices import TOTAL_RANK_BITS, CostModel, Kept, closed
 from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.orders import cut_source_order, fill_in_order
-from tasuki.split.search.problem import Solution, Start
+from tasuki.split.search.problem import MAX_CLASSES, Solution, Start
 
 _HOT, _WARM, _COLD = 14.0, 5.0, 1.0
 _FIRST_MOVES_PER_UNIT = 300

@@ -99,7 +99,7 @@ class _State:
         )
 
     def score(self, prices: Prices) -> _Score:
-        live_cuts = self._graph.live_cuts(self.runs, self._repeated, self._slots)
+        live_cuts = self._graph.live_cuts(self.runs, self._repeated)
         last = max(self.runs).bit_length() - 1
         bits = [*self._graph.cut_bits(live_cuts, self._slots)[:last], 0]
         cost = rank = 0

@@ -1,0 +1,140 @@
+"""Finds the most by which any packet's values can exceed its room, for any entries.
+
+It states the link's conditions, and what the program says of the facts in them, as a Boolean model, and
+has CP-SAT maximise. Whatever is left out of the model only allows more packets than there are, and a search
+that is cut short still has a bound. So the answer can be too high, and never too low.
+"""
+
+import math
+from collections import defaultdict, deque
+from collections.abc import Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING
+
+from tasuki.split.carry.conditions import Condition, gates_of
+from tasuki.split.dataflow import Growth, Term, in_order
+
+if TYPE_CHECKING:
+    from ortools.sat.python.cp_model import LinearExpr, LiteralT
+
+_MOST_FACTS = 3000
+_WORK_LIMIT = 0.05
+"""In CP-SAT's own measure, about a second for each unit. Unlike a clock, it gives one answer each time."""
+
+
+def most_excess_bits(weights: Mapping[Condition, int], growth: Sequence[Growth] = ()) -> int:
+    """The largest sum of the weights of conditions that hold together, less the packet's growth, or 0.
+
+    A packet grows as one of `growth` says, or by nothing if that comes to less.
+    """
+    ceiling = sum(weight for weight in weights.values() if weight > 0)
+    if not ceiling or (len(weights) == 1 and not growth):
+        return ceiling
+    return min(ceiling, _Model(weights, growth).maximum(ceiling))
+
+
+class _Model:
+    def __init__(self, weights: Mapping[Condition, int], growth: Sequence[Growth]) -> None:
+        # Importing OR-Tools takes half a second and 100 MB, which only a process that splits should pay.
+        from ortools.sat.python import cp_model
+
+        self._cp_model, self._model = cp_model, cp_model.CpModel()
+        self._true = self._model.new_constant(1)
+        self._equalities: dict[Term, dict[int, LiteralT]] = defaultdict(dict)
+        self._undefined: deque[tuple[Term, int]] = deque()
+
+        holds: dict[Condition, LiteralT] = {}
+        for gate in gates_of(weights):
+            holds[gate] = self._gate(gate, [holds[operand] for operand in gate.operands])
+        excess = self._sum((holds[condition], weight) for condition, weight in weights.items())
+        self._model.maximize(excess - self._grown_bits(growth) if growth else excess)
+        self._define_facts()
+
+    def maximum(self, ceiling: int) -> int:
+        solver = self._cp_model.CpSolver()
+        solver.parameters.num_workers = 1
+        solver.parameters.cp_model_presolve = False  # as in `fabric.exact_packing`
+        solver.parameters.max_deterministic_time = _WORK_LIMIT
+        if solver.solve(self._model) not in (self._cp_model.OPTIMAL, self._cp_model.FEASIBLE):
+            return ceiling
+        return max(0, math.floor(solver.best_objective_bound + 0.01))
+
+    def _sum(self, addends: Iterable[tuple["LiteralT", int]]) -> "LinearExpr":
+        return self._cp_model.LinearExpr.sum([weight * literal for literal, weight in addends])
+
+    def _grown_bits(self, growth: Sequence[Growth]) -> "LinearExpr":
+        grown = self._model.new_int_var(0, 1 << 24, "")
+        for case in growth:
+            changes = self._sum((self._fact(fact), 8 * size) for fact, size in case.bytes_if)
+            self._model.add(grown >= changes).only_enforce_if(self._fact(case.when))
+        return grown
+
+    def _gate(self, gate: Condition, operands: list["LiteralT"]) -> "LiteralT":
+        if gate.subject:
+            return self._among(gate.subject, gate.values)
+        if gate.kind == "not":
+            return ~operands[0]
+        return self._any(operands) if gate.kind == "any" else ~self._any([~each for each in operands])
+
+    def _any(self, literals: list["LiteralT"]) -> "LiteralT":
+        if len(literals) <= 1:
+            return literals[0] if literals else ~self._true
+        some = self._model.new_bool_var("")
+        self._define_any(some, literals)
+        return some
+
+    def _define_any(self, some: "LiteralT", literals: list["LiteralT"]) -> None:
+        self._model.add_bool_or([~some, *literals])
+        self._model.add_bool_and([~literal for literal in literals]).only_enforce_if(~some)
+
+    def _fact(self, fact: Term) -> "LiteralT":
+        return ~self._equals(fact, 0)
+
+    def _among(self, term: Term, values: Iterable[int]) -> "LiteralT":
+        return self._any([self._equals(term, value) for value in sorted(values)])
+
+    def _equals(self, term: Term, value: int) -> "LiteralT":
+        if term.kind == "const":
+            return self._true if term.value == value else ~self._true
+        if value & term.ones != value or value not in (term.choices or (value,)):
+            return ~self._true
+        if term.kind == "not":
+            return self._equals(term.operands[0], 1 - value)
+        if term.ones == 1 and value:
+            return self._fact(term)
+        if value not in self._equalities[term]:
+            self._equalities[term][value] = self._model.new_bool_var("")
+            self._undefined.append((term, value))
+        return self._equalities[term][value]
+
+    def _define_facts(self) -> None:
+        """Says what each fact is made of, the nearest first, until the model is large enough."""
+        for _ in range(_MOST_FACTS):
+            if not self._undefined:
+                break
+            self._define(*self._undefined.popleft())
+        for term, equalities in self._equalities.items():
+            if len(equalities) > 1:
+                self._model.add_at_most_one(equalities.values())
+            if term.kind == "parsed" and term.ones == 1:
+                for rival in in_order(term.rivals & self._equalities.keys()):
+                    self._model.add_bool_or([equalities[0], self._equalities[rival][0]])
+
+    def _define(self, term: Term, value: int) -> None:
+        model, equal = self._model, self._equalities[term][value]
+        match term.kind:
+            case "?":
+                fact, then, otherwise = term.operands
+                for taken, arm in ((self._fact(fact), then), (~self._fact(fact), otherwise)):
+                    model.add_bool_or([~taken, ~equal, self._equals(arm, value)])
+                    model.add_bool_or([~taken, equal, ~self._equals(arm, value)])
+            case "and":
+                self._define_any(equal, [~self._fact(operand) for operand in term.operands])
+            case "or":
+                self._define_any(~equal, [self._fact(operand) for operand in term.operands])
+            case "among":
+                self._define_any(~equal, [self._equals(term.operands[0], v) for v in sorted(term.values)])
+            case _ if value:
+                self._equals(term, 0)  # which excludes this value, and brings in the term's support
+            case _:
+                support = [self._fact(fact) for fact in in_order(term.support - {term})]
+                model.add_bool_and(support).only_enforce_if(~equal)
