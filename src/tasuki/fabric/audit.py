@@ -33,12 +33,6 @@ def sum_stage_use(uses: Iterable[tuple[StageUse, ...]]) -> tuple[StageUse, ...]:
 
 def overuse(model: SwitchModel, use: tuple[StageUse, ...]) -> list[str]:
     """Every limit of the switch that this use exceeds."""
-    limits = (
-        model.tables_per_stage,
-        model.sram_blocks_per_stage,
-        model.tcam_blocks_per_stage,
-        model.registers_per_stage,
-    )
     faults = [
         f"stage {stage} is in use, and the switch has {model.stages} stages"
         for stage in range(model.stages, len(use))
@@ -47,7 +41,7 @@ def overuse(model: SwitchModel, use: tuple[StageUse, ...]) -> list[str]:
     for stage, taken in enumerate(use[: model.stages]):
         faults += [
             f"stage {stage} needs {needed} {resource}, and has {limit}"
-            for resource, needed, limit in zip(_RESOURCES, taken, limits, strict=True)
+            for resource, needed, limit in zip(_RESOURCES, taken, model.per_stage, strict=True)
             if needed > limit
         ]
     return faults

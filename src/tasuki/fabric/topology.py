@@ -4,6 +4,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cached_property
 
+from tasuki.fabric.needs import StageUse
+
 
 @dataclass(frozen=True, slots=True)
 class SwitchModel:
@@ -17,6 +19,16 @@ class SwitchModel:
     registers_per_stage: int
     route_entries: int
     reprogram_ms: int
+
+    @property
+    def per_stage(self) -> StageUse:
+        """What one stage holds."""
+        return StageUse(
+            self.tables_per_stage,
+            self.sram_blocks_per_stage,
+            self.tcam_blocks_per_stage,
+            self.registers_per_stage,
+        )
 
 
 @dataclass(frozen=True, slots=True)

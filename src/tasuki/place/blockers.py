@@ -21,8 +21,9 @@ _RESOURCES = (
 _FLOW_UNITS = 1_000_000
 
 
-def of_any_split(site: Site, chain: Chain) -> Iterator[Reason]:
+def of_any_split(site: Site) -> Iterator[Reason]:
     """What the fabric rules out, however the program is split."""
+    chain = site.chain
     service, view = chain.service, site.network.without(Outage())
     endpoints = {port.port: port.endpoint for port in service.ports}
     if (available := int(site.programmable.sum())) < service.copies:
@@ -54,11 +55,12 @@ def of_any_split(site: Site, chain: Chain) -> Iterator[Reason]:
         )
         remedy = f"Raise max_hops to {max(most, len(chain.segments))} or more."
         yield Reason("max_hops", message, most, service.max_hops, proven=True, subjects=flows, remedy=remedy)
-    yield from _of_demand(site, chain)
+    yield from _of_demand(site)
 
 
-def _of_demand(site: Site, chain: Chain) -> Iterator[Reason]:
+def _of_demand(site: Site) -> Iterator[Reason]:
     """A demand that exceeds the maximum flow between its endpoints, with no byte added but the tag."""
+    chain = site.chain
     network = site.network
     uplinks = {port.port: network.fabric.endpoints[port.endpoint].switches for port in chain.service.ports}
     for demand in chain.service.demand:
@@ -98,8 +100,9 @@ def _maximum_flow_mbps(
     return float(maximum_flow(graph, source, sink).flow_value) / _FLOW_UNITS * at_most_mbps
 
 
-def of_segments(site: Site, chain: Chain) -> Iterator[Reason]:
+def of_segments(site: Site) -> Iterator[Reason]:
     """What rules out this split, even for each segment by itself."""
+    chain = site.chain
     budget = site.network.fabric.metadata_budget_bytes
     if chain.metadata_bytes > budget:
         message = f"This split adds {chain.metadata_bytes} bytes to a packet, and the budget is {budget}."
@@ -114,11 +117,12 @@ def of_segments(site: Site, chain: Chain) -> Iterator[Reason]:
     for index, segment in enumerate(chain.segments if site.programmable.sum() >= copies else ()):
         roomy = (room.fullness(segment, evicting=True) <= 1) | room.serving_hosts(segment)
         if roomy.sum() < copies and not site.occupancy.pinned:
-            yield _of_room(site, chain, index, int(roomy.sum()))
+            yield _of_room(site, index, int(roomy.sum()))
 
 
-def of_shortage(site: Site, chain: Chain, shortage: Shortage) -> Reason:
+def of_shortage(site: Site, shortage: Shortage) -> Reason:
     """The search ran out of switches: names the resource if there is too little of one in all."""
+    chain = site.chain
     needed = sum(totals(segment.needs) for segment in chain.segments) * chain.service.copies
     free = np.maximum(0, site.free[site.open]).sum(axis=0)
     for (code, unit), need, have in zip(_RESOURCES, np.asarray(needed), free, strict=True):
@@ -130,10 +134,11 @@ def of_shortage(site: Site, chain: Chain, shortage: Shortage) -> Reason:
             return Reason(
                 code, message, float(need), float(have), remedy=_fewer_copies(chain, shortage.found)
             )
-    return _of_room(site, chain, shortage.segment, shortage.found)
+    return _of_room(site, shortage.segment, shortage.found)
 
 
-def _of_room(site: Site, chain: Chain, index: int, found: int) -> Reason:
+def _of_room(site: Site, index: int, found: int) -> Reason:
+    chain = site.chain
     segment, copies = chain.segments[index], chain.service.copies
     tables, needed, free = _largest_tables(segment), totals(segment.needs), site.free[site.open]
     for resource, (code, unit) in enumerate(_RESOURCES if len(free) >= copies else ()):

@@ -1,9 +1,10 @@
 """What placement is given, and what it gives back."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass, field
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from typing import TypeVar
 
-from tasuki.fabric import Layout, Needs, Reason, Service, StageUse
+from tasuki.fabric import Fabric, Layout, Needs, Reason, Service, StageUse, stage_use, sum_stage_use
 from tasuki.forwarding import Deliver, Entry, Register, Resume, Run
 
 Load = Mapping[tuple[str, str], float]
@@ -11,6 +12,12 @@ Load = Mapping[tuple[str, str], float]
 
 TOLERANCE_MBPS = 1e-7
 """What rounding may add to a link that is exactly full."""
+
+GENERATIONS = 2
+"""A switch holds the entries of the next generation of routes beside those of the present one."""
+
+_Key = TypeVar("_Key")
+_Amount = TypeVar("_Amount", int, float)
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,6 +52,14 @@ class Copy:
     evicts: frozenset[str] = frozenset()
     late: bool = False
 
+    def use(self, segment: ChainSegment) -> tuple[StageUse, ...]:
+        """What this copy of the segment takes of each of its host's stages."""
+        return stage_use([(self.layout, segment.needs)])
+
+
+Copies = tuple[tuple[Copy, ...], ...]
+"""The copies of each segment of a chain. Where it has registers, the first is their owner."""
+
 
 @dataclass(frozen=True, slots=True)
 class Route:
@@ -66,15 +81,43 @@ class Placement:
     start at one port are the same as far as the last segment, since only it knows where a packet goes.
     """
 
-    copies: tuple[tuple[Copy, ...], ...]
+    copies: Copies
     routes: tuple[Route, ...]
     load: Load
     route_entries: Mapping[str, int]
     warnings: tuple[Reason, ...] = ()
     spare_load: Load = field(default_factory=dict)
 
+    @classmethod
+    def of(cls, fabric: Fabric, copies: Copies, routing: "Routing") -> "Placement":
+        """Makes a routing between these copies the steady state."""
+        route_entries = {
+            node: GENERATIONS * len(entries)
+            for node, entries in routing.entries.items()
+            if node in fabric.switches
+        }
+        return cls(copies, routing.routes, routing.load, route_entries, routing.warnings, routing.spare_load)
+
+    def hosts(self) -> frozenset[str]:
+        """The switches that hold a copy."""
+        return frozenset(copy.switch for copies in self.copies for copy in copies)
+
+    def primary_switches(self) -> frozenset[str]:
+        """The switches that hold a copy or lie on a primary path."""
+        return self.hosts().union(*(route.path for route in self.routes if route.share))
+
 
 Placed = tuple[Chain, Placement]
+
+
+def each_copy(placed: Placed | None) -> Iterator[tuple[ChainSegment, Copy]]:
+    """Yields every copy with its segment."""
+    if placed is None:
+        return
+    chain, placement = placed
+    for segment, copies in zip(chain.segments, placement.copies, strict=True):
+        for copy in copies:
+            yield segment, copy
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,6 +137,51 @@ class Occupancy:
     crossings: Mapping[str, int] = field(default_factory=dict)
     pinned: frozenset[str] = frozenset()
     littered: frozenset[str] = frozenset()
+
+    def plus(self, other: "Occupancy") -> "Occupancy":
+        """Adds up two occupancies."""
+        stages = dict(self.stages)
+        for switch, use in other.stages.items():
+            stages[switch] = sum_stage_use([stages[switch], use]) if switch in stages else use
+        return replace(
+            self,
+            stages=stages,
+            load=_added(self.load, other.load),
+            spare_load=_added(self.spare_load, other.spare_load),
+            route_entries=_added(self.route_entries, other.route_entries),
+            crossings=_added(self.crossings, other.crossings),
+            pinned=self.pinned | other.pinned,
+        )
+
+
+def _added(first: Mapping[_Key, _Amount], second: Mapping[_Key, _Amount]) -> dict[_Key, _Amount]:
+    total = dict(first)
+    for key, amount in second.items():
+        total[key] = total.get(key, 0) + amount
+    return total
+
+
+@dataclass(frozen=True, slots=True)
+class Claim:
+    """Room that another deployment waits for, and that must be free once the new placement serves.
+
+    The serving version may use it until then. `vacate` lists its copies that are in the way, each as a
+    segment's id and a switch.
+    """
+
+    room: Occupancy
+    vacate: frozenset[tuple[str, str]] = frozenset()
+
+
+@dataclass(frozen=True, slots=True)
+class Contest:
+    """Room that is `held` by deployments which could move, so that a placement may take it at a price.
+
+    `penalties` multiply that price on the switches and links from which moving somebody has failed.
+    """
+
+    held: Occupancy
+    penalties: Mapping[str | tuple[str, str], float] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)

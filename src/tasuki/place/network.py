@@ -3,6 +3,7 @@
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property, lru_cache, partial
+from itertools import compress
 from statistics import median
 
 import numpy as np
@@ -11,6 +12,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
 from tasuki.fabric import Fabric
+from tasuki.place.census import Census
 from tasuki.place.model import Outage
 
 FAR = 1 << 20
@@ -22,18 +24,25 @@ _KEPT_DISTANCES = 1024
 Vector = NDArray[np.float64]
 """One number for each switch, in the order of `Network.switches`."""
 
+Mask = NDArray[np.bool_]
+"""One truth value for each switch."""
+
 
 class Network:
-    """Build one for a fabric and keep it. Switches are numbered first, and then endpoints."""
+    """A fabric with its nodes numbered: switches first, and then endpoints. Build one and keep it.
+
+    `links` has each direction of each link between switches, sorted by the switch where it starts.
+    """
 
     def __init__(self, fabric: Fabric) -> None:
         self.fabric = fabric
         self.switches = tuple(fabric.switches)
         self.index = {name: i for i, name in enumerate((*fabric.switches, *fabric.endpoints))}
-        links = sorted((self.index[a], self.index[b], mbps) for (a, b), mbps in fabric.capacity_mbps.items())
-        table = np.array(links, dtype=np.float64).reshape(-1, 3)
-        self.link_starts, self.link_ends = table[:, 0].astype(np.intp), table[:, 1].astype(np.intp)
-        self.throughput_mbps = np.bincount(self.link_starts, table[:, 2], len(self.switches))
+        self.links = sorted(fabric.capacity_mbps, key=lambda ends: (self.index[ends[0]], self.index[ends[1]]))
+        self.link_starts = np.array([self.index[start] for start, _ in self.links], dtype=np.intp)
+        self.link_ends = np.array([self.index[end] for _, end in self.links], dtype=np.intp)
+        capacities = [fabric.capacity_mbps[link] for link in self.links]
+        self.throughput_mbps = np.bincount(self.link_starts, capacities, len(self.switches))
         self.degree = np.bincount(self.link_starts, minlength=len(self.switches))
         self.typical_mbps = median([link.mbps for link in fabric.links] or [np.inf])
         domains = [switch.domain for switch in fabric.switches.values()]
@@ -41,18 +50,22 @@ class Network:
         self.models = tuple(dict.fromkeys(switch.model for switch in fabric.switches.values()))
         numbers = {model: number for number, model in enumerate(self.models)}
         self.model_of = np.array([numbers[switch.model] for switch in fabric.switches.values()])
+        self.route_entries = np.array([switch.model.route_entries for switch in fabric.switches.values()])
+        self.census = Census(fabric.switches.values())
         self._views = lru_cache(_KEPT_VIEWS)(lambda nodes, links: View(self, nodes, links))
 
     def vector(self, values: Mapping[str, float]) -> Vector:
-        """Zero for a switch that is not named. Endpoints are passed over."""
+        """Lists the values by switch, with zero for a switch that is not named. Endpoints are left out."""
         vector = np.zeros(len(self.index))
         vector[[self.index[name] for name in values]] = list(values.values())
         return vector[: len(self.switches)]
 
-    def mask(self, names: Iterable[str]) -> NDArray[np.bool_]:
+    def mask(self, names: Iterable[str]) -> Mask:
+        """Marks the named switches."""
         return self.vector(dict.fromkeys(names, 1.0)) > 0
 
     def without(self, outage: Outage) -> "View":
+        """The network as routes see it during an outage. The latest few views are cached."""
         return self._views(outage.nodes | outage.draining, outage.links)
 
 
@@ -74,10 +87,19 @@ class View:
             cut = [index[a] * len(index) + index[b] for link in links for a in link for b in link]
             kept &= ~np.isin(network.link_starts * len(index) + network.link_ends, cut)
         degree = np.bincount(network.link_starts[kept], minlength=count)
-        offsets = np.concatenate(([0], np.cumsum(degree)))
-        self._ends, self._linked = network.link_ends[kept], degree > 0
-        self._offsets = offsets[:-1][self._linked]
-        self._matrix = csr_array((np.ones(len(self._ends), np.float32), self._ends, offsets), (count, count))
+        # The links that start at switch v are those from `first_link[v]` up to `first_link[v + 1]`.
+        self.first_link = np.concatenate(([0], np.cumsum(degree)))
+        self.link_ends = network.link_ends[kept]
+        self._kept_links = kept
+        self._linked = degree > 0
+        self._offsets = self.first_link[:-1][self._linked]
+        ones = np.ones(len(self.link_ends), np.float32)
+        self._matrix = csr_array((ones, self.link_ends, self.first_link), (count, count))
+
+    @cached_property
+    def links(self) -> list[tuple[str, str]]:
+        """The directions of links that are left, in the order of `link_ends`."""
+        return list(compress(self.network.links, self._kept_links))
 
     def beside(self, node: str) -> frozenset[str]:
         """The switches that a switch or an endpoint can still reach in one hop."""
@@ -94,7 +116,7 @@ class View:
         return self._beside[node]
 
     def hops(self, start: str, goal: str) -> int:
-        """Links on the shortest way that has at least one: from a switch to itself is out and back."""
+        """Counts the links of the shortest path that has any. From a switch to itself is out and back."""
         if start == goal and start in self.network.fabric.switches:
             return 2 if self.beside(start) else FAR
         index, distances = self.network.index, self.distances(goal)
@@ -110,15 +132,20 @@ class View:
     def cheapest_onward(self, costs: Vector) -> Vector:
         """For each switch, the least of hops to a switch plus that switch's cost, with a hop or more."""
         while True:
-            onward = np.full(len(costs), np.inf)
-            if len(self._ends):
-                onward[self._linked] = 1 + np.minimum.reduceat(costs[self._ends], self._offsets)
+            onward = 1 + self.least_by_switch(costs[self.link_ends])
             if not (onward < costs).any():
                 return onward
             costs = np.minimum(costs, onward)
 
+    def least_by_switch(self, by_link: Vector) -> Vector:
+        """For each switch, the least value among the links that start there. Links are the last axis."""
+        least = np.full((*by_link.shape[:-1], len(self.present)), np.inf)
+        if len(self.link_ends):
+            least[..., self._linked] = np.minimum.reduceat(by_link, self._offsets, axis=-1)
+        return least
+
     def island(self, switch: str) -> int:
-        """Two switches have the same number if there is a way between them."""
+        """Numbers the connected parts: two switches have the same number if a path joins them."""
         return self._islands[self.network.index[switch]]
 
     @cached_property
@@ -126,6 +153,7 @@ class View:
         return list(connected_components(self._matrix, connection="strong")[1].tolist())
 
     def _find_distances(self, goal: str) -> Sequence[int]:
+        """Searches breadth first, with one product of a matrix and a vector for each hop."""
         distances = np.full(len(self.present), FAR, dtype=np.int32)
         is_switch = goal in self.network.fabric.switches
         first = {goal} - self.absent if is_switch else self.beside(goal)

@@ -1,8 +1,8 @@
 """Chooses the switches that hold each segment's copies."""
 
 from tasuki.place.hosts.choice import Chooser, Shortage, Tactics, fewest_hops
-from tasuki.place.hosts.prices import Prices, switch_prices
-from tasuki.place.hosts.room import Room, Site, totals
+from tasuki.place.hosts.prices import Prices, crowded_switches
+from tasuki.place.hosts.room import Room, Site, pack_cached, totals
 from tasuki.place.hosts.turns import succeed_in_turns
 
 __all__ = [
@@ -12,8 +12,9 @@ __all__ = [
     "Shortage",
     "Site",
     "Tactics",
+    "crowded_switches",
     "fewest_hops",
+    "pack_cached",
     "succeed_in_turns",
-    "switch_prices",
     "totals",
 ]

@@ -5,24 +5,20 @@ there. That knows only each switch's totals, so the chain is then walked forward
 the best switch in which the segment really packs.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from operator import itemgetter
 
 import numpy as np
 
 from tasuki.place.hosts.ends import Mbps, mean_ends, worst_ends
 from tasuki.place.hosts.prices import Prices
 from tasuki.place.hosts.room import Room
-from tasuki.place.model import Chain, Copy
+from tasuki.place.model import Chain, Copies, Copy
 from tasuki.place.network import FAR, Vector, View
 from tasuki.place.routes import Traffic
 
-_TIGHT_FIT = 0.5
-_EVICTION = 30.0
-_LOADED_ANYWAY = 0.6
 _SECOND_WAVE = 1.5
-_SAME_DOMAIN = 1.5
-_SPARE_HOP = 0.25
 _SPARE_ON_HUB = 4.0
 _AFTER_A_MISS = 0.8
 _PRICE_WHEN_HOPS_BIND = 0.05
@@ -37,19 +33,23 @@ class Shortage:
 
 
 def fewest_hops(view: View, chain: Chain, hosts: Sequence[Sequence[str]]) -> dict[int, int]:
-    """For each port with demand, the switch visits of its longest route on the copies that suit it best."""
+    """For each port with demand, counts the switch visits of its longest route on the best of these hosts."""
     traffic, visits = Traffic(chain), {}
-    for port, row in traffic.mbps.items():
-        reach = {traffic.endpoints[port]: 0}
+    for port, demands in traffic.mbps.items():
+        if not demands:
+            continue
+        reached = {traffic.endpoints[port]: 0}
         for segment, copies in zip(chain.segments, hosts, strict=True):
             active = copies[:1] if segment.registers else copies
-            reach = {host: min(hops + view.hops(at, host) for at, hops in reach.items()) for host in active}
-        if row:
-            goals = [traffic.endpoints[to_port] for to_port in row]
-            visits[port] = (
-                min(hops + max(view.hops(at, goal) for goal in goals) for at, hops in reach.items()) - 1
-            )
+            reached = {host: _hops_to(view, reached, [host]) for host in active}
+        goals = [traffic.endpoints[to_port] for to_port in demands]
+        visits[port] = _hops_to(view, reached, goals) - 1
     return visits
+
+
+def _hops_to(view: View, reached: Mapping[str, int], goals: Sequence[str]) -> int:
+    """The least hops to the furthest goal, by way of one of the nodes that are `reached` in so many."""
+    return min(hops + max(view.hops(node, goal) for goal in goals) for node, hops in reached.items())
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,7 +66,7 @@ class Tactics:
 
 
 class Chooser:
-    """One attempt. `kept` are the copies that must stay, owner first."""
+    """Makes one attempt to choose a chain's copies. `kept` are the copies that must stay, owner first."""
 
     def __init__(
         self,
@@ -91,14 +91,15 @@ class Chooser:
         self._mean_ends = mean_ends(view, self._traffic, self._traffic.mbps)
         self._reachable = np.isfinite(mean_ends(view, self._traffic, {}).arrival)
 
-    def choose(self) -> tuple[tuple[Copy, ...], ...] | Shortage:
+    def choose(self) -> Copies | Shortage:
+        """Lays the chains that carry traffic, and then adds spares until each segment has enough copies."""
         if shortage := self._lay_chain(self._traffic.mbps, self._price_in_chain):
             return shortage
         for _ in range(1, self._tactics.chains):
             self._lay_chain(self._traffic.mbps, self._price_in_parallel_chain)
-        for port, row in self._traffic.mbps.items() if self._tactics.hops_bind else ():
-            if self._is_too_far(port):
-                self._lay_chain({port: row}, self._price_in_chain)
+        for port, demands in self._traffic.mbps.items():
+            if self._tactics.hops_bind and self._is_too_far(port):
+                self._lay_chain({port: demands}, self._price_in_chain)
         for segment, kept in enumerate(self._kept):
             for copy in kept:
                 self._take(segment, copy)
@@ -114,17 +115,12 @@ class Chooser:
         return hops > (self._chain.service.max_hops or FAR)
 
     def _lay_chain(self, mbps: Mbps, price: Callable[[int], Vector]) -> Shortage | None:
+        """Takes one host for each segment, for the least hops of this demand plus prices."""
         prices = [price(segment) for segment in range(len(self._copies))]
         for segment, row in enumerate(prices):
             if not np.isfinite(row).any():
                 return Shortage(segment, len(self._copies[segment]))
-        choices = (
-            worst_ends(self._view, self._traffic, mbps) if self._tactics.hops_bind else [self._mean_ends]
-        )
-        arrival, onward = min(
-            ((ends.arrival, self._costs_to_finish(prices, ends.departure)) for ends in choices),
-            key=lambda option: (option[0] + prices[0] + option[1][0]).min(),
-        )
+        arrival, onward = self._cheapest_ends(mbps, prices)
         for segment in range(len(onward)):
             # The segments before have taken room. Working the rest out again pays only if every hop counts.
             if segment and self._tactics.hops_bind:
@@ -137,6 +133,18 @@ class Chooser:
             arrival[self._network.index[host]] = 2 if self._view.beside(host) else np.inf
         return None
 
+    def _cheapest_ends(self, mbps: Mbps, prices: Sequence[Vector]) -> tuple[Vector, list[Vector]]:
+        """Returns the cost of arriving at each first host, and each segment's costs to finish."""
+        choices = [self._mean_ends]
+        if self._tactics.hops_bind:
+            choices = list(worst_ends(self._view, self._traffic, mbps))
+        options = []
+        for arrival, departure in choices:
+            onward = self._costs_to_finish(prices, departure)
+            options.append(((arrival + prices[0] + onward[0]).min(), arrival, onward))
+        _, arrival, onward = min(options, key=itemgetter(0))
+        return arrival, onward
+
     def _costs_to_finish(self, prices: Sequence[Vector], departure: Vector) -> list[Vector]:
         """For each segment and each switch that might run it, the least that the rest would cost."""
         costs = [departure]
@@ -145,16 +153,23 @@ class Chooser:
         return costs[::-1]
 
     def _price_in_chain(self, segment: int) -> Vector:
-        """Copies that exist are free, and the first chain adds none to a segment that has enough."""
-        chosen, kept = self._copies[segment], [copy for copy in self._kept[segment] if not copy.late]
+        """Prices the hosts of a segment in the first chain, or in that of a port which is too far.
+
+        Copies that exist are free. No copy is added beside a register's owner, nor by the first chain to a
+        segment that keeps enough.
+        """
+        chosen = self._copies[segment]
+        kept = [copy for copy in self._kept[segment] if not copy.late]
         stateful = bool(self._chain.segments[segment].registers)
         existing = (chosen or kept)[:1] if stateful else [*chosen, *kept]
-        has_enough = kept and len(self._kept[segment]) >= self._chain.service.copies
-        if stateful if chosen else has_enough:
+        has_owner = stateful and chosen
+        keeps_enough = not chosen and kept and len(self._kept[segment]) >= self._chain.service.copies
+        if has_owner or keeps_enough:
             return self._only(existing)
         return np.minimum(self._only(existing), self._new_price(segment))
 
     def _price_in_parallel_chain(self, segment: int) -> Vector:
+        """Prices the hosts of a segment in a chain that shares only owners with those before it."""
         chosen = self._copies[segment]
         if self._chain.segments[segment].registers:
             return self._only(chosen[:1])
@@ -163,36 +178,38 @@ class Chooser:
         return self._spare_price(segment)
 
     def _only(self, copies: Sequence[Copy]) -> Vector:
+        """Makes these copies free, and rules out every other switch."""
         return np.where(self._network.mask(copy.switch for copy in copies), 0.0, np.inf)
 
     def _new_price(self, segment: int) -> Vector:
-        needs = self._chain.segments[segment]
-        beside, instead = self._room.fullness(needs), self._room.fullness(needs, evicting=True)
-        tightness = self._room.in_use() * np.minimum(beside, 1) ** 4
-        price = self._prices.base + self._second_wave + _TIGHT_FIT * tightness + _EVICTION * (beside > 1)
-        price[self._room.being_loaded()] *= _LOADED_ANYWAY
-        price = np.where(instead <= 1, self._scale * price, np.inf)
-        price[self._room.serving_hosts(needs)] = 0
-        return np.where(self._reachable, price + self._tactics.bias[segment], np.inf)
+        """Prices a copy on each switch that all ports can reach."""
+        price = self._prices.of_copy(self._room, self._chain.segments[segment], self._second_wave)
+        return np.where(self._reachable, self._scale * price + self._tactics.bias[segment], np.inf)
 
     def _spare_price(self, segment: int) -> Vector:
+        """Prices a further copy, which should be in another domain than those so far."""
         taken = self._network.mask(copy.switch for copy in self._copies[segment])
         same_domain = np.isin(self._network.domain, self._network.domain[taken])
-        return np.where(taken, np.inf, self._new_price(segment) + self._scale * _SAME_DOMAIN * same_domain)
+        return np.where(
+            taken, np.inf, self._new_price(segment) + self._scale * self._prices.same_domain * same_domain
+        )
 
     def _add_spare(self, segment: int) -> bool:
-        """Near the hosts before and after, so that a bypass is short."""
+        """Takes a spare copy near the hosts before and after, so that a bypass is short."""
         arrival, departure = self._mean_ends
         if segment:
             arrival = self._view.hops_from_all(self._copies[segment - 1][0].switch)
         if segment + 1 < len(self._copies):
             departure = self._view.hops_from_all(self._copies[segment + 1][0].switch)
-        nearness = _SPARE_ON_HUB * self._prices.hub + _SPARE_HOP * (arrival + departure)
+        nearness = _SPARE_ON_HUB * self._prices.hub + self._prices.spare_hop * (arrival + departure)
         costs = self._spare_price(segment) + self._scale * nearness
         return self._take_best(segment, costs) is not None
 
     def _take_best(self, segment: int, costs: Vector) -> str | None:
-        """Packing is slow when it fails. So after a miss, switches as full as that one wait till last."""
+        """Takes the cheapest switch in which the segment packs, and returns its name.
+
+        Packing is slow when it fails. So after a miss, switches as full as that one wait till last.
+        """
         needs, may_be_late = self._chain.segments[segment], bool(self._copies[segment])
         ranked = np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()].tolist()
         fullness = np.where(self._room.in_use(), self._room.fullness(needs), 0.0)
@@ -210,11 +227,13 @@ class Chooser:
         return None
 
     def _take(self, segment: int, copy: Copy) -> None:
+        """Books a copy. If it is new on a busy rack's switch, the rack's other switches get dearer."""
         if copy in self._copies[segment]:
             return
         self._copies[segment].append(copy)
         self._room.take(self._chain.segments[segment], copy)
-        if copy not in self._kept[segment]:
-            for uplinks in self._prices.busy_uplinks:
-                if copy.switch in uplinks:
-                    self._second_wave += _SECOND_WAVE * self._network.mask(set(uplinks) - {copy.switch})
+        if copy in self._kept[segment]:
+            return
+        for uplinks in self._prices.busy_uplinks:
+            if copy.switch in uplinks:
+                self._second_wave += _SECOND_WAVE * self._network.mask(set(uplinks) - {copy.switch})

@@ -1,15 +1,13 @@
 """What a new copy on each switch costs everyone else, in hops of this deployment's traffic."""
 
 from collections import defaultdict
-from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
-from tasuki.place.hosts.room import Site
-from tasuki.place.model import Chain, Placed
-from tasuki.place.network import Vector
-from tasuki.place.routes import Traffic
+from tasuki.place.hosts.room import Room, Site, largest_share, totals, totals_in_use
+from tasuki.place.model import ChainSegment
+from tasuki.place.network import Mask, Vector
+from tasuki.place.routes import Traffic, entries_are_scarce
 
 _HUB = 0.4
 _IDLE = 0.3
@@ -23,72 +21,139 @@ _IDLENESS_IN_A_MOVE = 0.1
 _ONLY_UPLINK = 8.0
 _CONGESTED = 3.0
 _HEADROOM = 2.0
+_ENTRIES_PER_PORT = 4
+_SCARCE_MODEL = 6.0
+_TIGHT_FIT = 0.5
+_EVICTION = 30.0
+_LOADED_ANYWAY = 0.6
+_DISPLACING = 10.0
+_SAME_DOMAIN = 1.5
+_SPARE_HOP = 0.25
+_SPARE_HOP_FOR_FEW_ENTRIES = 2.0
+_COURTESY_FOR_FEW_ENTRIES = 0.2
 
 
-@dataclass(frozen=True, slots=True)
 class Prices:
-    """`hub` is the part of `base` that keeps well-connected switches for the chains that they shorten.
+    """The price of each switch for one chain.
 
-    Copies on both switches of one of the `busy_uplinks` could not be loaded in one wave.
+    A chain that is placed `loosely` frees a switch for each that it takes, and nobody waits for it, so it
+    pays less. `hub` is the part of `base` that keeps well-connected switches for the chains that they
+    shorten. Copies on both switches of one of the `busy_uplinks` could not be loaded in one wave. A spare
+    copy also pays `spare_hop` for each hop to the hosts before and after it, and `same_domain` for sharing
+    a domain with another copy.
     """
 
-    base: Vector
-    hub: Vector
-    busy_uplinks: tuple[tuple[str, ...], ...]
+    def __init__(self, site: Site, *, loosely: bool = False) -> None:
+        self._site = site
+        network = site.network
+        self.hub = _HUB * (network.degree - network.degree.min()) / max(1, np.ptp(network.degree))
+
+        if loosely:
+            per_crossing, idleness_weight = _CROSSING_IN_A_MOVE, _IDLENESS_IN_A_MOVE
+        else:
+            per_crossing, idleness_weight = _CROSSING_IN_AN_EDIT if site.serving else _CROSSING_AT_FIRST, 1.0
+        self.base = self.hub + per_crossing * np.sqrt(_crossings(site)) + idleness_weight * _idleness(site)
+        self.same_domain, self.spare_hop = _SAME_DOMAIN, _SPARE_HOP
+        if entries_are_scarce(network, site.chain, site.occupancy):
+            # Every hop of a path or a bypass takes an entry, so short ones matter more than anything above.
+            self.base *= _COURTESY_FOR_FEW_ENTRIES
+            self.spare_hop = _SPARE_HOP_FOR_FEW_ENTRIES
+        self.base += _congestion(site) + _scarcity(site)
+
+        own_racks = {port.endpoint for port in site.chain.service.ports}
+        crossed = site.occupancy.crossings.keys()
+        self.busy_uplinks: list[tuple[str, ...]] = []
+        for rack in network.fabric.endpoints.values():
+            uplinks = tuple(switch for switch in rack.switches if switch not in site.avoid)
+            if len(uplinks) == 1:
+                self.base[network.index[uplinks[0]]] += _ONLY_UPLINK
+            if rack.name in own_racks or not crossed.isdisjoint(uplinks):
+                self.busy_uplinks.append(uplinks)
+        self._displacing = {segment.id: _displacing(site, segment) for segment in site.chain.segments}
+
+    def of_copy(self, room: Room, segment: ChainSegment, surcharge: Vector | float = 0.0) -> Vector:
+        """Prices a copy on each switch: nothing where one serves already, and infinity where none can fit."""
+        beside, instead = room.fullness(segment), room.fullness(segment, evicting=True)
+        tightness = room.in_use() * np.minimum(beside, 1) ** 4
+        price = self.base + surcharge + _TIGHT_FIT * tightness + _EVICTION * (beside > 1)
+        price[room.being_loaded()] *= _LOADED_ANYWAY
+        price = np.where(instead <= 1, price + self._displacing[segment.id], np.inf)
+        price[room.serving_hosts(segment)] = 0
+        return price
 
 
-def switch_prices(site: Site, chain: Chain, serving: Placed | None, *, loosely: bool) -> Prices:
-    """A copy that moves `loosely` frees a switch for the one that it takes, and nobody waits for it."""
-    network, fabric = site.network, site.network.fabric
-    crossings = network.vector(site.occupancy.crossings)
-    if serving:
-        carrying = {switch for route in serving[1].routes if route.share for switch in route.path}
-        crossings += network.mask(carrying.union(*site.serving_hosts.values()))
-    spread = max(1, np.ptp(network.degree))
-    hub = _HUB * (network.degree - network.degree.min()) / spread
-    crossing = _CROSSING_IN_A_MOVE if loosely else _CROSSING_IN_AN_EDIT if serving else _CROSSING_AT_FIRST
-    base = hub + crossing * np.sqrt(crossings)
-    base += (_IDLENESS_IN_A_MOVE if loosely else 1) * _idleness(site) + _congestion(site, chain)
-
-    own = {port.endpoint for port in chain.service.ports}
-    uplinks = {
-        name: tuple(s for s in e.switches if s not in site.avoid) for name, e in fabric.endpoints.items()
-    }
-    base += _ONLY_UPLINK * network.mask(switches[0] for switches in uplinks.values() if len(switches) == 1)
-    crossed = site.occupancy.crossings.keys()
-    busy = tuple(
-        switches for name, switches in uplinks.items() if name in own or not crossed.isdisjoint(switches)
-    )
-    return Prices(base, hub, busy)
+def _crossings(site: Site) -> Vector:
+    """Counts the deployments that would detour if a switch were reprogrammed, this one included."""
+    crossings = site.network.vector(site.occupancy.crossings)
+    if site.serving:
+        _, placement = site.serving
+        crossings += site.network.mask(placement.primary_switches())
+    return crossings
 
 
 def _idleness(site: Site) -> Vector:
-    """Sharing a switch is free. An idle one costs more as its domain, and the fabric, run out of them."""
+    """Prices idle switches, the more so as their domain and the fabric run out of them. Sharing is free."""
     idle = site.programmable & (site.free == site.capacity).all(axis=1)
     domain = site.network.domain
-    taken = 1 - np.bincount(domain, idle) / np.maximum(1, np.bincount(domain, site.programmable))
+    taken_by_domain = 1 - np.bincount(domain, idle) / np.maximum(1, np.bincount(domain, site.programmable))
     taken_in_all = 1 - idle.sum() / max(1, site.programmable.sum())
-    return np.asarray(
-        idle * (_IDLE + _LAST_IDLE_IN_DOMAIN * taken[domain] ** 2 + _LAST_IDLE * taken_in_all**4)
-        + _EMPTY * _needlessly_empty(site, idle)
+    price = idle * (
+        _IDLE + _LAST_IDLE_IN_DOMAIN * taken_by_domain[domain] ** 2 + _LAST_IDLE * taken_in_all**4
     )
-
-
-def _needlessly_empty(site: Site, idle: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """A littered switch is the better choice, since loading it also clears what was retired there."""
+    # A switch with retired segments beats an empty one, since loading it also clears them away.
     littered = site.network.mask(site.occupancy.littered)
-    return np.asarray(idle & ~littered & littered.any())
+    if littered.any():
+        price += _EMPTY * (idle & ~littered)
+    return np.asarray(price)
 
 
-def _congestion(site: Site, chain: Chain) -> Vector:
-    """A host takes all the traffic in and out, and needs links to spare for its backups."""
-    network, traffic = site.network, Traffic(chain)
-    busy: dict[str, float] = defaultdict(float)
+def _congestion(site: Site) -> Vector:
+    """Prices switches that are short of link capacity or of route entries.
+
+    A host takes all the traffic in and out, and needs links to spare for its backups.
+    """
+    network, traffic = site.network, Traffic(site.chain)
+    busy_mbps: dict[str, float] = defaultdict(float)
     for load in (site.occupancy.load, site.occupancy.spare_load):
         for (switch, _), mbps in load.items():
-            busy[switch] += mbps
-    free = network.throughput_mbps - network.vector(busy)
-    mbps = sum(traffic.sent_mbps.values())
-    entries = np.array([model.route_entries for model in network.models])[network.model_of]
-    crowded = entries - network.vector(site.occupancy.route_entries) < 4 * len(traffic.endpoints)
-    return np.asarray(_CONGESTED * (1.0 * (free < _HEADROOM * mbps) + (free < mbps) + crowded))
+            busy_mbps[switch] += mbps
+    free_mbps = network.throughput_mbps - network.vector(busy_mbps)
+    needed_mbps = sum(traffic.sent_mbps.values())
+    shortages = (
+        free_mbps < _HEADROOM * needed_mbps,
+        free_mbps < needed_mbps,
+        crowded_switches(site),
+    )
+    return np.asarray(_CONGESTED * np.sum(shortages, axis=0))
+
+
+def crowded_switches(site: Site) -> Mask:
+    """Marks the switches that probably have too few route entries left for this chain's paths to cross."""
+    network = site.network
+    free = network.route_entries - network.vector(site.occupancy.route_entries)
+    if site.contest:
+        free -= network.vector(site.contest.held.route_entries)
+    return np.asarray(free < _ENTRIES_PER_PORT * len(site.chain.service.ports))
+
+
+def _scarcity(site: Site) -> Vector:
+    """Prices the switches of rare, large models, which a later segment may be unable to do without.
+
+    The price is the same for every switch of a model, so a segment that needs the model is not steered by it.
+    """
+    network = site.network
+    by_model = [_SCARCE_MODEL * (1 - network.census.share_for(model)) ** 2 for model in network.models]
+    return np.asarray(np.array(by_model)[network.model_of])
+
+
+def _displacing(site: Site, segment: ChainSegment) -> Vector | float:
+    """Prices the switches where deployments that could move would probably have to."""
+    if site.contest is None:
+        return 0.0
+    network = site.network
+    held = totals_in_use(network, site.contest.held)
+    fullness = largest_share(totals(segment.needs), site.free - held)
+    likelihood = held.any(axis=1) * np.minimum(fullness, 1) ** 2
+    likelihood[network.mask(site.contest.held.pinned)] = 1
+    penalties = np.array([site.contest.penalties.get(switch, 0.0) for switch in network.switches])
+    return np.asarray(_DISPLACING * (likelihood + penalties))

@@ -193,14 +193,16 @@ class Protector:
     def _path(
         self, start: str, goal: str, failure: _Failure, mbps: float, *, round_node: bool
     ) -> Path | None:
-        """Round the neighbour or only the link, and if it can, with room for all that this failure shifts."""
+        """Finds a bypass round the neighbour or only round the link, and notes the load that it shifts.
+
+        If it can, it keeps to switches with a free entry, and to links with room for all that this failure
+        shifts.
+        """
         link: Link = (failure.node, failure.neighbour)
         obstacles = Obstacles(frozenset(link[1:])) if round_node else Obstacles.of_links(link)
-        if (start, goal, obstacles) not in self._closest:
-            self._closest[start, goal, obstacles] = self._finder.find(
-                start, goal, obstacles, slack_hops=_SLACK_HOPS
-            )
-        path = self._closest[start, goal, obstacles]
+        path = self._closest_path(start, goal, obstacles)
+        if path and any(self._is_full(switch) for switch in path[1:-1]):
+            path, obstacles = self._round_full_switches(path, obstacles)
         shifted = self._shifted[failure.neighbour]
         for margin in _MARGINS if path and mbps else ():
             admits = self._ledger.admits(mbps, margin, shifted)
@@ -215,3 +217,22 @@ class Protector:
         if path:
             add_load(shifted, path, mbps)
         return path
+
+    def _closest_path(self, start: str, goal: str, obstacles: Obstacles) -> Path | None:
+        key = start, goal, obstacles
+        if key not in self._closest:
+            self._closest[key] = self._finder.find(start, goal, obstacles, slack_hops=_SLACK_HOPS)
+        return self._closest[key]
+
+    def _is_full(self, switch: str) -> bool:
+        return self._graph.counts[switch] >= self._finder.most_entries(switch)
+
+    def _round_full_switches(self, path: Path, obstacles: Obstacles) -> tuple[Path, Obstacles]:
+        """Adds the full switches on a path to its obstacles, for as long as there is a way round them."""
+        while full := {switch for switch in path[1:-1] if self._is_full(switch)}:
+            more = Obstacles(obstacles.nodes | full, obstacles.links)
+            other = self._closest_path(path[0], path[-1], more)
+            if other is None:
+                break
+            path, obstacles = other, more
+        return path, obstacles

@@ -27,8 +27,11 @@ class Vertex(NamedTuple):
 
 
 class Graph:
+    """The vertices by number. Each becomes one entry, and `counts` says how many each node has."""
+
     def __init__(self) -> None:
         self.vertices: list[Vertex] = []
+        self.counts: dict[str, int] = defaultdict(int)
         self._numbers: dict[Vertex, int] = {}
 
     def add(self, node: str, action: Action, groups: NextHopGroups = ()) -> int:
@@ -36,6 +39,7 @@ class Graph:
         number = self._numbers.setdefault(vertex, len(self.vertices))
         if number == len(self.vertices):
             self.vertices.append(vertex)
+            self.counts[node] += 1
         return number
 
     def forward(self, node: str, next_hops: NextHops) -> int:

@@ -8,12 +8,15 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from itertools import pairwise
 
-from tasuki.place.model import TOLERANCE_MBPS, Chain, Load, Occupancy
-from tasuki.place.network import FAR, View
+from tasuki.place.model import GENERATIONS, TOLERANCE_MBPS, Chain, Load, Occupancy
+from tasuki.place.network import FAR, Network, View
 
 Path = tuple[str, ...]
 Link = tuple[str, str]
 Loads = dict[Link, float]
+
+_PLENTY_OF_ENTRIES = 48
+"""For each port and each segment."""
 
 # Link metrics, in hops. The first three only choose among paths of one length.
 _NEW_SWITCH_METRIC = 0.2
@@ -28,6 +31,22 @@ def add_load(load: Loads, path: Path, mbps: float) -> None:
     if mbps:
         for link in pairwise(path):
             load[link] = load.get(link, 0.0) + mbps
+
+
+def larger_load(first: Load, second: Load) -> Loads:
+    """Takes the larger of two loads on each link."""
+    larger = dict(first)
+    for link, mbps in second.items():
+        if mbps > larger.get(link, 0.0):
+            larger[link] = mbps
+    return larger
+
+
+def entries_are_scarce(network: Network, chain: Chain, occupancy: Occupancy) -> bool:
+    """Whether a quarter of the switches have so few route entries left that each ECMP path counts."""
+    free = network.route_entries - network.vector(occupancy.route_entries)
+    plenty = _PLENTY_OF_ENTRIES * (len(chain.service.ports) + len(chain.segments))
+    return bool((free < plenty).mean() >= 1 / 4)
 
 
 @dataclass(frozen=True, slots=True)
@@ -90,8 +109,9 @@ class Pathfinder:
     def __init__(self, view: View, chain: Chain, occupancy: Occupancy) -> None:
         self.view = view
         self.footprint: set[str] = set()
+        self.entries_are_scarce = entries_are_scarce(view.network, chain, occupancy)
         self._occupancy = occupancy
-        self._entries_wanted = 2 * (len(chain.service.ports) + len(chain.segments))
+        self._entries_wanted = len(chain.service.ports) + len(chain.segments)
         self._salt = zlib.crc32(chain.name.encode())
         self._known: dict[Link, list[Path]] = defaultdict(list)
         self._metrics: dict[str, float] = {}
@@ -102,6 +122,11 @@ class Pathfinder:
             known.append(path)
             known.sort(key=len)
             self.footprint.update(path)
+
+    def most_entries(self, switch: str) -> int:
+        """How many entries one generation may put on a switch."""
+        limit = self.view.network.fabric.switches[switch].model.route_entries
+        return (limit - self._occupancy.route_entries.get(switch, 0)) // GENERATIONS
 
     def is_intact(self, path: Path) -> bool:
         beside = self.view.beside
@@ -177,8 +202,7 @@ class Pathfinder:
             # Idle switches are kept clear for edits. The scatter spreads deployments over equal paths.
             metric = 0.0 if switch in self._occupancy.stages else _IDLE_SWITCH_METRIC
             metric += _SCATTER_METRIC * (zlib.crc32(switch.encode()) * (self._salt | 1) % 1009) / 1009
-            limit = self.view.network.fabric.switches[switch].model.route_entries
-            if limit - self._occupancy.route_entries.get(switch, 0) < self._entries_wanted:
+            if self.most_entries(switch) < self._entries_wanted:
                 metric += _CROWDED_SWITCH_METRIC
             self._metrics[switch] = metric
         return self._metrics[switch] + (0.0 if switch in self.footprint else _NEW_SWITCH_METRIC)

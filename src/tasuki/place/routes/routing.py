@@ -11,10 +11,17 @@ from tasuki.place.routes.backups import Protector
 from tasuki.place.routes.ecmp import EcmpRouter
 from tasuki.place.routes.failures import Failures, try_failures
 from tasuki.place.routes.graph import Graph
-from tasuki.place.routes.paths import Ledger, Loads, Pathfinder
+from tasuki.place.routes.paths import Ledger, Loads, Pathfinder, larger_load
 from tasuki.place.routes.pickups import pick_up
 from tasuki.place.routes.registers import Holders, Stream
-from tasuki.place.routes.traffic import EcmpPath, Traffic, ecmp_paths_of, loads_by_port
+from tasuki.place.routes.traffic import (
+    WRITES,
+    EcmpPath,
+    Traffic,
+    ecmp_paths_of,
+    loads_by_port,
+    loads_by_sender,
+)
 
 
 def route(
@@ -53,30 +60,22 @@ def lay_primary(
     *,
     previous: Placed | None,
     serving: Placed | None,
+    given: Sequence[EcmpPath] = (),
 ) -> Routing:
-    """Routes for a new placement, within `max_hops`, that fit beside those of the `serving` version."""
-    known = [
-        ecmp_path
-        for old, at in filter(None, (previous, serving))
-        for ecmp_path in ecmp_paths_of(at.routes, Traffic(old))
-    ]
+    """Routes a new placement within `max_hops`, so that it fits beside the `serving` version.
+
+    The ECMP paths that are `given` are used as they are. Others follow earlier placements where they can.
+    """
+    known = list(given)
+    for old_chain, old in filter(None, (previous, serving)):
+        known += ecmp_paths_of(old.routes, Traffic(old_chain))
+    before = loads_by_sender(serving)
+    # Register writes are routed first, and must leave the given paths their room.
+    for port, load in loads_by_port(given, Traffic(chain)).items():
+        before[port] = larger_load(load, before.get(port, {}))
     draft = _Draft(view, chain, hosts, occupancy, {})
-    before: dict[int, Loads] = {}
-    if serving:
-        traffic = Traffic(serving[0])
-        before = loads_by_port(ecmp_paths_of(serving[1].routes, traffic), traffic)
-        before[_WRITES] = dict(serving[1].load)
-        for link, mbps in concatenate.from_iterable(
-            load.items() for p, load in before.items() if p != _WRITES
-        ):
-            if link in before[_WRITES]:
-                before[_WRITES][link] -= mbps
-    draft.lay((), known=known, before=before, max_hops=chain.service.max_hops)
+    draft.lay(given, known=known, before=before, max_hops=chain.service.max_hops)
     return draft.finish(Outage(), ())
-
-
-_WRITES = -1
-"""Stands in for a port where register writes are charged."""
 
 
 class _Draft:
@@ -116,8 +115,8 @@ class _Draft:
         for endpoint in self._traffic.endpoints.values():
             self._finder.footprint.update(self._view.beside(endpoint))
         ledger = Ledger(self._capacity_mbps, self._occupancy)
-        ports_before = {port: load for port, load in before.items() if port != _WRITES}
-        self._replicate(ledger, ports_before, before.get(_WRITES, {}))
+        ports_before = {port: load for port, load in before.items() if port != WRITES}
+        self._replicate(ledger, ports_before, before.get(WRITES, {}))
         layer = EcmpRouter(
             self._finder, ledger, self._traffic, [hosts.active for hosts in self._hosts], max_hops
         )

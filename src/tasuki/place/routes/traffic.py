@@ -5,8 +5,11 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from itertools import accumulate, pairwise
 
-from tasuki.place.model import Chain, Route
+from tasuki.place.model import Chain, Placed, Route
 from tasuki.place.routes.paths import Loads, Path, add_load
+
+WRITES = -1
+"""Stands in for a port where register writes are charged."""
 
 
 class Traffic:
@@ -38,6 +41,10 @@ class EcmpPath:
     share: float
     legs: tuple[Path, ...]
     tails: Mapping[int, Path]
+
+    def hosts(self) -> tuple[str, ...]:
+        """The switch that runs each segment."""
+        return tuple(leg[-1] for leg in self.legs)
 
     def paths(self) -> tuple[Path, ...]:
         return (*self.legs, *self.tails.values())
@@ -82,3 +89,17 @@ def loads_by_port(ecmp_paths: Iterable[EcmpPath], traffic: Traffic) -> dict[int,
         for link, mbps in ecmp_path.load(traffic).items():
             load[link] = load.get(link, 0.0) + mbps
     return loads
+
+
+def loads_by_sender(placed: Placed | None) -> dict[int, Loads]:
+    """Divides a placement's load among its ingress ports. What is left over is that of `WRITES`."""
+    if placed is None:
+        return {}
+    chain, placement = placed
+    traffic = Traffic(chain)
+    loads = loads_by_port(ecmp_paths_of(placement.routes, traffic), traffic)
+    writes = dict(placement.load)
+    for load in loads.values():
+        for link in load.keys() & writes.keys():
+            writes[link] -= load[link]
+    return loads | {WRITES: writes}

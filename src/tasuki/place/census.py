@@ -1,0 +1,44 @@
+"""Compares a fabric's switch models: which is the usual one, and which are scarce."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from tasuki.fabric import Switch, SwitchModel
+
+_PLENTY = 2 / 3
+"""A model is plentiful if this share of all room is in switches that are at least as large.
+
+Segments that were cut for such a model can fill half of the fabric, and leave some slack.
+"""
+
+
+def size(model: SwitchModel) -> float:
+    """Ranks a model. Stages count most, since they bound chains of tables as well as memory."""
+    tables, sram_blocks, tcam_blocks, arrays = model.per_stage
+    return float(model.stages * (tables * sram_blocks * (tcam_blocks + 1) * (arrays + 1)) ** 0.2)
+
+
+def covers(larger: SwitchModel, smaller: SwitchModel) -> bool:
+    """Whether every segment that fits `smaller` fits `larger` too."""
+    resources = zip(larger.per_stage, smaller.per_stage, strict=True)
+    return larger.stages >= smaller.stages and all(more >= less for more, less in resources)
+
+
+class Census:
+    """Counts the programmable switches of each model. `models` are sorted from the largest down."""
+
+    def __init__(self, switches: Iterable[Switch]) -> None:
+        self._counts = Counter(switch.model for switch in switches if switch.model.stages)
+        self.models = sorted(self._counts, key=size, reverse=True)
+
+    def hosts_for(self, model: SwitchModel) -> int:
+        """Counts the switches that can hold any segment that was cut for this model."""
+        return sum(count for other, count in self._counts.items() if covers(other, model))
+
+    def share_for(self, model: SwitchModel) -> float:
+        """The share of all room that is in those switches."""
+        room = {other: count * size(other) for other, count in self._counts.items()}
+        return sum(room[other] for other in room if covers(other, model)) / (sum(room.values()) or 1)
+
+    def is_plentiful(self, model: SwitchModel) -> bool:
+        return self.share_for(model) >= _PLENTY

@@ -1,0 +1,72 @@
+"""Turns chosen copies into a whole placement, and finds what is wrong with it."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from tasuki.fabric import Reason
+from tasuki.place import blockers
+from tasuki.place.gate import routing_faults, transition_faults
+from tasuki.place.hosts import Site, fewest_hops
+from tasuki.place.model import Copies, Occupancy, Placement
+from tasuki.place.network import FAR, View
+from tasuki.place.routes import EcmpPath, lay_primary
+from tasuki.place.search.effort import Effort
+
+_TRIES_FOR_ENTRIES = 3
+_MS_PER_ENTRY = 0.08
+
+
+@dataclass(frozen=True, slots=True)
+class Faults:
+    """Why some copies do not make a placement."""
+
+    reasons: tuple[Reason, ...]
+
+    def missing_entries(self) -> dict[str, int]:
+        """Returns how many route entries each switch is short of."""
+        short = [reason for reason in self.reasons if reason.code == "route_entries"]
+        return {reason.subjects[0]: int((reason.needed or 0) - (reason.available or 0)) for reason in short}
+
+
+def propose(
+    site: Site, view: View, copies: Copies, effort: Effort, given: Sequence[EcmpPath] = ()
+) -> Placement | Faults:
+    """Routes between the copies, along the ECMP paths that are `given` and others of its own choice."""
+    chain = site.chain
+    hosts = tuple(tuple(copy.switch for copy in row) for row in copies)
+    hops = max(fewest_hops(view, chain, hosts).values(), default=0)
+    if hops > (chain.service.max_hops or FAR):
+        return Faults((blockers.of_hops(chain, hops),))
+    occupancy = site.occupancy
+    if site.contest:
+        # Paths keep off the room of others' backups where they can, and contested room is to be spared alike.
+        occupancy = occupancy.plus(Occupancy(spare_load=site.contest.held.load))
+    for _ in range(_TRIES_FOR_ENTRIES):
+        found = _route(site, view, copies, occupancy, effort, given)
+        if isinstance(found, Placement) or any(reason.code != "route_entries" for reason in found.reasons):
+            break
+        # Bypasses took entries that later paths could not do without. They do not if those seem taken.
+        occupancy = occupancy.plus(Occupancy(route_entries=found.missing_entries()))
+    return found
+
+
+def _route(
+    site: Site, view: View, copies: Copies, occupancy: Occupancy, effort: Effort, given: Sequence[EcmpPath]
+) -> Placement | Faults:
+    """Routes as if `occupancy` were taken, and checks the result against what really is."""
+    chain, fabric = site.chain, site.network.fabric
+    hosts = tuple(tuple(copy.switch for copy in row) for row in copies)
+    routing = lay_primary(
+        view, chain, hosts, occupancy, previous=site.previous, serving=site.serving, given=given
+    )
+    effort.spend(_MS_PER_ENTRY * sum(map(len, routing.entries.values())))
+    if routing.stranded:
+        return Faults(routing.stranded)
+    placement = Placement.of(fabric, copies, routing)
+    reasons = [
+        *transition_faults(chain, placement, site.serving),
+        *routing_faults(fabric, chain, placement, site.others, site.serving),
+    ]
+    if site.claim and not reasons:
+        reasons += routing_faults(fabric, chain, placement, site.occupancy, None)
+    return Faults(tuple(reasons)) if reasons else placement

@@ -1,0 +1,253 @@
+"""The search for tight fabrics, which chooses hosts and paths together and goes back on its choices.
+
+It is branch and bound. `Flows` routes the traffic as if each segment could run on every switch that has room
+for it alone. If even that does not fit, nothing below this branch does. Otherwise the search picks a host
+that the traffic uses, and tries both answers: a copy goes there, or none does. Once the traffic uses only
+real copies, spares are chosen in the same way.
+
+Branches that go against the advice least often are tried first (*limited discrepancy search*), so one early
+mistake does not use up the whole effort. With effort enough every choice of hosts is tried.
+"""
+
+import heapq
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from itertools import count
+
+import numpy as np
+
+from tasuki.place.hosts import Prices, Room, Site, crowded_switches
+from tasuki.place.model import Copies, Copy, Placement
+from tasuki.place.network import Vector, View
+from tasuki.place.routes import EcmpPath, Traffic, writes_mbps
+from tasuki.place.search.effort import Effort
+from tasuki.place.search.flows import Flows, Writes
+from tasuki.place.search.proposal import Faults, propose
+
+_EXTRA_COPY = 20.0
+"""What a copy beyond `copies` costs, in hops."""
+
+_CROWDED = 2.0
+"""What it costs to visit a switch that is short of route entries, for each time that it has been."""
+
+_NOISE = 0.05
+_MS_PER_SEGMENT = 0.15
+_MS_PER_TABLE_PACKED = 0.04
+
+_Spot = tuple[int, str]
+"""A segment's index, and a switch."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Branch:
+    """The choices made so far, and the ECMP paths that were best before the last of them."""
+
+    taken: tuple[tuple[int, Copy], ...] = ()
+    no_copy: frozenset[_Spot] = frozenset()
+    no_owner: frozenset[_Spot] = frozenset()
+    paths: tuple[EcmpPath, ...] | None = None
+    discrepancies: int = 0
+
+
+def search_thoroughly(site: Site, view: View, prices: Prices, seed: int, effort: Effort) -> Placement | None:
+    """Returns the first placement found before the effort is spent."""
+    visit_prices = np.where(crowded_switches(site), _CROWDED, 0.0)
+    while not effort.is_spent:
+        found = _Search(site, view, prices, visit_prices, seed, effort).run()
+        if not isinstance(found, Faults):
+            return found
+        # Entries are known only once the backups are, so the search learns of a shortage by starting again.
+        visit_prices = visit_prices + _CROWDED * site.network.mask(found.missing_entries())
+        seed += 1
+    return None
+
+
+class _Search:
+    def __init__(
+        self, site: Site, view: View, prices: Prices, visit_prices: Vector, seed: int, effort: Effort
+    ) -> None:
+        self._site = site
+        self._view = view
+        self._prices = prices
+        self._effort = effort
+        self._network = site.network
+        self._segments = site.chain.segments
+        self._wanted = site.chain.service.copies
+        self._traffic = Traffic(site.chain)
+        self._flows = Flows(site, view, visit_prices, effort)
+        to_ports = [view.hops_from_all(endpoint) for endpoint in self._traffic.endpoints.values()]
+        self._hops_to_ports = np.mean(to_ports, axis=0)
+        noise = _NOISE * np.random.default_rng(seed).random(
+            (len(self._segments), len(self._network.switches))
+        )
+        # Infinite where a segment can have no copy, whatever else is chosen. Failures to pack add to that.
+        self._bias = np.where(np.isfinite(self._hops_to_ports), noise + visit_prices, np.inf)
+
+    def run(self) -> Placement | Faults | None:
+        """Explores branches until one is a placement, or would be but for a shortage of route entries."""
+        newest_first = count(0, -1)
+        waiting = [(0, next(newest_first), _Branch())]
+        while waiting and not self._effort.is_spent:
+            *_, branch = heapq.heappop(waiting)
+            found = self._explore(branch)
+            if isinstance(found, list):
+                for child in found:
+                    heapq.heappush(waiting, (child.discrepancies, next(newest_first), child))
+            elif isinstance(found, Placement) or found.missing_entries():
+                return found
+        return None
+
+    def _explore(self, branch: _Branch) -> Placement | Faults | list[_Branch]:
+        """Makes the next choice in each way, or finishes the placement if none is left to make."""
+        self._effort.spend(_MS_PER_SEGMENT * len(self._segments))
+        room = Room(self._site)
+        copies: list[list[Copy]] = [[] for _ in self._segments]
+        for index, copy in branch.taken:
+            room.take(self._segments[index], copy)
+            copies[index].append(copy)
+        prices = self._new_copy_prices(branch, room, copies)
+        # How many more switches each segment could have than it still needs.
+        leeway = [np.isfinite(row).sum() + len(copies[i]) - self._wanted for i, row in enumerate(prices)]
+        if min(leeway) < 0:
+            return []
+
+        paths = self._route(branch, copies, prices)
+        if paths is None:
+            return []
+        branch = replace(branch, paths=paths)
+        if missing := self._missing_hosts(paths, copies):
+            spot = min(missing, key=lambda spot: (leeway[spot[0]], -missing[spot]))
+            return self._children(branch, room, copies, spot)
+        if short := [index for index, row in enumerate(copies) if len(row) < self._wanted]:
+            index = min(short, key=lambda index: leeway[index])
+            return self._children(
+                branch, room, copies, (index, self._best_spare(index, copies, prices[index]))
+            )
+        return self._finish(paths, copies) or []
+
+    def _new_copy_prices(self, branch: _Branch, room: Room, copies: Sequence[Sequence[Copy]]) -> Vector:
+        """Prices one more copy of each segment on each switch."""
+        prices = self._bias + [self._prices.of_copy(room, segment) for segment in self._segments]
+        for index, switch in branch.no_copy:
+            prices[index, self._network.index[switch]] = np.inf
+        for index, row in enumerate(copies):
+            prices[index, self._numbers(row)] = np.inf
+        return prices
+
+    def _route(
+        self, branch: _Branch, copies: Sequence[Sequence[Copy]], prices: Vector
+    ) -> tuple[EcmpPath, ...] | None:
+        """Routes the traffic over the copies taken and those that might be, unless the last paths serve."""
+        host_prices = prices.copy()
+        for index, switch in branch.no_owner:
+            host_prices[index, self._network.index[switch]] = np.inf
+        for index, row in enumerate(copies):
+            if row and self._segments[index].registers:
+                host_prices[index] = np.inf
+                row = row[:1]
+            elif len(row) >= self._wanted:
+                host_prices[index] += _EXTRA_COPY
+            host_prices[index, self._numbers(row)] = 0
+        if branch.paths is not None:
+            missing = self._missing_hosts(branch.paths, copies)
+            if all(
+                len(copies[index]) < self._wanted and host_prices[index, self._network.index[switch]] < np.inf
+                for index, switch in missing
+            ):
+                return branch.paths
+        paths = self._flows.solve(list(host_prices))
+        return None if paths is None else tuple(paths)
+
+    def _missing_hosts(
+        self, paths: Sequence[EcmpPath], copies: Sequence[Sequence[Copy]]
+    ) -> dict[_Spot, float]:
+        """Finds where the paths run a segment without a copy, and how much traffic does so."""
+        missing: dict[_Spot, float] = defaultdict(float)
+        for path in paths:
+            for index, host in enumerate(path.hosts()):
+                if all(copy.switch != host for copy in copies[index]):
+                    missing[index, host] += path.share * self._traffic.sent_mbps[path.port]
+        return missing
+
+    def _best_spare(self, index: int, copies: Sequence[Sequence[Copy]], prices: Vector) -> str:
+        """Picks a cheap switch near the segment's first copy, in another domain than its copies."""
+        row = copies[index]
+        hops = self._view.hops_from_all(row[0].switch) if row else self._hops_to_ports
+        same_domain = np.isin(self._network.domain, self._network.domain[self._numbers(row)])
+        costs = (
+            prices
+            + 2 * self._prices.spare_hop * np.minimum(hops, len(hops))
+            + self._prices.same_domain * same_domain
+        )
+        return self._network.switches[int(np.argmin(costs))]
+
+    def _children(
+        self, branch: _Branch, room: Room, copies: Sequence[Sequence[Copy]], spot: _Spot
+    ) -> list[_Branch]:
+        """Returns a branch for each way to put a copy on the spot, best first, and one for not doing so."""
+        index, switch = spot
+        as_owner = bool(self._segments[index].registers) and not copies[index]
+        offers = list(self._offers(room, spot, has_copy=bool(copies[index]), as_owner=as_owner))
+        children = [replace(branch, taken=(*branch.taken, (index, copy))) for copy in offers]
+        if as_owner and branch.paths:
+            # The switch might still do for the standby.
+            children.append(replace(branch, no_owner=branch.no_owner | {spot}))
+        else:
+            children.append(replace(branch, no_copy=branch.no_copy | {spot}))
+        has_own_copies = self._site.serving_segments[switch] or any(
+            c.switch == switch for _, c in branch.taken
+        )
+        if not offers and not has_own_copies:
+            self._bias[index, self._network.index[switch]] = np.inf
+        advised, *others = children
+        return [advised, *(replace(other, discrepancies=branch.discrepancies + 1) for other in others)]
+
+    def _offers(self, room: Room, spot: _Spot, *, has_copy: bool, as_owner: bool) -> Iterator[Copy]:
+        """Yields the copy that is there already, or the new ones that fit: early or late, as is likelier."""
+        index, switch = spot
+        segment = self._segments[index]
+        if resident := room.resident(segment, switch):
+            yield resident
+            return
+        self._effort.spend(_MS_PER_TABLE_PACKED * len(segment.needs.tables))
+        first = room.offer(segment, switch, may_be_late=has_copy, may_evict=True)
+        second = None if as_owner else room.offer(segment, switch, may_be_late=not has_copy, may_evict=True)
+        if first:
+            yield first
+        if second and second != first:
+            yield second
+
+    def _finish(
+        self, paths: Sequence[EcmpPath], copies: Sequence[Sequence[Copy]]
+    ) -> Placement | Faults | None:
+        """Finds room for the register writes too, and then adds backups and checks the whole."""
+        writes = []
+        host_prices = np.full(self._bias.shape, np.inf)
+        for index, (segment, row) in enumerate(zip(self._segments, copies, strict=True)):
+            host_prices[index, self._numbers(row[:1] if segment.registers else row)] = 0
+            if segment.registers and len(row) > 1 and self._traffic.pps:
+                writes.append(Writes(row[0].switch, row[1].switch, writes_mbps(segment, self._traffic)))
+        if writes:
+            beside_writes = self._flows.solve(list(host_prices), writes)
+            if beside_writes is None:
+                return None
+            paths = beside_writes
+        return propose(self._site, self._view, self._without_surplus(paths, copies), self._effort, paths)
+
+    def _without_surplus(self, paths: Sequence[EcmpPath], copies: Sequence[Sequence[Copy]]) -> Copies:
+        """Drops the copies beyond `copies` that no path uses, and puts early copies first."""
+        rows = []
+        for index, row in enumerate(copies):
+            used = {path.hosts()[index] for path in paths}
+            idle = [copy for copy in row if copy.switch not in used]
+            idle.sort(key=lambda copy: copy.late)
+            surplus = idle[max(0, self._wanted - len(used)) :]
+            needed = [copy for copy in row if copy not in surplus]
+            if not self._segments[index].registers:
+                needed.sort(key=lambda copy: copy.late)
+            rows.append(tuple(needed))
+        return tuple(rows)
+
+    def _numbers(self, copies: Sequence[Copy]) -> list[int]:
+        return [self._network.index[copy.switch] for copy in copies]
