@@ -97,3 +97,36 @@ def wan(sites: int, random: Random, *, mbps: float = 1000.0, model: SwitchModel 
     return Fabric(
         "wan", BUDGET_BYTES, MTU_BYTES, {s.name: s for s in switches}, links, {r.name: r for r in racks}
     )
+
+
+def ring(size: int, *, mbps: float = 1000.0, model: SwitchModel = RMT) -> Fabric:
+    """A ring of switches, with a rack on every pair of them. There are two paths between any two racks."""
+    names = [f"ring{number}" for number in range(size)]
+    switches = {name: Switch(name, model, name) for name in names}
+    links = tuple(Link(names[number - 1], name, mbps) for number, name in enumerate(names))
+    racks = [Endpoint(f"rack{n // 2}", (names[n], names[n + 1])) for n in range(0, size - 1, 2)]
+    return Fabric("ring", BUDGET_BYTES, MTU_BYTES, switches, links, {rack.name: rack for rack in racks})
+
+
+def sparse_wan(size: int, random: Random, *, mbps: float = 1000.0, model: SwitchModel = RMT) -> Fabric:
+    """A long random tree with a few more links, so it has bridges and switches that it cannot do without.
+
+    A third of the switches have a rack, which is attached to that switch and to its parent in the tree.
+    """
+    names = [f"node{number}" for number in range(size)]
+    parents = {child: random.randrange(max(0, child - 4), child) for child in range(1, size)}
+    pairs = {(parent, child) for child, parent in parents.items()}
+    for _ in range(size // 3):
+        first, second = sorted(random.sample(range(size), 2))
+        pairs.add((first, second))
+    links = tuple(Link(names[a], names[b], mbps) for a, b in sorted(pairs))
+    switches = {name: Switch(name, model, name) for name in names}
+    sites = sorted(random.sample(list(parents), max(2, size // 3)))
+    racks = [Endpoint(f"rack{site}", (names[site], names[parents[site]])) for site in sites]
+    return Fabric("sparse-wan", BUDGET_BYTES, MTU_BYTES, switches, links, {r.name: r for r in racks})
+
+
+def single_homed(fabric: Fabric) -> Fabric:
+    """The same fabric, with each rack attached only to its first switch."""
+    racks = {name: Endpoint(name, rack.switches[:1]) for name, rack in fabric.endpoints.items()}
+    return replace(fabric, name=f"single-homed-{fabric.name}", endpoints=racks)

@@ -1,0 +1,161 @@
+"""Submits deployments that are known to fit, in many orders, and counts the refusals. All are wrong.
+
+    python -m benchmarks.control.planted [SHAPE...] [--seeds 3] [--orders 4] [--edits 200] [--fill 0.5]
+
+Each shape is tried offline, and as on a running fabric, where others must move by valid transitions and some
+switches cannot be reprogrammed. There the edits follow. Segments are drawn and never split again, so this
+measures placement alone. Times are CPU time.
+"""
+
+import argparse
+import time
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field, replace
+from random import Random
+
+from tasuki.fabric import Fabric, Refusal
+from tasuki.place import Bookings, Chain, Network, NoRoom, Placed, Placement, gate, make_room, place
+from tasuki.workload import Planting, clos, draw_chain, mixed, plant, redraw_segment, wan
+from tasuki.workload.fabrics import ring, single_homed, sparse_wan
+
+
+def mixed_clos(random: Random) -> Fabric:
+    return mixed(clos(pods=4, racks=3, planes=3, spines=3), random)
+
+
+def mixed_wan(random: Random) -> Fabric:
+    return mixed(wan(20, random), random)
+
+
+SHAPES: dict[str, tuple[Callable[[Random], Fabric], Planting]] = {
+    "clos": (mixed_clos, Planting()),
+    "wan": (mixed_wan, Planting()),
+    "clos-tight-links": (mixed_clos, Planting(link_fill=0.9)),
+    "wan-tight-links": (mixed_wan, Planting(link_fill=0.9)),
+    "ring": (lambda random: mixed(ring(24), random), Planting()),
+    "sparse-wan": (lambda random: mixed(sparse_wan(40, random), random), Planting()),
+    "single-homed": (lambda random: single_homed(mixed_clos(random)), Planting()),
+    "tight-hops": (mixed_clos, Planting(spare_hops=0)),
+    "wan-tight-hops": (mixed_wan, Planting(spare_hops=0)),
+    "one-copy": (mixed_clos, Planting(copies=(1,))),
+    "any-copies": (mixed_wan, Planting(copies=(1, 2, 3))),
+    "few-entries": (mixed_clos, Planting(entries_fill=0.5)),
+    "wan-few-entries": (mixed_wan, Planting(entries_fill=0.5)),
+    "tight-entries": (mixed_clos, Planting(entries_fill=0.9)),
+    "wan-tight-entries": (mixed_wan, Planting(entries_fill=0.9)),
+    "many-ports": (mixed_clos, Planting(ports=(10, 30))),
+}
+
+
+@dataclass(slots=True)
+class Tally:
+    counts: Counter[str] = field(default_factory=Counter)
+    slowest_s: float = 0.0
+
+
+class Run:
+    """One order of submission on one fabric."""
+
+    def __init__(self, network: Network, tally: Tally, *, running: bool, options: argparse.Namespace) -> None:
+        self._network = network
+        self._tally = tally
+        self._options = options
+        self.bookings = Bookings(network.fabric if running else None)
+
+    def submit(self, chain: Chain, kind: str) -> None:
+        started_s = time.process_time()
+        steps = self._steps(chain)
+        self._tally.slowest_s = max(self._tally.slowest_s, time.process_time() - started_s)
+        self._tally.counts.update({kind: 1, f"{kind} refused": int(not steps), "moves": len(steps[1:])})
+        for step in steps:
+            self._carry_out(*step)
+
+    def _steps(self, chain: Chain) -> list[Placed]:
+        """Returns the moves of others and then the chain's own placement, or nothing if it is refused."""
+        old = self.bookings.release(chain.name)
+        others = self.bookings.occupancy()
+        if old:
+            self.bookings.book(*old)
+        others = replace(others, pinned=self.bookings.occupancy().pinned)
+        thorough = self._options.search != "quick"
+        found = place(self._network, chain, others, previous=old, serving=old, thorough=thorough)
+        if not isinstance(found, Refusal):
+            return [(chain, found)]
+        made = make_room(self._network, chain, self.bookings) if self._options.search == "all" else NoRoom({})
+        if isinstance(made, NoRoom):
+            self._tally.counts[f"for {found.reasons[0].code}"] += 1
+            return []
+        return [*made.moves, (chain, made.placement)]
+
+    def _carry_out(self, chain: Chain, placement: Placement) -> None:
+        old = self.bookings.release(chain.name)
+        faults = gate(self._network.fabric, chain, placement, self.bookings.occupancy(), serving=old)
+        if faults and self.bookings.running:
+            raise SystemExit(f"The gate turned {chain.name} back: {faults[0].message}")
+        self.bookings.book(chain, placement)
+
+    def check(self) -> None:
+        """Has the gate check each deployment beside all the others."""
+        for name in list(self.bookings.placed):
+            placed = self.bookings.release(name)
+            if faults := gate(self._network.fabric, *placed, self.bookings.occupancy()):
+                raise SystemExit(f"{name} does not fit: {faults[0].message}")
+            self.bookings.book(*placed)
+
+
+def measure(shape: str, seed: int, running: bool, options: argparse.Namespace) -> Tally:
+    random, tally = Random(seed), Tally()
+    draw_fabric, planting = SHAPES[shape]
+    planted = plant(
+        draw_fabric(random), replace(planting, fill=options.fill, live=running), draw_chain, random
+    )
+    network = Network(planted.fabric)
+    chains = [chain for chain, _ in planted.deployments]
+    for _ in range(options.orders):
+        run = Run(network, tally, running=running, options=options)
+        for chain in random.sample(chains, len(chains)):
+            run.submit(chain, "submissions")
+        run.check()
+    for number in range(options.edits if running else 0):
+        chain, _ = run.bookings.placed[random.choice(sorted(run.bookings.placed))]
+        run.submit(redraw_segment(chain, f"edit{number}", random), "edits")
+    run.check()
+    return tally
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("shapes", nargs="*", metavar="SHAPE", default=list(SHAPES), help=", ".join(SHAPES))
+    parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--orders", type=int, default=4)
+    parser.add_argument("--edits", type=int, default=200)
+    parser.add_argument("--fill", type=float, default=0.5)
+    parser.add_argument("--search", choices=("quick", "thorough", "all"), default="all", help="how far to go")
+    parser.add_argument("--cores", type=int, default=4)
+    options = parser.parse_args()
+    seeds = range(options.first_seed, options.first_seed + options.seeds)
+    refused = 0
+    with ProcessPoolExecutor(options.cores) as pool:
+        jobs = {
+            (shape, running): [pool.submit(measure, shape, seed, running, options) for seed in seeds]
+            for shape in options.shapes
+            for running in (False, True)
+        }
+        for (shape, running), futures in jobs.items():
+            tallies = [future.result() for future in futures]
+            counts = sum((tally.counts for tally in tallies), Counter[str]())
+            refused += counts["submissions refused"] + counts["edits refused"]
+            figures = ", ".join(f"{count} {name}" for name, count in counts.items())
+            slowest_s = max(tally.slowest_s for tally in tallies)
+            print(
+                f"{shape}, {'running' if running else 'offline'}: {figures}; slowest {slowest_s:.1f} s",
+                flush=True,
+            )
+    raise SystemExit(f"{refused} wrong refusals" if refused else 0)
+
+
+if __name__ == "__main__":
+    main()
