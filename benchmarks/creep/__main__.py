@@ -17,10 +17,10 @@ from statistics import fmean
 
 from benchmarks.creep.cluster import Cluster
 from benchmarks.creep.splits import Turn, history
-from tasuki.control.admission.shortening import mean_hops
 from tasuki.emulator.traffic import read_versions
 from tasuki.fabric import Fabric, load_fabric
-from tasuki.rollout import Build, copies_of, intent
+from tasuki.rollout import Build, intent
+from tasuki.rollout.upkeep import mean_hops
 
 GAP_S = 3.0
 OUTAGE_S = 10.0
@@ -63,23 +63,23 @@ def disturb(cluster: Cluster, rng: random.Random, *, drain: bool) -> None:
     cluster.wait(OUTAGE_S)
     if drain:
         drained = tuple(rng.sample(switches, round(DRAINED_SHARE * len(switches))))
-        cluster.publish(intent.request_maintenance(cluster.situation, "m", drained, "", allow_drops=False))
+        cluster.change(lambda now: intent.request_maintenance(now, "m", drained, "", allow_drops=False))
         cluster.wait(OUTAGE_S)
-        cluster.publish(intent.end_maintenance(cluster.situation, "m", ""))
+        cluster.change(lambda now: intent.end_maintenance(now, "m", ""))
         cluster.wait(OUTAGE_S)
 
 
 def describe(cluster: Cluster, fresh: Mapping[str, Build]) -> str:
     state = cluster.state
     releases = [state.target(deployment) for deployment in state.deployments.values()]
-    live = {(copy.switch, segment.id) for release in releases for segment, _, copy in copies_of(release)}
+    live = {(copy.switch, segment.id) for release in releases for segment, copy in release.copies()}
     held = {(name, segment.id) for name, node in state.nodes.items() for segment in node.pipeline.segments}
     hosts, holders = {switch for switch, _ in live}, {switch for switch, _ in held}
     routings = [generation.routing for generation in state.generations.values()]
     carrying = (holders - hosts) & {switch for routing in routings for switch in routing.carrying}
     backups = (holders - hosts - carrying) & {switch for routing in routings for switch in routing.entries}
     layouts = [segment.layout for node in state.nodes.values() for segment in node.pipeline.segments]
-    wanted = [copy.layout for release in releases for _, _, copy in copies_of(release)]
+    wanted = [copy.layout for release in releases for _, copy in release.copies()]
     hops = [mean_hops(release.chain, release.placement) for release in releases]
     pps = [sum(demand.pps for demand in release.chain.service.demand) for release in releases]
     chains, scratch = [r.chain for r in releases], [fresh[r.chain.name].chain for r in releases]

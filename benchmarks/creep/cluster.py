@@ -1,38 +1,42 @@
-"""The real placer, gate and planner, over nodes that do at once what they are told and carry no packets."""
+"""The real reconciler, over nodes that do at once what they are told and carry no packets."""
 
+from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
-from functools import partial
 from itertools import count
 
-from tasuki.control import ledger
-from tasuki.control.admission.shortening import SHORTEN_EVERY_S, release_at_rest, shortening
-from tasuki.fabric import Fabric, Refusal
+from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.forwarding import NodeConfig, NodeReport, Phase, Progress
-from tasuki.place import Network, Placement, place
+from tasuki.place import Network, Placement
 from tasuki.rollout import (
     Build,
+    Caller,
+    Compiled,
+    CompileJob,
     Observer,
+    Receipt,
+    Reconciler,
     Situation,
     State,
-    changed_nodes,
+    Submission,
     intent,
-    node_configs,
-    occupancy,
-    step,
-    switches_to_avoid,
-    wanted_moves,
+    reconciler,
 )
+from tasuki.rollout.admission import place_job
 
 
 class Cluster:
-    """Its clock stands still during a rollout, and moves only in `wait`."""
+    """Its clock moves only when nothing else does."""
 
     def __init__(self, fabric: Fabric) -> None:
-        self.network, self.state, self.now_s = Network(fabric), State(), 100.0
+        self.network, self.now_s = Network(fabric), 100.0
         self.reprogrammings = self.detours = self.shortenings = 0
+        self._reconciler = Reconciler(self.network, State(), self.now_s, epoch=0, splitters=1)
         self._observer = Observer(fabric.neighbours)
-        self._serials, self._looks = count(1), count()
+        self._serials = count(1)
+        self._inbox: deque[reconciler.Input] = deque()
+        self._submitted: dict[int, Build] = {}
+        self._answers: dict[int, object] = {}
         self._reports: dict[str, NodeReport] = {}
         self._loading: list[str] = []
         for name in fabric.neighbours:
@@ -40,8 +44,8 @@ class Cluster:
         self.settle()
 
     @property
-    def situation(self) -> Situation:
-        return Situation(self.network, self.state, self._observer.observed(), self.now_s)
+    def state(self) -> State:
+        return self._reconciler.state
 
     def start(self, name: str) -> None:
         self._report(name, NodeReport(f"boot {next(self._serials)}", 0))
@@ -51,75 +55,78 @@ class Cluster:
         self._observer.hear(name, None, self.now_s)
 
     def submit(self, build: Build) -> bool:
-        name, known = build.chain.name, self.state.named(build.chain.name)
-        edit = intent.Edit(name, name, "", "tenant", known.version + 1 if known else 1, "")
-        return self._commit(
-            self._place(build, None), partial(intent.acknowledge, self.situation, edit, build)
+        name, ticket = build.chain.name, next(self._serials)
+        self._submitted[ticket] = build
+        submission = Submission(name, build.chain.service, "", Caller("tenant"), name)
+        return isinstance(self._ask(ticket, reconciler.Submit(submission)), Receipt)
+
+    def rearrange(self, build: Build) -> bool:
+        name = build.chain.name
+        old = self.state.target(self.state.deployments[name])
+        found = place_job(self._reconciler.situation(), name, build.chain, None).run(self.network)
+        return isinstance(found, Placement) and isinstance(
+            self.change(lambda now: intent.rearrange(now, old, build, found, "A better split.")), State
         )
 
-    def rearrange(self, build: Build, avoid: frozenset[str] | None = None) -> bool:
-        old = self.state.target(self.state.deployments[build.chain.name])
-        return self._commit(
-            self._place(build, avoid), partial(intent.rearrange, self.situation, old, build, why="It moves.")
-        )
+    def change(self, decide: Callable[[Situation], State | Refusal]) -> object:
+        return self._ask(next(self._serials), reconciler.Change(decide))
 
     def wait(self, seconds: float) -> None:
         self.settle()
         self.now_s += seconds
-        if self.now_s % SHORTEN_EVERY_S < seconds:
-            self._shorten_next()
-        for move in wanted_moves(self.situation).values():
-            if not self.rearrange(move.old.build, move.avoid):
-                self.publish(intent.note_stuck(self.situation, move.old, Refusal(())))
         self.settle()
 
     def settle(self) -> None:
         """Switches finish loading only once nothing else moves."""
         while True:
             before = self.state
-            self.publish(step(self.situation))
-            if ledger.changed_tables(before, self.state):
+            self.now_s += self._reconciler.policy.tick_s
+            self._work()
+            if self.state.changed_tables(before):
                 continue
             if not self._loading:
                 return
             while self._loading:
                 self._report(name := self._loading.pop(), replace(self._reports[name], reprogramming=False))
 
-    def publish(self, state: State) -> None:
-        before, self.state = self.state, state
-        self.detours += sum(e.kind == "detoured" for n, e in state.events.items() if n > before.serial)
-        nodes = sorted(changed_nodes(before, state) & self._reports.keys())
-        for name, config in node_configs(self.network.fabric, state, nodes).items():
-            self._obey(name, config)
+    def _ask(self, ticket: int, request: reconciler.Request) -> object:
+        self._inbox.append(reconciler.Asked(ticket, request))
+        self._work()
+        while ticket not in self._answers:
+            self.settle()
+        return self._answers.pop(ticket)
 
-    def _place(
-        self, build: Build, avoid: frozenset[str] | None, *, loosely: bool = False
-    ) -> Placement | Refusal:
-        situation, known = self.situation, self.state.named(build.chain.name)
-        return place(
-            self.network,
-            build.chain,
-            occupancy(situation, besides=build.chain.name),
-            previous=known and intent.placed(self.state.release(known.target)),
-            serving=known and intent.placed(self.state.release(known.serving)),
-            avoid=switches_to_avoid(situation) if avoid is None else avoid,
-            loosely=loosely,
-        )
+    def _work(self) -> None:
+        while True:
+            self._inbox += [reconciler.Reported(self._observer.observed()), reconciler.Tick()]
+            while self._inbox:
+                for output in self._reconciler.handle(self._inbox.popleft(), self.now_s):
+                    self._carry_out(output)
+            if self._reconciler.next_tick_s > self.now_s:
+                return
 
-    def _commit(self, found: Placement | Refusal, decide: Callable[[Placement], State | Refusal]) -> bool:
-        outcome = found if isinstance(found, Refusal) else decide(found)
-        if isinstance(outcome, State):
-            self.publish(outcome)
-        return isinstance(outcome, State)
-
-    def _shorten_next(self) -> None:
-        names = sorted(self.state.deployments)
-        if old := release_at_rest(self.situation, names[next(self._looks) % len(names)]):
-            found = self._place(old.build, None, loosely=True)
-            if isinstance(found, Placement) and (why := shortening(old, found)):
-                self.shortenings += self._commit(
-                    found, partial(intent.rearrange, self.situation, old, old.build, why=why)
-                )
+    def _carry_out(self, output: reconciler.Output) -> None:
+        match output:
+            case reconciler.Save(before, after):
+                events = [event for serial, event in after.events.items() if serial > before.serial]
+                self.detours += sum(event.kind == "detoured" for event in events)
+                self.shortenings += sum("so that routes take" in event.message for event in events)
+                self._inbox.append(reconciler.Saved())
+            case reconciler.SaveBlobs(ticket):
+                self._inbox.append(reconciler.Done(ticket, None))
+            case reconciler.Solve(ticket, CompileJob()):
+                build = self._submitted.pop(ticket, None)
+                no_other = Refusal((Reason("unsupported", "Splits are made beforehand.", proven=True),))
+                self._inbox.append(reconciler.Done(ticket, Compiled(build, {}) if build else no_other))
+            case reconciler.Solve(ticket, job):
+                self._inbox.append(reconciler.Done(ticket, job.run(self.network)))
+            case reconciler.Send(configs):
+                for name in configs.keys() & self._reports.keys():
+                    self._obey(name, configs[name])
+            case reconciler.Answer(ticket, outcome) if ticket > 0:
+                self._answers[ticket] = outcome
+            case reconciler.Fault(error):
+                raise error
 
     def _obey(self, name: str, config: NodeConfig) -> None:
         last, progress = self._reports[name], {}

@@ -5,14 +5,13 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import cycle, islice
 
-from tasuki.control.admission import read_request
-from tasuki.control.admission.builds import Compiled, Job, compile_version
-from tasuki.control.admission.edits import EDIT_SEARCH_S, FIRST_SEARCH_S
-from tasuki.control.admission.searches import SEARCHES_OF_A_SPLIT, gain
+from tasuki.control.builds import compile_version
+from tasuki.control.request import Request, read_request
 from tasuki.emulator.traffic import Version
-from tasuki.fabric import Fabric
+from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Network, Occupancy, split_limits
-from tasuki.rollout import Build
+from tasuki.rollout import DEFAULT_POLICY, Build, Compiled, CompileJob
+from tasuki.rollout.upkeep import gain
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,34 +30,45 @@ def history(
     fitting = list(_from_scratch(versions, fabric))
     if not fitting:
         return []
-    last = fitting[0][1]
+    last = fitting[0][2]
     turns, searched = [Turn(last.build, None, last.build)], Counter[str]()
-    for number, (job, fresh) in enumerate(islice(cycle(fitting + fitting[-2:0:-1]), 1, edits + 1), 2):
-        edited = compile_version(_after(last, replace(job, version=number)), EDIT_SEARCH_S)
+    for number, (job, request, fresh) in enumerate(
+        islice(cycle(fitting + fitting[-2:0:-1]), 1, edits + 1), 2
+    ):
+        edited = _compile(replace(job, version=number, search_s=DEFAULT_POLICY.edit_search_s), request, last)
         if not isinstance(edited, Compiled):
             continue
         last = edited
-        if len(turns) % improve_every == 0 and searched[last.build.split] < SEARCHES_OF_A_SPLIT:
+        if (
+            len(turns) % improve_every == 0
+            and searched[last.build.split] < DEFAULT_POLICY.searches_of_a_split
+        ):
             searched[last.build.split] += 1
-            search = replace(job, version=number, improve=True, seed=searched.total())
-            better = compile_version(_after(last, search), improve_s)
-            if isinstance(better, Compiled) and gain(last.build.chain, better.build.chain):
+            search = replace(job, version=number, improve=True, seed=searched.total(), search_s=improve_s)
+            better = _compile(search, request, last)
+            if isinstance(better, Compiled) and gain(last.build.chain, better.build.chain, DEFAULT_POLICY):
                 last = better
         turns.append(Turn(edited.build, None if last is edited else last.build, fresh.build))
     return turns
 
 
-def _from_scratch(versions: Sequence[Version], fabric: Fabric) -> Iterator[tuple[Job, Compiled]]:
-    network, last = Network(fabric), None
+def _from_scratch(
+    versions: Sequence[Version], fabric: Fabric
+) -> Iterator[tuple[CompileJob, Request, Compiled]]:
+    network, last_program, last = Network(fabric), None, None
     for version in versions:
         request = read_request(version.name, version.request())
         limits = next(split_limits(network, request.service, Occupancy(), frozenset()))
-        job = Job(version.name, 1, request, limits, (), {}, lambda _: None)
-        same_program = last and last[0].request.program == request.program
-        compiled = compile_version(_after(last[1], job) if last and same_program else job, FIRST_SEARCH_S)
+        job = CompileJob(
+            version.name, version.name, 1, request.digest, limits, (), DEFAULT_POLICY.first_search_s
+        )
+        compiled = _compile(job, request, last if request.program == last_program else None)
         if isinstance(compiled, Compiled):
-            yield (last := (job, compiled))
+            last_program, last = request.program, compiled
+            yield job, request, compiled
 
 
-def _after(last: Compiled, job: Job) -> Job:
-    return replace(job, earlier=(last.build,), blobs=last.blobs)
+def _compile(job: CompileJob, request: Request, last: Compiled | None) -> Compiled | Refusal:
+    if last:
+        job = replace(job, earlier=(last.build,))
+    return compile_version(job, request, last.blobs if last else {}, lambda _: None)

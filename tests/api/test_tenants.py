@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tasuki.control.http.desk import MOST_REQUESTS_AT_ONCE
+from tasuki.control.http.context import MOST_REQUESTS_AT_ONCE
 from tasuki.errors import ConflictError
 from tests.support.cluster import RACKS, body
 from tests.support.programs import samples

@@ -8,8 +8,8 @@ from tasuki.control.blobs import Blobs
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError
 from tasuki.forwarding import LoadedSegment, Pipeline
-from tasuki.rollout import Duty, State, Version, version_key
-from tasuki.rollout.facts.state import Node
+from tasuki.rollout import AdminState, State, Version, version_key
+from tasuki.rollout.state import Node
 from tasuki.store import campaign, open_store
 from tasuki.store.backends.interface import KeyRange
 
@@ -44,7 +44,9 @@ async def test_an_ordered_pipeline_keeps_its_program_until_a_sweep_after_it_is_l
     blobs, [program] = Blobs(term), await term.put_blobs([b"program"])
     pipeline = Pipeline(1, (LoadedSegment("s", program, None),))
     for _ in range(3):
-        await blobs.sweep(lambda: State(nodes={"n": Node(duty=Duty.LOADING, pipeline=pipeline)}))
+        await blobs.sweep(
+            lambda: State(nodes={"n": Node(admin_state=AdminState.REPROGRAMMING, pipeline=pipeline)})
+        )
     loaded = State(nodes={"n": Node(pipeline=pipeline)})
     await blobs.sweep(lambda: loaded)
     assert await term.get_blob(program) == b"program"

@@ -1,11 +1,15 @@
 """A simulated cluster with no faults, driven step by step, with packets flowing all the while."""
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
+from dataclasses import replace
 
 from tasuki.fabric import ArrayNeed, Demand, Fabric, Needs, Port, Refusal, Service, TableNeed
 from tasuki.forwarding import Register
-from tasuki.place import Chain, ChainSegment, Placement
-from tasuki.rollout import Build, Deployment, Situation, State, intent, switches_to_avoid
+from tasuki.place import Chain, ChainSegment, Network, Placement
+from tasuki.rollout import DEFAULT_POLICY, Build, Deployment, Policy, Receipt, Situation, State, intent
+from tasuki.rollout.admission import place_job
+from tasuki.rollout.jobs import Procedure
 from tasuki.workload import clos
 from tests.simulator.tenants import MODEL
 from tests.simulator.world import Weather, World
@@ -15,8 +19,19 @@ def small_clos(**changes) -> Fabric:
     return clos(**{"pods": 2, "racks": 2, "planes": 2, "spines": 2, "mbps": 1000, "model": MODEL} | changes)
 
 
+def run_here(procedure: Procedure, network: Network) -> object:
+    """Runs a procedure that waits for nothing but jobs."""
+    outcome = None
+    try:
+        while True:
+            outcome = procedure.send(outcome).job.run(network)
+    except StopIteration as stop:
+        return stop.value
+
+
 class Scenario(World):
-    def __init__(self, fabric: Fabric | None = None) -> None:
+    def __init__(self, fabric: Fabric | None = None, policy: Policy = DEFAULT_POLICY) -> None:
+        self.policy = policy
         super().__init__(0, Weather(), fabric=fabric or small_clos())
         self.settle()
 
@@ -27,7 +42,17 @@ class Scenario(World):
     def deployment(self, name: str) -> Deployment:
         return intent.find(self.leader.state, name)
 
-    def build(self, name: str, segments: str, *, entries: str = "", blocks: int = 5, racks=(0, -1)) -> Build:
+    def build(
+        self,
+        name: str,
+        segments: str,
+        *,
+        entries: str = "",
+        blocks: int = 5,
+        racks=(0, -1),
+        copies: int = 2,
+        pps: float = 1000,
+    ) -> Build:
         """One segment for each letter. A capital has a register, named for its place in the chain."""
         endpoints, vni = sorted(self.fabric.endpoints), 10 * ord(name)
         ports = tuple(Port(i, endpoints[rack], vni + i) for i, rack in enumerate(racks, 1))
@@ -38,23 +63,31 @@ class Scenario(World):
             arrays = tuple(ArrayNeed(register.name, 1) for register in registers)
             chain.append(ChainSegment(f"{name}:{letter}{i}", Needs(tables, arrays), registers))
         ids = tuple(segment.id for segment in chain)
-        service = Service(ports, (Demand(1, 2, 1000, 256),))
+        service = Service(ports, (Demand(1, 2, pps, 256),), copies=copies)
         return Build(Chain(name, service, 4, tuple(chain)), "", "", ids, tuple(i + entries for i in ids))
 
     def submit(self, name: str, segments: str, **options) -> Refusal | None:
-        build = self.build(name, segments, **options)
-        self.promises.propose(build)
-        placement = self.propose(self.situation, name, build, switches_to_avoid(self.situation))
-        if isinstance(placement, Refusal):
-            return placement
-        self.acknowledge(name, build, placement)
-        return None
+        answer = self.answer(self.send_version(name, self.build(name, segments, **options)))
+        assert isinstance(answer, Receipt | Refusal), answer
+        return answer if isinstance(answer, Refusal) else None
+
+    def answer(self, ticket: int) -> object:
+        """No time passes, and no node hears of anything, unless the answer has to wait for that."""
+        self.leader.work()
+        self.until(lambda: ticket in self.leader.answers)
+        return self.leader.answers[ticket]
+
+    def propose(self, name: str, build: Build, avoid: frozenset[str] = frozenset()) -> Placement | Refusal:
+        return replace(place_job(self.situation, name, build.chain, None), avoid=avoid).run(self.network)
 
     def acknowledge(self, name: str, build: Build, placement: Placement) -> None:
         known = self.leader.state.named(name)
-        edit = intent.Edit(name, name, "", "tenant", known.version + 1 if known else 1, "")
-        self._acknowledge(edit, build, placement)
+        edit = intent.Edit(
+            name, name, "", "tenant", known.version + 1 if known else 1, self.new_document(name, build)
+        )
+        self.change(intent.acknowledge, edit, build, placement)
         assert self.deployment(name).version == edit.version
+        self.promises.acknowledged[name] = edit.version
 
     def deploy(self, name: str, segments: str, **options) -> None:
         assert self.submit(name, segments, **options) is None
@@ -62,7 +95,7 @@ class Scenario(World):
         self.settle()
 
     def change(self, decide: Callable[..., State], *args, **options) -> None:
-        self.leader.publish(decide(self.situation, *args, **options))
+        self.answer(super().change(decide, *args, **options))
 
     def until(self, reached: Callable[[], object], within_s: float = 30) -> None:
         deadline_s = self.now_s + within_s
@@ -73,6 +106,13 @@ class Scenario(World):
     def wait(self, seconds: float) -> None:
         end_s = self.now_s + seconds
         self.until(lambda: self.now_s >= end_s, seconds + 1)
+
+    @contextlib.contextmanager
+    def stalled(self) -> Iterator[None]:
+        """The leader hears the nodes, and decides nothing."""
+        self.leader.is_stalled = True
+        yield
+        self.leader.is_stalled = False
 
     def pipelines(self) -> dict[str, int]:
         return {name: process.pipeline.number for name, process in self.wiring.processes.items()}

@@ -7,13 +7,12 @@ import pytest
 from tasuki.errors import ConflictError
 from tasuki.forwarding import Batch
 from tasuki.rollout import (
+    AdminState,
     Damage,
-    Duty,
     Tenant,
     hosts_of,
     intent,
     packet_counts,
-    store_is_behind,
     tenancy,
     waiting_for,
 )
@@ -32,7 +31,7 @@ def test_an_edit_of_entries_reprograms_nothing():
 def test_the_operator_cannot_keep_a_name_that_a_tenant_came_to_own_while_it_was_placed():
     cluster = Scenario()
     build = cluster.build("a", "x")
-    placement = cluster.propose(cluster.situation, "a", build, frozenset())
+    placement = cluster.propose("a", build)
     cluster.change(tenancy.put_tenant, "acme", Tenant("", None, (), 1, 0.0), "operator")
     edit = intent.Edit("a", "acme.app", "", "operator", 1, "")
     with pytest.raises(ConflictError, match="acme was added"):
@@ -82,8 +81,8 @@ def test_a_paused_rollout_delays_no_other_and_goes_on_when_resumed():
 def test_a_rollout_stuck_on_a_frozen_switch_delays_no_other():
     cluster = Scenario()
     cluster.submit("a", "x", racks=(0, 0))
-    cluster.until(lambda: cluster.situation.on_duty(Duty.LOADING))
-    cluster.wiring.processes[cluster.situation.on_duty(Duty.LOADING)[0]].paused = True
+    cluster.until(lambda: cluster.situation.switches_in(AdminState.REPROGRAMMING))
+    cluster.wiring.processes[cluster.situation.switches_in(AdminState.REPROGRAMMING)[0]].paused = True
     cluster.submit("b", "x", racks=(-1, -1))
     cluster.until(lambda: cluster.deployment("b").live_version, within_s=3)
 
@@ -182,11 +181,10 @@ def test_counts_do_not_wait_for_the_planner_and_lose_nothing_to_a_restart():
     assert counts["a"]["entered"] == len(cluster.promises.packets) > entered
 
 
-def test_counts_once_shown_do_not_go_back_when_a_node_restarts_before_the_planners_next_step(monkeypatch):
+def test_counts_once_shown_do_not_go_back_when_a_node_restarts_before_the_planners_next_step():
     cluster = Scenario()
     cluster.deploy("a", "xy")
-    with monkeypatch.context() as stalled:
-        stalled.setattr(cluster.leader, "plan", lambda now_s: None)
+    with cluster.stalled():
         cluster.wait(2)
         shown = packet_counts(cluster.leader.state, cluster.situation.observed)["a"]
         for port in cluster.build("a", "xy").chain.service.ports:
@@ -220,12 +218,3 @@ def test_a_killed_endpoint_does_not_hide_what_a_switch_lost():
     cluster.settle()
     lost = sum(not packet.delivered for packet in cluster.promises.packets)
     assert packet_counts(cluster.leader.state)["a"]["switch_failure"] == lost > 0
-
-
-def test_a_store_that_has_gone_back_is_noticed():
-    cluster = Scenario()
-    backup = cluster.leader.state
-    cluster.deploy("a", "x")
-    assert not store_is_behind(cluster.situation)
-    cluster.leader.publisher.state = backup
-    assert store_is_behind(cluster.situation)

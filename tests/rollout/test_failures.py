@@ -7,9 +7,8 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import NOT_DROPS
-from tasuki.rollout import Duty, packet_counts, step
-from tasuki.rollout.planner import RENEWALS_IN_A_STEP
-from tests.rollout.scenario import Scenario, small_clos
+from tasuki.rollout import DEFAULT_POLICY, AdminState, intent, packet_counts, planner
+from tests.rollout.scenario import Scenario, run_here, small_clos
 
 ALLOWED_S = 1.0
 
@@ -92,22 +91,24 @@ def test_parked_packets_that_prove_to_have_no_path_are_counted_as_such():
 
 def test_all_that_a_failure_hits_are_replaced_in_one_step_and_before_an_edit():
     cluster = Scenario(small_clos(pods=6, racks=4))
-    names = string.ascii_lowercase[: RENEWALS_IN_A_STEP + 2]
+    names = string.ascii_lowercase[: DEFAULT_POLICY.renewals_in_a_step + 2]
     for name in names:
         cluster.submit(name, "x", blocks=1)
     cluster.until(lambda: all(cluster.deployment(name).live_version for name in names))
     cluster.settle()
-    cluster.submit("a", "y", blocks=1)
-    situation, rack = cluster.situation, min(cluster.fabric.endpoints)
+    build = cluster.build("a", "y", blocks=1)
+    edit = intent.Edit("a", "a", "", "tenant", 2, "")
+    state = intent.acknowledge(cluster.situation, edit, build, cluster.propose("a", build))
+    situation, rack = replace(cluster.situation, state=state), min(cluster.fabric.endpoints)
     dead = cluster.fabric.endpoints[rack].switches
     down = replace(situation.observed, down=dict.fromkeys(dead, situation.now_s))
     for switch in dead:
         cluster.wiring.kill(switch)
     cluster.wiring.turn(cluster.now_s, tick=True)
     down.reports[rack] = cluster.wiring.processes[rack].report(even_if_unchanged=True)
-    state = step(replace(situation, observed=down))
+    state = run_here(planner.step(replace(situation, observed=down)), cluster.network)
     assert all(state.pending(name) for name in names)
-    assert all(node.duty is Duty.IN for node in state.nodes.values())
+    assert all(node.admin_state is AdminState.IN_SERVICE for node in state.nodes.values())
 
 
 def test_a_rack_that_dies_whole_cannot_hide_losses_behind_what_it_never_reported():

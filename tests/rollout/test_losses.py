@@ -7,7 +7,6 @@ import pytest
 from tasuki.control.views import PacketCounts
 from tasuki.rollout import (
     Damage,
-    LossMemory,
     Situation,
     intent,
     packet_counts,
@@ -24,8 +23,7 @@ def cluster() -> Scenario:
 
 
 def run_without_planning(cluster: Scenario, ticks: int) -> None:
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(cluster.leader, "plan", lambda _: None)
+    with cluster.stalled():
         for _ in range(ticks):
             cluster.tick(cluster.send_packets)
 
@@ -44,7 +42,7 @@ def test_the_dead_links_give_the_figure_that_the_books_give_later(cluster, segme
     run_without_planning(cluster, 10)
     assert not Damage(cluster.situation).has_uncounted_losses()
     [lost] = Damage(cluster.situation).known_losses().values()
-    assert PacketCounts().of(cluster.situation, LossMemory())["a"]["switch_failure"] == lost > 0
+    assert PacketCounts().of(cluster.situation)["a"]["switch_failure"] == lost > 0
     cluster.settle()
     counts = packet_counts(cluster.leader.state)["a"]
     assert counts["switch_failure"] == lost
@@ -62,11 +60,14 @@ def without_news_of_one_end(situation: Situation) -> Situation:
 def test_nothing_is_known_until_every_live_end_has_reported_and_what_was_known_stays(cluster):
     kill_with_packets_inside(cluster, 0)
     run_without_planning(cluster, 10)
-    losses, partial = LossMemory(), without_news_of_one_end(cluster.situation)
+    partial = without_news_of_one_end(cluster.situation)
     assert Damage(partial).has_uncounted_losses()
     assert not Damage(partial).known_losses()
-    [lost] = losses.update(cluster.situation).values()
-    assert PacketCounts().of(partial, losses)["a"]["switch_failure"] == lost > 0
+    [lost] = Damage(cluster.situation).known_losses().values()
+    cluster.leader.work()
+    partial = replace(partial, state=cluster.leader.state)
+    assert Damage(partial).has_uncounted_losses()
+    assert PacketCounts().of(partial)["a"]["switch_failure"] == lost > 0
 
 
 def test_a_dead_endpoint_leaves_the_losses_to_the_books(cluster):

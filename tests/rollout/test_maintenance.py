@@ -71,6 +71,13 @@ def test_a_drain_that_cuts_a_deployment_off_from_its_new_copies_still_ends(segme
     cluster = Scenario(small_clos(racks=4))
     cluster.deploy("a", segment, blocks=8, racks=(0, 0))
     pod = [name for name in cluster.fabric.switches if name.startswith("pod0")]
+    uplinks = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches
+    hosts = hosts_of(cluster.situation, cluster.deployment("a"))
+    # The way out of the pod goes first, so that no hand-over of registers can still use it.
+    assert (
+        drain(cluster, [s for s in pod if s not in (*uplinks, *hosts)], allow_drops=allow_drops).state
+        == "ready"
+    )
     progress = drain(cluster, pod, allow_drops=allow_drops)
     assert {reason.code for reasons in progress.blocked.values() for reason in reasons} == blocked_by
     cluster.change(intent.end_maintenance, "m", "operator")

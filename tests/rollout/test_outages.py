@@ -1,7 +1,7 @@
 """In a large outage the planner's and the placers' time goes where it helps."""
 
-from tasuki.rollout import wanted_moves
-from tasuki.rollout.steps.moves import REBUILD_AFTER_S
+from tasuki.rollout import DEFAULT_POLICY
+from tasuki.rollout.upkeep import wanted_moves
 from tests.rollout.scenario import Scenario, small_clos
 
 
@@ -29,6 +29,6 @@ def test_a_deployment_with_no_path_moves_first_and_off_every_switch_that_is_down
     cluster.wait(3)
     cluster.wiring.kill(second)
     cluster.wait(2)
-    moves = wanted_moves(cluster.leader.situation(cluster.now_s + REBUILD_AFTER_S - 3))
+    moves = wanted_moves(cluster.leader.situation(cluster.now_s + DEFAULT_POLICY.rebuild_after_s - 3))
     assert list(moves) == ["b", "a"]
     assert second in moves["b"].avoid

@@ -1,10 +1,12 @@
 """A pause holds back a new version, and neither a repair nor a drain."""
 
+from dataclasses import replace
+
 import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout import copies_of, hosts_of, intent, maintenance_progress
+from tasuki.rollout import hosts_of, intent, maintenance_progress
 from tests.rollout.scenario import Scenario, small_clos
 
 each_case = pytest.mark.parametrize(
@@ -68,7 +70,7 @@ def test_the_room_of_a_version_that_is_held_back_moves_off_drained_switches_too(
     cluster = paused_cluster("x", "y")
 
     def reserved() -> set[str]:
-        return {copy.switch for _, _, copy in copies_of(cluster.leader.state.target(cluster.deployment("a")))}
+        return set(cluster.leader.state.target(cluster.deployment("a")).switches)
 
     drained = reserved()
     cluster.change(intent.request_maintenance, "m", tuple(sorted(drained)), "operator", allow_drops=False)
@@ -87,10 +89,10 @@ def test_another_split_of_the_serving_version_does_not_slip_in_ahead_of_one_that
 def test_why_the_serving_version_could_not_move_is_forgotten_on_resuming():
     cluster = paused_cluster("x", "y")
     serving = cluster.leader.state.release(cluster.deployment("a").serving)
-    cluster.change(intent.note_stuck, serving, Refusal((Reason("sram", "No room."),)))
-    assert cluster.deployment("a").stuck
-    resume(cluster)
-    assert not cluster.deployment("a").stuck
+    stuck = intent.note_stuck(cluster.situation, serving, Refusal((Reason("sram", "No room."),)))
+    assert stuck.deployments["a"].stuck
+    resumed = intent.pause(replace(cluster.situation, state=stuck), "a", "tenant", paused=False)
+    assert not resumed.deployments["a"].stuck
 
 
 def test_a_held_version_that_cannot_move_does_not_keep_the_serving_one_from_moving():

@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.forwarding import NOT_DROPS
 from tasuki.forwarding.machine import buffering
-from tasuki.rollout import Duty, intent, packet_counts
+from tasuki.rollout import AdminState, intent, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_failures import ALLOWED_S, fail, lost_since
 from tests.simulator.tenants import MODEL
@@ -39,11 +39,9 @@ def reprogram(cluster, *switches, name="b"):
         build, chain=replace(build.chain, service=replace(build.chain.service, copies=len(switches)))
     )
     cluster.promises.propose(build)
-    placement = cluster.propose(
-        cluster.situation, name, build, frozenset(cluster.fabric.switches) - set(switches)
-    )
+    placement = cluster.propose(name, build, frozenset(cluster.fabric.switches) - set(switches))
     cluster.acknowledge(name, build, placement)
-    cluster.until(lambda: cluster.leader.state.node(switches[0]).duty is Duty.LOADING)
+    cluster.until(lambda: cluster.leader.state.node(switches[0]).admin_state is AdminState.REPROGRAMMING)
 
 
 def drops(cluster):
@@ -96,7 +94,7 @@ def test_other_flows_and_the_count_of_losses_do_not_wait():
     assert cluster.leader.state.current("a").number == generation.number
     assert elsewhere
     assert all(packet.delivered for packet in elsewhere[10:])
-    cluster.until(lambda: cluster.leader.state.node(busy).duty is Duty.IN)
+    cluster.until(lambda: cluster.leader.state.node(busy).admin_state is AdminState.IN_SERVICE)
     lost = lost_since(cluster, first)
     assert counted == drops(cluster)
     assert sum(counted.values()) >= len(lost)
@@ -152,7 +150,7 @@ def test_a_drain_does_not_take_a_switch_that_waiting_packets_need_too(segments, 
     drained, also_doomed = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches
     reprogram(cluster, busy)
     cluster.change(intent.request_maintenance, "m", (drained,), "operator", allow_drops=False)
-    cluster.until(lambda: cluster.leader.state.node(drained).duty is Duty.LEAVING)
+    cluster.until(lambda: cluster.leader.state.node(drained).admin_state is AdminState.DRAINING)
     fail(cluster, [doomed, also_doomed], "kill")
     cluster.wait(ALLOWED_S)
     first = len(cluster.promises.packets)
@@ -167,9 +165,9 @@ def test_a_drain_that_waiting_packets_do_not_need_ends_after_their_wait():
     drained = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches[0]
     reprogram(cluster, busy)
     cluster.change(intent.request_maintenance, "m", (drained,), "operator", allow_drops=False)
-    cluster.until(lambda: cluster.leader.state.node(drained).duty is Duty.LEAVING)
+    cluster.until(lambda: cluster.leader.state.node(drained).admin_state is AdminState.DRAINING)
     fail(cluster, [doomed], "kill")
-    cluster.until(lambda: cluster.leader.state.node(drained).duty is Duty.OUT, within_s=5)
+    cluster.until(lambda: cluster.leader.state.node(drained).admin_state is AdminState.DRAINED, within_s=5)
     assert "no_path" not in drops(cluster)
 
 

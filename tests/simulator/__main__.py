@@ -3,13 +3,14 @@
 import argparse
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
-from tests.simulator.world import Weather, World
+from tests.simulator.world import World
 
 
-def failure_of(seed: int, weather: Weather) -> str | None:
+def failure_of(seed: int, kind: str | None) -> str | None:
     try:
-        World(seed, weather).run()
+        World.of(seed, kind).run()
     except Exception as error:
         return f"seed {seed}: {error!r:.300}"
     return None
@@ -21,14 +22,13 @@ def main() -> None:
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--processes", type=int)
     parser.add_argument("--replay", type=int, metavar="SEED")
-    parser.add_argument("--pauses", action="store_true", help="tenants also pause their rollouts")
+    parser.add_argument("--kind", choices=World.KINDS, help="by default the seeds take turns")
     args = parser.parse_args()
-    weather = Weather.with_pauses if args.pauses else Weather.of
     if args.replay is not None:
-        return World(args.replay, weather(args.replay), log=print).run()
+        return World.of(args.replay, args.kind, log=print).run()
     seeds = range(args.first, args.first + args.seeds)
     with ProcessPoolExecutor(args.processes) as pool:
-        failures = list(filter(None, pool.map(failure_of, seeds, map(weather, seeds), chunksize=8)))
+        failures = list(filter(None, pool.map(partial(failure_of, kind=args.kind), seeds, chunksize=8)))
     print(*failures, f"{args.seeds - len(failures)} passed, {len(failures)} failed", sep="\n")
     sys.exit(bool(failures))
 

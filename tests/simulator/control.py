@@ -1,27 +1,33 @@
-"""Leaders, their store, and the slow, lossy way between them and the nodes."""
+"""The shell around a simulated leader: its store, its workers and its controllers, all slow and unreliable.
 
-import random
+Nothing here decides anything. That is left to the real `Reconciler`, `Assignments` and `Holdings`.
+"""
+
+import contextlib
+import itertools
 from collections import deque
 from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 from tasuki.control import ledger
-from tasuki.control.publisher import Publisher
-from tasuki.fabric import Refusal
-from tasuki.forwarding import NodeConfig
-from tasuki.place import Network
-from tasuki.rollout import (
-    Observer,
-    Situation,
-    State,
-    node_configs,
-    route_here,
-    step,
-    store_is_behind,
-)
-from tests.simulator.nodes import Wiring
-from tests.simulator.promises import DURABLE, Promises, expect
+from tasuki.control.domain import messages
+from tasuki.control.domain.assignments import Assignments
+from tasuki.control.domain.holdings import Holdings, routes_of
+from tasuki.emulator.device.arbitration import Client
+from tasuki.errors import NotFoundError, TasukiError
+from tasuki.forwarding import NodeConfig, NodeReport
+from tasuki.rollout import CompileJob, Observer, Reconciler, RouteBatch, Situation, State, reconciler
+from tasuki.wire.p4runtime.externs import DeviceConfig
+from tasuki.wire.p4runtime.service import ElectionId
+from tests.simulator.nodes import Process
+from tests.simulator.promises import ALL_OR_NOTHING, DURABLE, NO_DROPS, PROGRESS, expect
+
+if TYPE_CHECKING:
+    from tests.simulator.world import World
 
 UNREACHABLE_AFTER_S = 1.5
+CONTROLLERS = ("c0", "c1")
+MOST_TICKS_IN_AN_INSTANT = 1000
 
 
 class LeaderGoneError(Exception):
@@ -33,6 +39,10 @@ class Store:
         self.values: dict[str, bytes] = {}
         self.epoch = 0
 
+    @property
+    def serial(self) -> int:
+        return int(self.values.get("serial", 0))
+
     def commit(self, epoch: int, changes: dict[str, bytes | None]) -> None:
         if epoch != self.epoch:
             raise LeaderGoneError
@@ -40,89 +50,285 @@ class Store:
 
 
 class Leader:
-    """`crash_rate` is its chance of dying at each point where that could matter."""
+    """`crash_rate` is its chance of dying at each point where that could matter.
 
-    def __init__(
-        self, rng: random.Random, network: Network, store: Store, wiring: Wiring, promises: Promises
-    ) -> None:
-        self.rng, self.network, self.store, self.wiring, self.promises = rng, network, store, wiring, promises
-        self.epoch = store.epoch = store.epoch + 1
-        self.publisher = Publisher(network.fabric, ledger.load_state(store.values))
-        promises.check_stored(self.state, network.fabric.metadata_budget_bytes)
-        self.crash_rate = self._now_s = 0.0
-        self.news = False
-        self._observer = Observer(network.fabric.neighbours)
-        self._configs: dict[str, NodeConfig] = {}
-        self._unsent: dict[str, None] = {}
-        self._boots: dict[str, str] = {}
-        self._reports = {name: deque() for name in network.fabric.neighbours}
-        self._silent_since_s: dict[str, float] = {}
+    While it `is_slow`, saves and jobs take time. While it `is_stalled`, it only listens.
+    """
+
+    def __init__(self, world: "World") -> None:
+        self.world, self.rng, self.store = world, world.rng, world.store
+        self.epoch = self.store.epoch = self.store.epoch + 1
+        state = ledger.load_state(self.store.values)
+        world.check_stored(state)
+        self.reconciler = Reconciler(
+            world.network, state, world.now_s, epoch=self.epoch, splitters=2, policy=world.policy
+        )
+        self.crash_rate = 0.0
+        self.is_slow = self.is_stalled = False
+        self.deleted: set[str] = set()
+        self.answers: dict[int, object] = {}
+        self._observer = Observer(world.fabric.neighbours)
+        self._has_news, self._next_tick_s = False, 0.0
+        self._last_reports: dict[str, NodeReport] = {}
+        self._tickets = itertools.count(1)
+        self._askers: dict[int, Callable[[object], None]] = {}
+        self._under_way: list[tuple[float, Callable[[], reconciler.Input]]] = []
+        self._assignments = Assignments(world.fabric, CONTROLLERS, self._tell)
+        self._controllers: dict[str, Controller] = {}
+        for name in CONTROLLERS:
+            self._connect(name)
 
     @property
     def state(self) -> State:
-        return self.publisher.state
+        return self.reconciler.state
+
+    @property
+    def has_requests(self) -> bool:
+        return bool(self._askers)
 
     def situation(self, now_s: float) -> Situation:
-        self._now_s = now_s
-        return Situation(self.network, self.state, self._observer.observed(), now_s, route_here)
+        return Situation(self.world.network, self.state, self._observer.observed(), now_s, self.world.policy)
 
-    def plan(self, now_s: float) -> None:
-        self.news = False
-        if self._observer.has_heard_of_all:
-            situation = self.situation(now_s)
-            if self.epoch == self.store.epoch:
-                expect(not store_is_behind(situation), DURABLE, "a node has seen what was never stored")
-            self.publish(step(situation))
+    # The reconciler
 
-    def publish(self, state: State | Refusal, when_stored: Callable[[], None] = lambda: None) -> None:
-        if isinstance(state, Refusal):
+    def ask(self, request: reconciler.Request, judge: Callable[[object], None] | None = None) -> int:
+        ticket = next(self._tickets)
+        self._askers[ticket] = judge or _expect_a_decision
+        self._handle(reconciler.Asked(ticket, request))
+        return ticket
+
+    def work(self) -> None:
+        """Runs it until it has nothing more to do at this instant."""
+        if self.is_stalled:
             return
-        if changes := self.publisher.to_save(state, self._now_s):
-            self._maybe_crash()
-            self.save(changes)
-            when_stored()
-            self.promises.check_stored(state, self.network.fabric.metadata_budget_bytes)
-            self._maybe_crash()
-        nodes = self.publisher.adopt(state, self._now_s, has_heard_of_all=self._observer.has_heard_of_all)
-        configs = self.configs(sorted(nodes))
-        self._configs |= configs
-        self._unsent |= dict.fromkeys(configs)
+        now_s = self.world.now_s
+        for _ in range(MOST_TICKS_IN_AN_INSTANT):
+            due = [finish for at_s, finish in self._under_way if at_s <= now_s]
+            self._under_way = [each for each in self._under_way if each[0] > now_s]
+            for finish in due:
+                self._handle(finish())
+            if not (self._has_news or self._has_due_work() or self._next_tick_s <= now_s):
+                return
+            self._has_news = False
+            self._handle(reconciler.Reported(self._observer.observed()))
+            is_deposed = self.epoch != self.store.epoch
+            expect(is_deposed or not self.reconciler.frozen, DURABLE, "a node has seen what was never stored")
+            self._tick()
+        expect(False, PROGRESS, "the reconciler spins")
+
+    def wake(self) -> None:
+        """It was deposed while it was paused, and carries on as if it were not."""
+        self._askers = dict.fromkeys(self._askers, lambda answer: None)  # Its clients have long gone.
+        with contextlib.suppress(LeaderGoneError):
+            self.work()
+
+    def _has_due_work(self) -> bool:
+        return any(at_s <= self.world.now_s for at_s, _ in self._under_way)
+
+    def _tick(self) -> None:
+        in_force = self.state
+        copy = in_force.draft()
+        self._handle(reconciler.Tick())
+        expect(in_force == copy, ALL_OR_NOTHING, "the state changed before it was stored")
+
+    def _handle(self, event: reconciler.Input) -> None:
+        for output in self.reconciler.handle(event, self.world.now_s):
+            self.carry_out(output)
+        self._next_tick_s = self.reconciler.next_tick_s
+
+    def carry_out(self, output: reconciler.Output) -> None:
+        match output:
+            case reconciler.Save(before, after):
+                self._after(self._save_s(), lambda: self._save(before, after))
+            case reconciler.SaveBlobs(ticket):
+                self._after(0, lambda: reconciler.Done(ticket, None))
+            case reconciler.Solve(ticket, job):
+                is_slow = self.is_slow and not isinstance(job, RouteBatch)
+                takes_s = self.rng.uniform(-0.1, 0.3) if is_slow else 0
+                self._after(takes_s, lambda: reconciler.Done(ticket, self._solve(job)))
+            case reconciler.Send(configs):
+                self.send(configs)
+            case reconciler.Answer(ticket, outcome) if ticket > 0:
+                self.answers[ticket] = outcome
+                self._askers.pop(ticket)(outcome)
+            case reconciler.Fault(error):
+                self.contain(error)
+
+    def contain(self, error: Exception) -> None:
+        raise error
+
+    def _after(self, seconds: float, finish: Callable[[], reconciler.Input]) -> None:
+        self._under_way.append((self.world.now_s + seconds, finish))
+
+    def _save_s(self) -> float:
+        return 0.05 if self.is_slow and self.rng.random() < 0.1 else 0
+
+    def _save(self, before: State, after: State) -> reconciler.Saved:
+        self._maybe_crash()
+        self.save(ledger.changes(before, after))
+        self.world.check_stored(after)
+        self._maybe_crash()
+        return reconciler.Saved()
 
     def save(self, changes: dict[str, bytes | None]) -> None:
         self.store.commit(self.epoch, changes)
-
-    def configs(self, nodes: list[str]) -> dict[str, NodeConfig]:
-        return node_configs(self.network.fabric, self.state, nodes)
 
     def _maybe_crash(self) -> None:
         if self.rng.random() < self.crash_rate:
             raise LeaderGoneError
 
-    def write_to_nodes(self, now_s: float, out_of_reach: set[str]) -> None:
+    def _solve(self, job) -> object:
+        try:
+            return self.world.compile(job) if isinstance(job, CompileJob) else job.run(self.world.network)
+        except TasukiError as error:
+            return error
+
+    # The controllers
+
+    def send(self, configs: dict[str, NodeConfig]) -> None:
+        for config in configs.values():
+            expect(config.revision <= self.store.serial, DURABLE, "a node is told what is not stored")
+        self._assignments.configure(configs)
+
+    def drive_nodes(self) -> None:
         """A dead leader's controllers may go on doing this."""
-        for name in list(self._unsent):
-            process = self.wiring.processes.get(name)
-            if process and not process.paused and name not in out_of_reach and self.rng.random() < 0.7:
-                del self._unsent[name]
-                process.obey(self.epoch, self._configs[name], now_s)
+        for controller in self._controllers.values():
+            controller.drive_nodes()
 
-    def listen(self, now_s: float, out_of_reach: set[str]) -> None:
-        for name, queue in self._reports.items():
-            process = self.wiring.processes.get(name)
-            if process is None or process.paused or name in out_of_reach:
-                since_s = self._silent_since_s.setdefault(name, now_s)
-                if (process is None or now_s > since_s + UNREACHABLE_AFTER_S) and self._boots.get(name) != "":
-                    self._boots[name] = ""
-                    queue.clear()
-                    queue.append(None)
-                    self.promises.taken_for_dead.add(name)
-            else:
-                self._silent_since_s.pop(name, None)
-                if report := process.report(even_if_unchanged=self._boots.get(name) != process.boot):
-                    self._boots[name] = process.boot
-                    queue.append(self.heard(report))
-            while queue and self.rng.random() < 0.7:
-                self.news |= self._observer.hear(name, queue.popleft(), now_s)
+    def listen(self) -> None:
+        for name, controller in self._controllers.items():
+            if self.world.now_s < controller.delayed_until_s:
+                continue
+            self._assignments.heard(name, self.world.now_s)
+            for queue in controller.reports.values():
+                while queue and self.rng.random() < 0.7:
+                    message, report = queue.popleft()
+                    if self._assignments.heeds(message):
+                        self._hear(message.node, report and self.heard(report))
 
-    def heard(self, report):
+    def heard(self, report: NodeReport) -> NodeReport:
         return report
+
+    def _hear(self, node: str, report: NodeReport | None) -> None:
+        last = self._last_reports.get(node)
+        is_older = last and report and last.boot == report.boot and last.sequence > report.sequence
+        expect(not is_older, NO_DROPS, f"the counts of {node} go back")
+        if report:
+            self._last_reports[node] = report
+        self._has_news |= self._observer.hear(node, report, self.world.now_s)
+
+    def fail_a_controller(self) -> None:
+        """Its nodes go to the other, which may still have reports of them on their way when they go back."""
+        if len(self._controllers) < len(CONTROLLERS):
+            return
+        name = self.rng.choice(CONTROLLERS)
+        self.world.note(f"! {name} is lost")
+        del self._controllers[name]
+        self._assignments.lose(name)
+        [other] = self._controllers.values()
+        away_s = self.rng.uniform(0.2, 1.5)
+        self.world.after(away_s - 0.2, lambda: other.delay_reports(0.4))
+        self.world.after(away_s, lambda: self is self.world.leader and self._connect(name))
+
+    def _connect(self, name: str) -> None:
+        self._controllers[name] = Controller(self.world, self.epoch)
+        self._assignments.join(name, self.world.now_s)
+
+    def _tell(self, controller: str, message: messages.FromLeader) -> None:
+        self._controllers[controller].obey(message)
+
+
+def _expect_a_decision(answer: object) -> None:
+    """What was to be changed may have gone meanwhile."""
+    if isinstance(answer, Exception) and not isinstance(answer, NotFoundError):
+        raise answer
+
+
+class Controller:
+    """One controller's connection to one leader. `reports` are on their way up, by node."""
+
+    def __init__(self, world: "World", epoch: int) -> None:
+        self.reports: dict[str, deque[tuple[messages.Report, NodeReport | None]]] = {}
+        self.delayed_until_s = 0.0
+        self._world, self._epoch = world, epoch
+        self._drivers: dict[str, Driver] = {}
+
+    def obey(self, message: messages.FromLeader) -> None:
+        match message:
+            case messages.Configure():
+                self._drivers[message.node].configure(message)
+            case messages.Assign(assignment, nodes):
+                for node in nodes:
+                    queue = self.reports.setdefault(node, deque())
+                    self._drivers[node] = Driver(
+                        self._world, node, ElectionId(self._epoch, assignment), queue
+                    )
+            case messages.Release(nodes):
+                for node in nodes:
+                    del self._drivers[node]
+
+    def delay_reports(self, seconds: float) -> None:
+        self.delayed_until_s = self._world.now_s + seconds
+
+    def drive_nodes(self) -> None:
+        for driver in self._drivers.values():
+            driver.turn()
+
+
+class Driver:
+    """One controller's session with one node."""
+
+    def __init__(self, world: "World", node: str, bid: ElectionId, reports: deque) -> None:
+        self._world, self._node, self._bid, self._reports = world, node, bid, reports
+        self._config: messages.Configure | None = None
+        self._routes = {}
+        self._is_written = False
+        self._process: Process | None = None
+        self._client = Client(self, knows_secret=True)
+        self._holdings: Holdings | None = None
+        self._silent_since_s: float | None = None
+        self._said_unreachable = False
+
+    def configure(self, config: messages.Configure) -> None:
+        self._config, self._routes, self._is_written = config, routes_of(config, self._routes), False
+
+    def turn(self) -> None:
+        process = self._world.wiring.processes.get(self._node)
+        if process is None or process.paused or self._node in self._world.out_of_reach:
+            self._hear_nothing(is_dead=process is None)
+            return
+        self._silent_since_s, self._said_unreachable = None, False
+        is_new_session = process is not self._process
+        if is_new_session:
+            self._process, self._holdings, self._is_written = process, None, False
+            process.arbiter.bid(self._client, self._bid)
+        if process.arbiter.primary is not self._client:
+            return
+        if self._config and not (self._is_written or process.loading) and self._world.rng.random() < 0.7:
+            self._write(process, self._config)
+        if report := process.report(even_if_unchanged=is_new_session):
+            self._report(report)
+
+    def _hear_nothing(self, *, is_dead: bool) -> None:
+        now_s = self._world.now_s
+        self._silent_since_s = self._silent_since_s or now_s
+        if (is_dead or now_s > self._silent_since_s + UNREACHABLE_AFTER_S) and not self._said_unreachable:
+            self._process, self._said_unreachable = None, True
+            self._reports.clear()
+            self._report(None)
+            self._world.promises.taken_for_dead.add(self._node)
+
+    def _report(self, report: NodeReport | None) -> None:
+        self._reports.append((messages.Report(self._node, self._bid.assignment, None), report))
+
+    def _write(self, process: Process, config: messages.Configure) -> None:
+        holdings = self._holdings = self._holdings or Holdings(process.inventory())
+        if holdings.accepts(config):
+            if pipeline := holdings.pipeline_to_load(config):
+                process.reprogram(DeviceConfig(config.boot, config.revision, pipeline, {}), self._world.now_s)
+                holdings.note_loaded(config, pipeline)
+                return
+            contents = {key.digest: b"" for key in holdings.banks_to_add(config, self._routes)}
+            process.apply(holdings.change(config, self._routes, contents))
+            holdings.note_written(config, self._routes)
+        self._is_written = True

@@ -5,10 +5,13 @@ import random
 from collections import deque
 from dataclasses import dataclass, field
 
+from tasuki.emulator.device.arbitration import Arbiter
+from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
 from tasuki.fabric import Fabric
-from tasuki.forwarding import NodeConfig, NodeReport, Pipeline
+from tasuki.forwarding import NodeReport, NodeRoutes, Pipeline
 from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
 from tasuki.forwarding.packets import PacketLoop, split_records
+from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, Inventory
 from tests.simulator.promises import Promises, Sighting
 
 FENCE_S = 0.9
@@ -74,8 +77,11 @@ class Process:
         self.paused = False
         self.stirred = True
         self.pipeline = Pipeline()
-        self.loading: tuple[float, NodeConfig] | None = None
-        self.epoch = self.revision = self._sequence = 0
+        self.arbiter = Arbiter(device_id=1)
+        self.routes: dict[int, NodeRoutes] = {}
+        self.banks: frozenset[BankKey] = frozenset()
+        self.loading: float | None = None  # Until when.
+        self.revision = self._sequence = 0
         self._last_report: tuple = ()
 
     def _new_loop(self, budget_bytes: int) -> WatchedLoop:
@@ -86,36 +92,26 @@ class Process:
         self.promises.check_loaded(self.name, self.pipeline, binding)
         return Segment(lambda _port, frame: self.promises.run(binding, cells, frame))
 
-    def obey(self, epoch: int, config: NodeConfig, now_s: float) -> None:
-        if config.boot != self.boot or epoch < self.epoch or config.revision < self.revision:
-            return
-        self.epoch, self.revision, self.stirred = epoch, config.revision, True
-        if self.loading:
-            self.loading = self.loading[0], config
-        elif config.reprogram and config.reprogram.number != self.pipeline.number:
-            self.promises.check_pipeline(self.fabric.switches[self.name], config.reprogram)
-            self.machine.reset()
-            self.pipeline = config.reprogram
-            self.loading = now_s + self.fabric.switches[self.name].model.reprogram_ms / 1000, config
-        else:
-            self.write(config)
+    def inventory(self) -> Inventory:
+        return Inventory(self.boot, self.revision, self.pipeline.number, frozenset(self.routes), self.banks)
 
-    def write(self, config: NodeConfig) -> None:
-        held = self.machine.progress().keys()
-        wanted = {
-            routes.generation: routes
-            for routes in config.routes
-            if routes.generation in held or routes.generation not in config.commits[routes.deployment]
-        }
-        self.promises.check_routes(self.fabric.switches.get(self.name), list(wanted.values()))
-        for number in sorted(held - wanted.keys()):
-            self.machine.remove(number)
-        for routes in wanted.values():
-            self.machine.install(routes)
-        for deployment, generations in config.commits.items():
-            self.machine.commit(deployment, generations)
-        for deployment in config.forget:
-            self.machine.forget(deployment)
+    def reprogram(self, config: DeviceConfig, now_s: float) -> None:
+        require_current(self.name, self.boot, self.revision, config)
+        switch = self.fabric.switches[self.name]
+        self.promises.check_pipeline(switch, config.pipeline)
+        self.machine.reset()
+        self.pipeline, self.routes, self.banks = config.pipeline, {}, frozenset()
+        self.loading, self.stirred = now_s + switch.model.reprogram_ms / 1000, True
+
+    def apply(self, change: Change) -> None:
+        require_current(self.name, self.boot, self.revision, change)
+        switch = self.fabric.switches.get(self.name)
+        routes = routes_after(change, self.routes, self.name, self.fabric.neighbours[self.name])
+        self.banks = self.banks - change.remove_banks | frozenset(change.add_banks)
+        self.promises.check_routes(switch, list(routes.values()), self.banks)
+        check_room(self.name, switch and switch.model, routes.values())
+        apply_routes(self.machine, change, self.routes, routes)
+        self.routes, self.revision, self.stirred = routes, change.revision, True
 
     def report(self, *, even_if_unchanged: bool = False) -> NodeReport | None:
         if not self.stirred and not even_if_unchanged:
@@ -173,9 +169,8 @@ class Wiring:
         for process in self.rng.sample(list(self.processes.values()), len(self.processes)):
             if process.paused:
                 continue
-            if process.loading and now_s >= process.loading[0]:
-                config, process.loading, process.stirred = process.loading[1], None, True
-                process.write(config)
+            if process.loading and now_s >= process.loading:
+                process.loading, process.stirred = None, True
             if tick and process.machine.needs_tick:
                 process.machine.tick()
             if tick and process.machine.needs_retry:

@@ -3,11 +3,13 @@
 import struct
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from itertools import pairwise
 
-from tasuki.fabric import Port, Switch, overuse, stage_use
+from tasuki.fabric import Fabric, Port, Switch, overuse, stage_use
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, Binding, NodeRoutes, Pipeline
 from tasuki.forwarding.packets import Records, record, split_records
-from tasuki.rollout import Build, State, packet_counts
+from tasuki.rollout import Build, Generation, Stage, State, packet_counts
+from tasuki.wire.p4runtime.externs import BankKey
 
 DURABLE, ONE_VERSION, WITHIN_LIMITS, ALL_OR_NOTHING, NO_DROPS = PROMISES = (
     "acknowledged deployments survive",
@@ -62,6 +64,8 @@ class Promises:
         self.seen: dict[str, list[int]] = defaultdict(list)
         self.killed_boots: set[str] = set()
         self.taken_for_dead: set[str] = set()
+        self.may_drop: set[str] = set()  # Deployments that a drain has cut off, with the operator's leave.
+        self._loads: dict[int, Counter[tuple[str, str]]] = {}
         self._holders: dict[str, set[str]] = defaultdict(set)
         self._stored_sequences: Counter[str] = Counter()
         self._segments: dict[str, tuple] = {}
@@ -115,13 +119,17 @@ class Promises:
         use = stage_use((segment.layout, self._segments[segment.id][0]) for segment in pipeline.segments)
         expect(not (faults := overuse(switch.model, use)), WITHIN_LIMITS, f"{switch.name}: {faults}")
 
-    def check_routes(self, switch: Switch | None, shares: list[NodeRoutes]) -> None:
+    def check_routes(self, switch: Switch | None, shares: list[NodeRoutes], held: frozenset[BankKey]) -> None:
+        needed = {(binding.segment, binding.bank) for share in shares for binding in share.bindings.values()}
+        expect(
+            needed <= held, ONE_VERSION, f"routes need the banks {needed - held}, which were never written"
+        )
         if switch:
             entries = sum(len(share.entries) for share in shares)
             expect(
                 entries <= switch.model.route_entries, WITHIN_LIMITS, f"{switch.name} has {entries} entries"
             )
-            banks = Counter(s for s, _ in {(b.segment, b.bank) for r in shares for b in r.bindings.values()})
+            banks = Counter(s for s, _ in held)
             expect(max(banks.values(), default=0) <= 2, WITHIN_LIMITS, f"{switch.name} has banks {banks}")
 
     def check_stored(self, state: State, budget_bytes: int) -> None:
@@ -147,6 +155,35 @@ class Promises:
             if deployment.live_version:
                 self.live[deployment.id] = deployment.live_version
 
+    def check_links(self, state: State, fabric: Fabric) -> None:
+        """Unless a node has failed, no link is asked for more than it has, whoever has flipped so far."""
+        largest: dict[str, Counter[tuple[str, str]]] = defaultdict(Counter)
+        for generation in state.generations.values():
+            if generation.stage is Stage.COMMITTED and generation.release is not None:
+                largest[generation.deployment] |= self._load_of(state, generation)
+        for link, mbps in sum(largest.values(), Counter()).items():
+            expect(mbps <= fabric.capacity_mbps[link] + 1e-6, NO_DROPS, f"{link} is given {mbps:.2f} Mbit/s")
+
+    def _load_of(self, state: State, generation: Generation) -> Counter[tuple[str, str]]:
+        """Works it out from the paths and the demand, and not from what the planner says it is."""
+        if generation.number not in self._loads:
+            chain, load = state.releases[generation.release].chain, Counter()
+            demands = {(each.from_port, each.to_port): each for each in chain.service.demand}
+            for route in generation.routing.routes:
+                if demand := demands.get((route.from_port, route.to_port)):
+                    for link in pairwise(route.path):
+                        load[link] += (
+                            route.share * demand.pps * (demand.packet_bytes + chain.metadata_bytes) * 8e-6
+                        )
+            self._loads[generation.number] = load
+        return self._loads[generation.number]
+
+    def note_leave_to_drop(self, state: State) -> None:
+        """Only flows that a new generation strands while the leave is in force may lose packets."""
+        for generation in state.generations.values() if state.may_drop() else ():
+            if generation.routing.stranded:
+                self.may_drop.add(generation.deployment)
+
     def _is_beyond_counting(self, packet: Packet) -> bool:
         """It was sent to a dead endpoint, died inside one, or both that and its first switch were killed."""
         if packet.at_endpoint is None:
@@ -164,8 +201,11 @@ class Promises:
         expect(not strays["unknown_tag"] or nodes_failed, NO_DROPS, f"{strays}")
         for name, counts in all_counts.items():
             reported = sum(n for reason, n in counts.items() if reason not in NOT_DROPS)
+            allowed = counts["no_path"] if name in self.may_drop else 0
             expect(
-                nodes_failed or not (lost[name] or reported), NO_DROPS, f"{name} lost {lost[name]}: {counts}"
+                nodes_failed or lost[name] == reported == allowed,
+                NO_DROPS,
+                f"{name} lost {lost[name]}: {counts}",
             )
             missed = lost[name] - reported
             never_entered = sum(packet.deployment == name for packet in self.packets) - counts["entered"]

@@ -1,35 +1,40 @@
 """One run: tenants edit, operators drain, packets flow and things fail; then all is healed, and judged."""
 
-import contextlib
 import hashlib
 import random
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
 
-from tasuki.errors import ConflictError
-from tasuki.fabric import Fabric, Refusal
-from tasuki.place import Network, Placement, place
+from tasuki.errors import ConflictError, UnavailableError
+from tasuki.fabric import Fabric, Reason, Refusal
+from tasuki.place import Network
 from tasuki.rollout import (
+    DEFAULT_POLICY,
     Build,
-    Move,
+    Caller,
+    Compiled,
+    CompileJob,
+    Receipt,
     Situation,
     State,
+    Submission,
     intent,
     maintenance_progress,
-    occupancy,
-    switches_to_avoid,
+    reconciler,
     waiting_for,
-    wanted_moves,
 )
 from tests.simulator import tenants
 from tests.simulator.control import Leader, LeaderGoneError, Store
 from tests.simulator.nodes import Wiring
-from tests.simulator.promises import ALL_OR_NOTHING, NO_DROPS, PROGRESS, Promises, expect
+from tests.simulator.promises import ALL_OR_NOTHING, DURABLE, NO_DROPS, PROGRESS, Promises, expect
+from tests.simulator.tenants import Setting
 
 TICK_S = 0.1
 TURNS_PER_TICK = 3
 SETTLE_S = 90.0
+STILL_S = 12.0
+"""Longer than any timer after which the leader tries something again."""
 
 
 @dataclass(frozen=True)
@@ -55,7 +60,9 @@ class Weather:
 
 
 class World:
+    KINDS = ("roomy", "tight", "paused", "tight-paused")
     leader_type = Leader
+    policy = DEFAULT_POLICY
 
     def __init__(
         self,
@@ -63,9 +70,11 @@ class World:
         weather: Weather | None = None,
         log: Callable[[str], None] | None = None,
         fabric: Fabric | None = None,
+        setting: Setting = tenants.ROOMY,
     ) -> None:
         self.rng, self.weather, self._log = random.Random(seed), weather or Weather.of(seed), log
-        self.fabric = fabric or tenants.draw_fabric(self.rng)
+        self.setting = setting
+        self.fabric = fabric or tenants.draw_fabric(self.rng, setting)
         self.network, self.store, self.promises = Network(self.fabric), Store(), Promises()
         self.wiring = Wiring(self.rng, self.fabric, self.promises)
         self.leader: Leader | None = None
@@ -77,11 +86,23 @@ class World:
         self.history = hashlib.sha256()
         self._later: list[tuple[float, Callable[[], None]]] = []
         self._logged = 0
+        self.documents: dict[str, tuple[str, Build]] = {}
+        self.refusals = 0
+
+    @classmethod
+    def of(cls, seed: int, kind: str | None = None, log: Callable[[str], None] | None = None) -> "World":
+        """Unless a kind is named, five seeds in eight are tight, and two have pauses."""
+        turns = ("roomy", "tight", "tight", "paused", "roomy", "tight", "tight", "tight-paused")
+        kind = kind or turns[seed // 4 % len(turns)]
+        weather = Weather.with_pauses(seed) if "paused" in kind else Weather.of(seed)
+        return cls(seed, weather, log, setting=Setting.of(seed) if "tight" in kind else tenants.ROOMY)
 
     def run(self) -> None:
         end_s = self.now_s + self.weather.storm_s
         while self.now_s < end_s:
             self.tick(self.storm)
+        self.come_to_rest()
+        self._return()
         self.settle()
         sent = len(self.promises.packets)
         self.tick(self.send_packets)
@@ -89,28 +110,66 @@ class World:
         expect(
             all(p.delivered for p in self.promises.packets[sent:]), NO_DROPS, "a healed fabric still drops"
         )
+        self.come_to_rest()
         self.promises.check_accounts(
             self.leader.state, nodes_failed=self.nodes_failed, endpoints_died=self.endpoints_died
         )
 
-    def settle(self) -> None:
+    def settle(self, unfinished: Callable[[], object] | None = None) -> None:
+        """Waits until every version is live on all its copies, and no routes are on their way."""
+        unfinished = unfinished or self._unfinished
         deadline_s, quiet = self.now_s + SETTLE_S, 0
         while quiet < 8:
             self.tick(lambda: None)
-            quiet = 0 if self._unfinished() else quiet + 1
-            expect(self.now_s < deadline_s, PROGRESS, f"still waiting for {self._unfinished()}")
+            quiet = 0 if unfinished() else quiet + 1
+            expect(self.now_s < deadline_s, PROGRESS, f"still waiting for {unfinished()}")
 
-    def _unfinished(self) -> object:
+    def come_to_rest(self) -> None:
+        """Waits until every edit is live, every drain is ready or blocked, and nothing moves any more."""
+        deadline_s = self.now_s + SETTLE_S
+        while True:
+            self.settle(self._undecided)
+            before, end_s = self.leader.state, self.now_s + STILL_S
+            while self.now_s < end_s and self._is_as(before):
+                self.now_s += 1 - TICK_S  # Only the leader's timers are running.
+                self.tick(lambda: None)
+            if self._is_as(before):
+                return
+            expect(self.now_s < deadline_s + SETTLE_S, PROGRESS, "it never comes to rest")
+
+    def _is_as(self, before: State) -> bool:
+        return bool(self.leader) and self.leader.state.changed_tables(before) <= {"tallies"}
+
+    def _in_motion(self) -> object:
         if self._later or self.leader is None:
             return "faults to end"
-        situation = self.leader.situation(self.now_s)
-        state = situation.state
         if any(
             session.queues[p.name] for p in self.wiring.processes.values() for session in p.sessions.values()
         ):
             return "links to empty"
+        return not self.leader.reconciler.is_idle and "requests and moves to end"
+
+    def _unfinished(self) -> object:
+        if motion := self._in_motion():
+            return motion
+        situation = self.leader.situation(self.now_s)
+        state = situation.state
         waits = {name: what for name, d in state.deployments.items() if (what := waiting_for(situation, d))}
-        return waits or state.shunned or len(state.generations) > len(state.deployments)
+        return waits or state.hold_downs or len(state.generations) > len(state.deployments)
+
+    def _undecided(self) -> object:
+        """While a drain lasts, a deployment may have to do without a copy, or stay where it is."""
+        if motion := self._in_motion():
+            return motion
+        situation = self.leader.situation(self.now_s)
+        if not (request := situation.state.maintenance.get("m")):
+            return self._unfinished()
+        if maintenance_progress(situation, request).state == "draining":
+            return "the drain"
+        behind = [
+            d for d in situation.state.deployments.values() if d.live_version != d.version or not d.target
+        ]
+        return {deployment.id: waiting_for(situation, deployment) for deployment in behind}
 
     def tick(self, happen: Callable[[], None]) -> None:
         self.now_s += TICK_S
@@ -119,25 +178,25 @@ class World:
             [a for a in self._later if a[0] > self.now_s],
         )
         if self.leader is None and self.has_election and self.rng.random() < 0.3:
-            self.leader = self.leader_type(self.rng, self.network, self.store, self.wiring, self.promises)
-        for action in [*(action for _, action in due), happen, self._move_copies]:
+            self.leader = self.leader_type(self)
+        for action in [*(action for _, action in due), happen]:
             self._attempt(action)
         for turn in range(TURNS_PER_TICK):
             self.wiring.turn(self.now_s, tick=not turn)
             if self.deposed and self.rng.random() < 0.2:
-                self.deposed.write_to_nodes(self.now_s, self.out_of_reach)
+                self.deposed.drive_nodes()
             if leader := self.leader:
-                leader.write_to_nodes(self.now_s, self.out_of_reach)
-                leader.listen(self.now_s, self.out_of_reach)
-                if leader.news or not turn:
-                    self._attempt(partial(leader.plan, self.now_s))
+                leader.drive_nodes()
+                leader.listen()
+                self._attempt(leader.work)
 
     def _attempt(self, action: Callable[[], None]) -> None:
         try:
             action()
         except LeaderGoneError:
             self._depose()
-        for serial, event in self.leader.state.events.items() if self.leader else ():
+        events = self.leader.state.events if self.leader else {}
+        for serial, event in events.items() if next(reversed(events), 0) > self._logged else ():
             if serial > self._logged:
                 self._logged = serial
                 self.note(f"{event.deployment or ''} {event.message} {' '.join(event.switches)}")
@@ -154,16 +213,17 @@ class World:
         self.send_packets()
         if self.leader:
             self.leader.crash_rate = self.weather.control_faults / 8
+            self.leader.is_slow = True
         for chance, happening in (
             (self.weather.edits, self._edit),
             (self.weather.maintenance, self._maintain),
-            (self.weather.control_faults, self._fail_control),
+            (self.weather.control_faults * 4 / 3, self._fail_control),
             (self.weather.node_faults, self._fail_node),
         ):
             if self.rng.random() < chance:
                 happening()
         if self.weather.pauses and self.rng.random() < self.weather.pauses:
-            self._set_paused(self.rng.choice("abc"), paused=True)
+            self._set_paused(self.rng.choice(self.setting.names), paused=True)
 
     # Clients
 
@@ -185,24 +245,76 @@ class World:
     def _edit(self) -> None:
         if self.leader is None:
             return
-        situation, name = self.leader.situation(self.now_s), self.rng.choice("abc")
-        known = situation.state.named(name)
+        state, name = self.leader.state, self.rng.choice(self.setting.names)
+        known = state.named(name)
         if known and self.rng.random() < 0.05:
-            self.promises.acknowledged.pop(known.id, None)
-            self.leader.publish(intent.delete(situation, name, "tenant"))
-            return
-        deployment = known.id if known else f"{name}@{self.rng.getrandbits(16):x}"
-        if known:
-            build = tenants.edited(
-                self.rng, self.fabric, deployment, situation.state.releases[known.target].build
-            )
+            self.change(self.delete, self.leader, name)
+        elif known:
+            build = tenants.edited(self.rng, self.fabric, known.id, state.target(known).build, self.setting)
+            self.send_version(known.id, build)
         else:
-            build = tenants.first_build(self.rng, self.fabric, deployment, name)
+            deployment = f"{name}@{self.rng.getrandbits(16):x}"
+            self.send_version(
+                deployment, tenants.first_build(self.rng, self.fabric, deployment, name, self.setting)
+            )
+
+    def send_version(self, deployment: str, build: Build) -> int:
+        """Submits a version, and gives the ticket of its answer."""
+        document, chain = self.new_document(deployment, build), build.chain
+        submission = Submission(chain.name, chain.service, document, Caller("tenant"), deployment)
+        return self.leader.ask(
+            reconciler.Submit(submission), partial(self._judge_answer, self.leader, document)
+        )
+
+    def new_document(self, deployment: str, build: Build) -> str:
         self.promises.propose(build)
-        placement = self.propose(situation, deployment, build, switches_to_avoid(situation))
-        if isinstance(placement, Placement):
-            edit = intent.Edit(deployment, name, "", "tenant", known.version + 1 if known else 1, "")
-            self.after(self.rng.uniform(0, 0.4), partial(self._acknowledge, edit, build, placement))
+        self.documents[document := str(len(self.documents))] = deployment, build
+        return document
+
+    def compile(self, job: CompileJob) -> Compiled | Refusal:
+        """A document here is already split, and in one way only."""
+        deployment, build = self.documents[job.document]
+        if deployment != job.deployment:
+            raise ConflictError("Its segments are named for another deployment of that name.")
+        if not job.may_keep_split:
+            return Refusal((Reason("unsupported", "It has no other split.", proven=True),))
+        return Compiled(build, {})
+
+    def _judge_answer(self, leader: Leader, document: str, answer: object) -> None:
+        deployment, build = self.documents[document]
+        if isinstance(answer, Receipt):
+            stored = self.promises.stored[deployment].get(answer.version)
+            expect(stored is build, DURABLE, f"{deployment} {answer.version} is acknowledged, and not stored")
+            if deployment not in leader.deleted:
+                self.promises.acknowledged[deployment] = answer.version
+        elif isinstance(answer, Refusal | ConflictError | UnavailableError):
+            self.note(f"{deployment} is not admitted: {answer}")
+            self.refusals += isinstance(answer, Refusal)
+            is_stored = any(stored is build for stored in self.promises.stored[deployment].values())
+            expect(not is_stored, ALL_OR_NOTHING, f"{deployment} is refused, and stored")
+        else:
+            raise answer
+
+    def check_stored(self, state: State) -> None:
+        """Called with each state that has become durable."""
+        for version in state.versions.values():
+            self.promises.stored[version.deployment].setdefault(
+                version.number, self.documents[version.document][1]
+            )
+        self.promises.check_stored(state, self.fabric.metadata_budget_bytes)
+        self.promises.note_leave_to_drop(state)
+        if not self.nodes_failed:
+            self.promises.check_links(state, self.fabric)
+
+    def change(self, decide: Callable[..., State | Refusal], *args, **options) -> int:
+        return self.leader.ask(reconciler.Change(lambda situation: decide(situation, *args, **options)))
+
+    def delete(self, situation: Situation, leader: Leader, name: str) -> State:
+        deployment = intent.find(situation.state, name).id
+        if leader is self.leader:
+            self.promises.acknowledged.pop(deployment, None)
+            leader.deleted.add(deployment)
+        return intent.delete(situation, name, "tenant")
 
     def _set_paused(self, name: str, *, paused: bool) -> None:
         if paused:
@@ -211,64 +323,26 @@ class World:
         if not paused and (self.leader is None or (known and known.paused)):
             self.after(0.2, partial(self._set_paused, name, paused=False))
         if known and known.paused != paused:
-            self.leader.publish(
-                intent.pause(self.leader.situation(self.now_s), name, "tenant", paused=paused)
-            )
-
-    def propose(
-        self, situation: Situation, name: str, build: Build, avoid: frozenset[str], move: Move | None = None
-    ) -> Placement | Refusal:
-        state, known = situation.state, situation.state.deployments.get(name)
-        return place(
-            self.network,
-            build.chain,
-            occupancy(situation, besides=name),
-            previous=known and intent.placed(move.old if move else state.release(known.target)),
-            successor=move and intent.placed(move.successor),
-            serving=known and intent.placed(state.release(known.serving)),
-            avoid=avoid,
-        )
-
-    def decide(
-        self, situation: Situation, edit: intent.Edit, build: Build, placement: Placement
-    ) -> State | Refusal:
-        return intent.acknowledge(situation, edit, build, placement)
-
-    def _acknowledge(self, edit: intent.Edit, build: Build, placement: Placement) -> None:
-        if leader := self.leader:
-            before = leader.state.draft()
-            with contextlib.suppress(ConflictError):
-                decision = self.decide(leader.situation(self.now_s), edit, build, placement)
-                expect(leader.state == before, ALL_OR_NOTHING, "the state changed before it was stored")
-                leader.publish(
-                    decision, partial(self.promises.stored[edit.deployment].update, {edit.version: build})
-                )
-                if isinstance(decision, State):
-                    self.promises.acknowledged[edit.deployment] = edit.version
-
-    def _move_copies(self) -> None:
-        if leader := self.leader:
-            for name, move in wanted_moves(leader.situation(self.now_s)).items():
-                situation, old = leader.situation(self.now_s), move.old
-                outcome = self.propose(situation, name, old.build, move.avoid, move)
-                if isinstance(outcome, Placement):
-                    outcome = intent.rearrange(situation, old, old.build, outcome, "Copies move.")
-                leader.publish(
-                    intent.note_stuck(situation, old, outcome) if isinstance(outcome, Refusal) else outcome
-                )
+            self.change(intent.pause, name, "tenant", paused=paused)
 
     def _maintain(self) -> None:
-        if self.leader and not self.leader.state.maintenance:
-            switches = tuple(self.rng.sample(sorted(self.fabric.switches), self.rng.randint(1, 3)))
+        if self.leader is None:
+            return
+        if request := self.leader.state.maintenance.get("m"):
+            if request.allow_drops and self.rng.random() < 0.3:
+                self.change(intent.request_maintenance, "m", request.switches, "operator", allow_drops=False)
+            return
+        switches = tuple(self.rng.sample(sorted(self.fabric.switches), self.rng.randint(1, 3)))
+        allow_drops = self.setting.allows_drops and self.rng.random() < 0.7
+        if allow_drops and self.rng.random() < 0.5:
+            switches = self.rng.choice(list(self.fabric.endpoints.values())).switches
+        if self.rng.random() >= self.setting.lasting_drains:
             self.after(self.rng.uniform(1, 4), self._power_cycle_and_return)
-            situation = self.leader.situation(self.now_s)
-            self.leader.publish(
-                intent.request_maintenance(situation, "m", switches, "operator", allow_drops=False)
-            )
+        self.change(intent.request_maintenance, "m", switches, "operator", allow_drops=allow_drops)
 
     def _power_cycle_and_return(self) -> None:
         """A drained switch may be powered off at once, and that is no failure."""
-        if self.leader is None:
+        if self.leader is None or self.leader.has_requests:
             self.after(0.2, self._power_cycle_and_return)
             return
         situation = self.leader.situation(self.now_s)
@@ -283,7 +357,7 @@ class World:
         if self.leader is None or self.leader.state.maintenance:
             self.after(0.2, self._return)
         if self.leader and self.leader.state.maintenance:
-            self.leader.publish(intent.end_maintenance(self.leader.situation(self.now_s), "m", "operator"))
+            self.change(intent.end_maintenance, "m", "operator")
 
     # Faults
 
@@ -292,12 +366,13 @@ class World:
         self.deposed, self.leader = self.leader or self.deposed, None
 
     def _fail_control(self) -> None:
-        kind = self.rng.choice(["crash", "wake the deposed", "lose touch"])
+        kind = self.rng.choice(["crash", "wake the deposed", "lose touch", "lose a controller"])
         if kind == "crash":
             self._depose()
         elif kind == "wake the deposed" and self.deposed and self.leader:
-            with contextlib.suppress(LeaderGoneError):
-                self.deposed.plan(self.now_s)
+            self.deposed.wake()
+        elif kind == "lose a controller" and self.leader:
+            self.leader.fail_a_controller()
         else:
             # It looks dead after a while, though it forwards as before. That must cost no packet.
             name = self.rng.choice(sorted(self.fabric.neighbours))

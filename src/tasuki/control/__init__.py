@@ -1,10 +1,11 @@
 """Orchestrator, domain controllers and the HTTP server.
 
 ```
-http ─▶ admission ─▶ leader ─▶ ledger, blobs ─▶ store
-                       │
-                     domain ─▶ nodes
+http ─▶ leader ─▶ ledger, blobs ─▶ store
+          ├─────▶ workers ─▶ request, builds
+          └─────▶ domain ─▶ nodes
 ```
 
-A domain controller needs none of the rest, so this file imports nothing. Start at `orchestrator.py`.
+The decisions are all in `rollout`. A domain controller needs none of the rest, so this file imports nothing.
+Start at `orchestrator.py`.
 """

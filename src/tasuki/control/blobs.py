@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Set
 
 from cachetools import LRUCache
 
-from tasuki.rollout import Duty, State, version_key
+from tasuki.rollout import AdminState, State, version_key
 from tasuki.store import Term
 
 CACHE_BYTES = 512 << 20
@@ -58,7 +58,9 @@ class Blobs:
 
     def _needed(self, state: State) -> set[str]:
         """A switch must get the pipeline that it was ordered to load, even if a release has gone since."""
-        loading = (node.pipeline for node in state.nodes.values() if node.duty is Duty.LOADING)
+        loading = (
+            node.pipeline for node in state.nodes.values() if node.admin_state is AdminState.REPROGRAMMING
+        )
         ordered = {segment.program for pipeline in loading for segment in pipeline.segments}
         return _named_by(state) | ordered | self._held.keys()
 

@@ -1,43 +1,47 @@
-"""The thin shell around the planner: decide, save, and only then send.
+"""The thin shell around the reconciler. It carries events in, and carries out what comes back.
 
-One change is made at a time, each on the state that the last one left. What `situation` shows is
-always durable, but for the nodes' latest counts, which are saved a little later.
+What `situation` shows is always durable, but for the nodes' latest counts, which are saved a little later.
 """
 
 import asyncio
+import contextlib
+import itertools
 import time
-from collections.abc import Callable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, TypeVar
 
 import structlog
 
+from tasuki.control import ledger
 from tasuki.control.blobs import Blobs
+from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.domain import Fleet
-from tasuki.control.freshness import Freshness
-from tasuki.control.publisher import Publisher
-from tasuki.errors import UnavailableError
+from tasuki.control.request import Request, read_request
+from tasuki.control.settings import OrchestratorSettings
+from tasuki.control.workers import Workers
+from tasuki.errors import DeposedError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.place import Network
 from tasuki.rollout import (
+    Compiled,
+    CompileJob,
     Damage,
-    LossMemory,
+    Freshness,
     Observer,
-    Router,
+    PlaceJob,
+    Reconciler,
+    RouteBatch,
     Situation,
     State,
-    node_configs,
-    step,
-    store_is_behind,
+    reconciler,
 )
 from tasuki.store import Term
-from tasuki.wire.directory import Directory
 
-TICK_S = 0.25
-SLOW_STEP_S = 0.5
-LONGEST_PAUSE_S = 0.5
+SLOW_TICK_S = 0.5
 LONGEST_READ_WAIT_S = 2.0
-LONGEST_WAIT_FOR_A_LULL_S = 0.75
 POLL_S = 0.02
 SWEEP_EVERY_S = 3.0
 
@@ -45,146 +49,216 @@ Decision = TypeVar("Decision", bound=State | Refusal)
 log = structlog.get_logger()
 
 
+@dataclass(frozen=True, slots=True)
+class Document:
+    """A deployment's body as it was sent, and as a worker has parsed it."""
+
+    body: bytes
+    request: Request
+
+
+@dataclass(slots=True)
+class _Ticket:
+    """What the shell keeps for one of the reconciler's procedures, until that ends."""
+
+    answer: asyncio.Future[Any] | None = None
+    document: Document | None = None
+    held_blobs: contextlib.AsyncExitStack = field(default_factory=contextlib.AsyncExitStack)
+
+
 class Leader:
-    """One term of office. `frozen` says why nothing may change, if the store has fallen behind the nodes."""
+    """One orchestrator's one term."""
 
     def __init__(
-        self, term: Term, network: Network, directory: Directory, state: State, router: Router | None
+        self, term: Term, network: Network, settings: OrchestratorSettings, workers: Workers, state: State
     ) -> None:
         self.term = term
         self.network = network
+        self.workers = workers
         self.blobs = Blobs(term)
         self.fleet = Fleet(
-            network.fabric, directory, epoch=term.epoch, blob=self.blobs.get, on_report=self._hear
+            network.fabric, settings.directory, epoch=term.epoch, blob=self.blobs.get, on_report=self._hear
         )
-        self.frozen: str | None = None
-        self.losses = LossMemory()
-        self._tried_to_repair: frozenset[int] = frozenset()
-        self._router = router
-        self._publisher = Publisher(network.fabric, state)
-        self._waiting = 0
-        self._observer = Observer(network.fabric.neighbours)
-        self._lock = asyncio.Lock()
-        self._news = asyncio.Event()
-        self._freshness = Freshness(time.monotonic(), self.fleet.heard_until_s, self._damage)
         self.informed = asyncio.Event()
+        self._target_compiler = settings.target_compiler
+        self._reconciler = Reconciler(
+            network, state, time.time(), epoch=term.epoch, splitters=workers.splitters
+        )
+        self._observer = Observer(network.fabric.neighbours)
+        self._freshness = Freshness(time.monotonic(), self.fleet.heard_until_s, self._damage)
+        self._tried_to_repair: frozenset[int] = frozenset()
+        self._inbox: list[reconciler.Input] = []
+        self._woken = asyncio.Event()
+        self._tickets: dict[int, _Ticket] = {}
+        self._ticket_numbers = itertools.count(1)
+        self._tasks = asyncio.TaskGroup()
+        self._has_ended = False
+
+    # Reading
 
     @property
     def state(self) -> State:
-        return self._publisher.state
+        return self._reconciler.state
 
     @property
-    def has_heard_of_all(self) -> bool:
-        return self._observer.has_heard_of_all
+    def frozen(self) -> str | None:
+        """Why nothing may change, if the store has fallen behind the nodes."""
+        return self._reconciler.frozen
 
     def situation(self) -> Situation:
-        return Situation(self.network, self.state, self._observer.observed(), time.time(), self._router)
+        """Return the state in force, with reports that may be later than any the reconciler has seen."""
+        return Situation(self.network, self.state, self._observer.observed(), time.time())
 
     async def catch_up(self) -> None:
-        """Waits until its counts may be shown, as they may unless `Freshness` knows them to be old."""
+        """Wait until its counts may be shown, as they may unless `Freshness` knows them to be old."""
         deadline_s = time.monotonic() + LONGEST_READ_WAIT_S
         while self._freshness.is_behind(now_s := time.monotonic()):
             if now_s > deadline_s:
                 raise UnavailableError("The leader's counts are not yet up to date.")
             await asyncio.sleep(POLL_S)
 
+    # Asking
+
+    async def ask(self, request: reconciler.Request, document: Document | None = None) -> Any:
+        """Return the reconciler's answer. A caller who gives up does not cut the work short."""
+        if self._has_ended:
+            raise DeposedError("This orchestrator no longer leads.")
+        number, answer = next(self._ticket_numbers), asyncio.get_running_loop().create_future()
+        self._tickets[number] = _Ticket(answer, document)
+        self._post(reconciler.Asked(number, request))
+        return await answer
+
     async def change(self, decide: Callable[[Situation], Decision]) -> Decision:
-        """Returns once the decided state is durable. A caller who gives up does not cut it short."""
-        if self.frozen:
-            raise UnavailableError(self.frozen)
-        self._waiting += 1
-        try:
-            return await self._to_the_end(decide)
-        finally:
-            self._waiting -= 1
-            self._news.set()
+        """Return once the decided state is durable."""
+        decision: Decision = await self.ask(reconciler.Change(decide))
+        return decision
+
+    async def read(self, name: str, body: bytes, tenant: str | None) -> Document:
+        """Parse a deployment's document in a worker, where it can harm only its sender's share."""
+        return Document(body, await self.workers.run(partial(read_request, name, body), tenant))
+
+    # The loop
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.fleet.run())
-            tasks.create_task(self._plan())
-            tasks.create_task(self._sweep())
+        """Run until cancelled, or until the store shows that the term is over."""
+        self.workers.start_routers()
+        try:
+            async with self._tasks:
+                self._tasks.create_task(self.fleet.run())
+                self._tasks.create_task(self._sweep())
+                while True:
+                    await self._turn()
+        finally:
+            self._has_ended = True
+            for ticket in self._tickets.values():
+                _settle(ticket, DeposedError("This orchestrator no longer leads."))
 
-    async def _plan(self) -> None:
-        timer = asyncio.get_running_loop().call_later
-        while True:
-            tick = timer(TICK_S, self._news.set)
-            await self._news.wait()
-            tick.cancel()
-            await self._wait_for_a_lull()
-            self._news.clear()
-            if not await self._is_frozen() and self.has_heard_of_all:
-                await self._step()
+    async def _turn(self) -> None:
+        machine = self._reconciler
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(max(0.0, machine.next_tick_s - time.time())):
+                await self._woken.wait()
+        self._woken.clear()
+        if self.fleet.ahead:
+            self._observer.hear_of_later_leader()
+        events, self._inbox = [*self._inbox, reconciler.Reported(self._observer.observed())], []
+        was_frozen = machine.frozen
+        for event in events:
+            await self._carry_out(machine.handle(event, time.time()))
+        if machine.frozen and not was_frozen:
+            await self.term.confirm()  # A deposed leader sees the same, and ends here.
+            log.error("frozen: the store is behind the nodes", why=machine.frozen)
 
-    async def _wait_for_a_lull(self) -> None:
-        """Routes made on half the news of a mass failure cross the other half, and only delay good ones."""
-        deadline_s = time.monotonic() + LONGEST_WAIT_FOR_A_LULL_S
-        while self._observer.is_amid_failures(time.time()):
-            if time.monotonic() > deadline_s:
-                return
-            await asyncio.sleep(POLL_S)
-
-    async def _step(self) -> None:
-        began_s, hit = time.monotonic(), self._damage().hit
-        await self._to_the_end(step)
-        self._tried_to_repair = hit
-        now_s, left = time.monotonic(), self._damage()
-        if left.hit:
-            self.losses.update(self.situation())  # They now pass for counted, even if nobody has asked.
-        self._freshness.note_step(began_s, now_s, left)
-        self.informed.set()
-        if (took_s := now_s - began_s) > SLOW_STEP_S:
+        # In a thread, so that routing sixty deployments does not silence the API or the election.
+        began_s = time.monotonic()
+        await self._carry_out(await asyncio.to_thread(machine.handle, reconciler.Tick(), time.time()))
+        if (took_s := time.monotonic() - began_s) > SLOW_TICK_S:
             log.warning("slow step", took_s=round(took_s, 2))
-        # While requests queue up they get as long as the planner took, and then share its next wave.
-        # A lone request is next in line anyway, and a repair does not wait for any.
-        if self._waiting > 1 and not left.hit:
-            await asyncio.sleep(min(took_s, LONGEST_PAUSE_S))
+
+    async def _carry_out(self, outputs: list[reconciler.Output]) -> None:
+        for output in outputs:
+            match output:
+                case reconciler.Save(before, after):
+                    self._tasks.create_task(self._save(before, after))
+                case reconciler.Send(configs):
+                    self.fleet.configure(configs)
+                case reconciler.SaveBlobs(number, blobs):
+                    self._tasks.create_task(self._report(number, self._save_blobs(number, blobs)))
+                case reconciler.Solve(number):
+                    self._tasks.create_task(self._report(number, self._solve(output)))
+                case reconciler.Answer(number, outcome):
+                    ticket = self._tickets.pop(number, _Ticket())
+                    _settle(ticket, outcome)
+                    await ticket.held_blobs.aclose()
+                case reconciler.Planned(began_s, hit):
+                    self._tried_to_repair, now_s = hit, time.monotonic()
+                    self._freshness.note_step(now_s - (time.time() - began_s), now_s, self._damage())
+                    self.informed.set()
+                case reconciler.Fault(error, deployment):
+                    log.error("a fault was contained", deployment=deployment, exc_info=error)
+
+    def _post(self, event: reconciler.Input) -> None:
+        self._inbox.append(event)
+        self._woken.set()
+
+    def _hear(self, node: str, report: NodeReport | None) -> None:
+        if self._observer.hear(node, report, time.time()):
+            self._woken.set()
 
     def _damage(self) -> Damage:
         return Damage(self.situation(), self._tried_to_repair)
 
-    async def _is_frozen(self) -> bool:
-        ahead = store_is_behind(self.situation()) or (self.fleet.ahead and "A node")
-        if ahead and not self.frozen:
-            await self.term.confirm()  # A deposed leader sees the same, and ends here.
-            log.error("frozen: the store is behind the nodes", node=ahead)
-        self.frozen = (
-            f"{ahead} has seen a later state than the store holds. Nothing may change." if ahead else None
-        )
-        return bool(ahead)
+    # Saving and solving
 
-    async def _to_the_end(self, decide: Callable[[Situation], Decision]) -> Decision:
-        """A change cut short between the store and memory would leave the two apart."""
-        change = asyncio.create_task(self._change(decide))
-        change.add_done_callback(lambda done: done.cancelled() or done.exception())  # Its caller may be gone.
-        return await asyncio.shield(change)
-
-    async def _change(self, decide: Callable[[Situation], Decision]) -> Decision:
-        async with self._lock:
-            # In a thread, so that routing sixty deployments does not silence the API or the election.
-            decision = await asyncio.to_thread(decide, self.situation())
-            if isinstance(decision, State):
-                await self._publish(decision)
-            return decision
-
-    async def _publish(self, state: State) -> None:
-        if changes := self._publisher.to_save(state, time.monotonic()):
-            await self.term.commit(changes)
-        logged = self.state.serial
-        nodes = self._publisher.adopt(state, time.monotonic(), has_heard_of_all=self.has_heard_of_all)
-        if self.has_heard_of_all:
-            self.fleet.configure(node_configs(self.network.fabric, state, nodes))
-        if changes:
-            for event in (event for serial, event in state.events.items() if serial > logged):
+    async def _save(self, before: State, after: State) -> None:
+        await self.term.commit(ledger.changes(before, after))
+        self._post(reconciler.Saved())
+        for serial, event in after.events.items():
+            if serial > before.serial:
                 log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)
+
+    async def _report(self, number: int, work: Awaitable[object]) -> None:
+        try:
+            outcome = await work
+        except Exception as error:
+            outcome = error
+        self._post(reconciler.Done(number, outcome))
+
+    async def _save_blobs(self, number: int, blobs: Mapping[str, bytes]) -> None:
+        ticket = self._tickets.setdefault(number, _Ticket())
+        if ticket.document:
+            blobs = {**blobs, ticket.document.request.digest: ticket.document.body}
+        await ticket.held_blobs.enter_async_context(self.blobs.holding(blobs))
+
+    async def _solve(self, order: reconciler.Solve) -> object:
+        match order.job:
+            case PlaceJob():
+                return await self.workers.place(order.job)
+            case RouteBatch():
+                return await self.workers.route(order.job)
+            case CompileJob():
+                ticket = self._tickets.get(order.ticket, _Ticket())
+                return await self._compile(order.job, ticket.document, order.tenant)
+
+    async def _compile(
+        self, job: CompileJob, document: Document | None, tenant: str | None
+    ) -> Compiled | Refusal:
+        with self.blobs.reading(self.state):
+            earlier = {digest: await self.blobs.get(digest) for digest in blobs_needed(job)}
+            document = document or await self.read(job.name, await self.blobs.get(job.document), tenant)
+        compiling = partial(compile_version, job, document.request, earlier, self._target_compiler)
+        return await self.workers.run(compiling, tenant)
 
     async def _sweep(self) -> None:
         while True:
             await asyncio.sleep(SWEEP_EVERY_S)
-            async with self._lock:
-                pass  # A change whose caller gave up, and let go of its blobs, has named them by now.
             await self.blobs.sweep(lambda: self.state)
 
-    def _hear(self, node: str, report: NodeReport | None) -> None:
-        if self._observer.hear(node, report, time.time()):
-            self._news.set()
+
+def _settle(ticket: _Ticket, outcome: object) -> None:
+    if ticket.answer is None or ticket.answer.done():
+        return
+    if isinstance(outcome, Exception):
+        ticket.answer.set_exception(outcome)
+    else:
+        ticket.answer.set_result(outcome)

@@ -22,10 +22,6 @@ def load_state(stored: Mapping[str, bytes]) -> State:
     return state
 
 
-def changed_tables(before: State, after: State) -> set[str]:
-    return {table for table in TABLES if getattr(before, table) != getattr(after, table)}
-
-
 def changes(before: State, after: State) -> dict[str, bytes | None]:
     found: dict[str, bytes | None] = {_SERIAL: b"%d" % after.serial}
     for table in TABLES:

@@ -25,7 +25,17 @@ def _adopt_unversioned(tables: Tables) -> None:
     """Leave the records as they are: version 1 only added the version itself."""
 
 
-_MIGRATIONS: tuple[Callable[[Tables], None], ...] = (_adopt_unversioned,)
+def _use_the_fields_words(tables: Tables) -> None:
+    """Rename a node's `duty` and a wait's `way`, and date each hold-down from its start, not its end."""
+    for node in tables["nodes"].values():
+        node["admin_state"] = node.pop("duty")
+    for generation in tables["generations"].values():
+        for wait in generation.get("waits", ()):
+            wait["group"] = wait.pop("way")
+    tables["hold_downs"] = {link: until_s - 5.0 for link, until_s in tables.pop("shunned", {}).items()}
+
+
+_MIGRATIONS: tuple[Callable[[Tables], None], ...] = (_adopt_unversioned, _use_the_fields_words)
 """The one at index n changes tables of version n, in place, into tables of version n + 1."""
 
 VERSION = len(_MIGRATIONS)

@@ -5,6 +5,7 @@ from tasuki.place.gate import gate
 from tasuki.place.limits import split_limits
 from tasuki.place.making_room import NoRoom, RoomMade, make_room
 from tasuki.place.model import (
+    TOLERANCE_MBPS,
     Chain,
     ChainSegment,
     Copy,
@@ -24,6 +25,7 @@ from tasuki.place.routes import route
 
 __all__ = [
     "FAR",
+    "TOLERANCE_MBPS",
     "Bookings",
     "Chain",
     "ChainSegment",

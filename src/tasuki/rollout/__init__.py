@@ -1,17 +1,32 @@
-"""From intent and what the nodes report to the next safe steps. Start at `planner.py`."""
+"""Every decision of the leader, with no I/O. Start at `reconciler.py`.
 
-from tasuki.rollout import forecast, intent, tenancy
-from tasuki.rollout.configs import changed_nodes, node_configs
-from tasuki.rollout.facts.jobs import Charges, RouteJob, Router, route_here
-from tasuki.rollout.facts.observer import Observed, Observer
-from tasuki.rollout.facts.room import copies_of, occupancy, releases_of
-from tasuki.rollout.facts.situation import Situation
-from tasuki.rollout.facts.state import (
+```
+reconciler ─┬─ admission   an edit, up to its acknowledgement ── intent ── rehearsal
+            ├─ upkeep      moves, better splits, shorter routes
+            └─ planner ─┬─ switches      draining and reprogramming ── lifecycle
+                        ├─ routes        who needs new routes, and which ── buffering
+                        └─ generations   pending, committed, closed ── losses, accounts
+```
+
+They all read a `situation`: the stored `state`, the nodes' reports and the `policy`.
+"""
+
+from tasuki.rollout import forecast, intent, reconciler, tenancy
+from tasuki.rollout.accounts import add_cells, owner_of, packet_counts
+from tasuki.rollout.admission import Caller, Proposal, Submission
+from tasuki.rollout.freshness import Freshness
+from tasuki.rollout.jobs import Compiled, CompileJob, PlaceJob, RouteBatch, RouteJob
+from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.losses import Damage
+from tasuki.rollout.policy import DEFAULT_POLICY, Policy
+from tasuki.rollout.reconciler import Reconciler
+from tasuki.rollout.room import occupancy
+from tasuki.rollout.situation import Observed, Observer, Situation
+from tasuki.rollout.state import (
     KEPT_EVENTS,
     TABLES,
     Build,
     Deployment,
-    Duty,
     Event,
     Generation,
     Maintenance,
@@ -24,59 +39,51 @@ from tasuki.rollout.facts.state import (
     Version,
     version_key,
 )
-from tasuki.rollout.planner import step, store_is_behind
 from tasuki.rollout.status import MaintenanceProgress, hosts_of, maintenance_progress, waiting_for
-from tasuki.rollout.steps.accounts import add_cells, owner_of, packet_counts
-from tasuki.rollout.steps.moves import Move, switches_to_avoid, wanted_moves
-from tasuki.rollout.steps.repairs import (
-    Damage,
-    LossMemory,
-)
 
 __all__ = [
+    "DEFAULT_POLICY",
     "KEPT_EVENTS",
     "TABLES",
+    "AdminState",
     "Build",
-    "Charges",
+    "Caller",
+    "CompileJob",
+    "Compiled",
     "Damage",
     "Deployment",
-    "Duty",
     "Event",
+    "Freshness",
     "Generation",
-    "LossMemory",
     "Maintenance",
     "MaintenanceProgress",
-    "Move",
     "Observed",
     "Observer",
+    "PlaceJob",
+    "Policy",
+    "Proposal",
     "Receipt",
+    "Reconciler",
     "Release",
+    "RouteBatch",
     "RouteJob",
-    "Router",
     "Situation",
     "Stage",
     "State",
+    "Submission",
     "Tenant",
     "Totals",
     "Version",
     "add_cells",
-    "changed_nodes",
-    "copies_of",
     "forecast",
     "hosts_of",
     "intent",
     "maintenance_progress",
-    "node_configs",
     "occupancy",
     "owner_of",
     "packet_counts",
-    "releases_of",
-    "route_here",
-    "step",
-    "store_is_behind",
-    "switches_to_avoid",
+    "reconciler",
     "tenancy",
     "version_key",
     "waiting_for",
-    "wanted_moves",
 ]

@@ -3,16 +3,22 @@
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, replace
 
-from tasuki.fabric import Reason
-from tasuki.forwarding import LoadedSegment
+from tasuki.fabric import Reason, Refusal
+from tasuki.forwarding import Pipeline
 from tasuki.place import Chain, Placement
-from tasuki.rollout.facts.room import copies_of
-from tasuki.rollout.facts.situation import Situation
-from tasuki.rollout.facts.state import Deployment, Duty, Release
-from tasuki.rollout.steps import switches
+from tasuki.rollout import intent, switches, tenancy
+from tasuki.rollout.admission import place_job
+from tasuki.rollout.jobs import ForJob, Procedure
+from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.room import wanted_by
+from tasuki.rollout.situation import Memory, Situation
+from tasuki.rollout.state import Deployment, Release
+from tasuki.rollout.upkeep import wanted_moves
 
 STEP_S = 0.15
 """About how long it takes to install a generation, commit it, and see the last one close."""
+
+Reasons = dict[str, tuple[Reason, ...]]
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,50 +31,88 @@ class RolloutForecast:
 
 @dataclass(frozen=True, slots=True)
 class DrainForecast:
+    """`drained` and `blocked` are of switches. The rest are of deployments, by name."""
+
     drained: tuple[str, ...]
-    blocked: dict[str, tuple[Reason, ...]]
-    stranded: dict[str, tuple[Reason, ...]]
+    blocked: Reasons
+    moved: tuple[str, ...]
+    detoured: tuple[str, ...]
+    stuck: Reasons
+    stranded: Reasons
 
 
 def forecast_rollout(situation: Situation, chain: Chain, placement: Placement) -> RolloutForecast:
-    """Late copies are loaded after the flip, so they are drained too but cost no time before it."""
-    lacking = [
-        copy
-        for segment, copies in zip(chain.segments, placement.copies, strict=True)
-        for copy in copies
-        if segment.id not in situation.loaded(copy.switch)
-    ]
-    names = sorted({copy.switch for copy in lacking})
-    waves = list(_waves(situation, sorted({copy.switch for copy in lacking if not copy.late})))
-    models = [[situation.fabric.switches[switch].model for switch in wave] for wave in waves]
-    waves_s = sum(STEP_S + max(model.reprogram_ms for model in wave) / 1000 for wave in models)
-    return RolloutForecast(tuple(names), crossing(situation, names), len(waves), STEP_S + waves_s)
+    """Say which switches an edit would drain, and how long it would take to go live."""
+    lacking, early = set(), set()
+    for segment, copies in zip(chain.segments, placement.copies, strict=True):
+        for copy in copies:
+            if segment.id not in situation.loaded(copy.switch):
+                lacking.add(copy.switch)
+                if not copy.late:  # Late copies are loaded after the flip, and cost no time before it.
+                    early.add(copy.switch)
+    waves, expected_s = list(_waves(situation, sorted(early))), STEP_S
+    for wave in waves:
+        expected_s += STEP_S + max(situation.fabric.switches[name].model.reprogram_ms for name in wave) / 1000
+    return RolloutForecast(tuple(sorted(lacking)), _crossing(situation, lacking), len(waves), expected_s)
 
 
 def _waves(situation: Situation, waiting: list[str]) -> Iterator[set[str]]:
-    """No wave takes all the copies of a segment, or all the switches of an endpoint in use."""
+    """Group switches so that no wave takes all copies of a segment, or all switches of an endpoint in use."""
     needs = switches.needs_by_switch(situation)
     while waiting:
         wave = {waiting[0]}
         for switch in waiting:
-            if not any(group - wave == {switch} for _, group in needs.get(switch, ())):
+            if not any(need.one_of - wave == {switch} for need in needs.get(switch, ())):
                 wave.add(switch)
         yield wave
         waiting = [switch for switch in waiting if switch not in wave]
 
 
-def crossing(situation: Situation, names: Collection[str]) -> tuple[Deployment, ...]:
-    """The deployments whose packets cross any of these switches now."""
-    state = situation.state
-    return tuple(
-        deployment
-        for deployment in state.deployments.values()
-        if (current := state.current(deployment.id)) and not current.routing.carrying.isdisjoint(names)
+def _crossing(situation: Situation, names: Collection[str]) -> tuple[Deployment, ...]:
+    """Return the deployments whose packets cross any of these switches now."""
+    crossing = []
+    for deployment in situation.state.deployments.values():
+        current = situation.state.current(deployment.id)
+        if current and not current.routing.carrying.isdisjoint(names):
+            crossing.append(deployment)
+    return tuple(crossing)
+
+
+def forecast_drain(
+    present: Situation, name: str, names: tuple[str, ...], *, allow_drops: bool
+) -> Procedure[DrainForecast]:
+    """Move the copies and claim the switches, with the real placer and the real planner."""
+    asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
+    draft = replace(present, state=asked, memory=Memory())
+    moved, stuck = [], {}
+    for key, move in wanted_moves(draft).items():
+        deployment = draft.state.deployments[key]
+        placement = yield ForJob(place_job(draft, key, move.old.chain, move))
+        if isinstance(placement, Refusal):
+            stuck[deployment.name] = placement.reasons
+            draft.update_deployment(deployment, stuck=placement.reasons, stuck_release=move.old.serial)
+        else:
+            moved.append(deployment.name)
+            _suppose_moved(draft, deployment, move.old, placement)
+
+    state = (yield from switches.claim(draft)).state
+    drained = tuple(s for s in names if state.node(s).admin_state is not AdminState.IN_SERVICE)
+    stranded = {}
+    for deployment in state.deployments.values():
+        if (pending := state.pending(deployment.id)) and pending.routing.stranded:
+            stranded[deployment.name] = pending.routing.stranded
+    return DrainForecast(
+        drained=drained,
+        blocked={switch: state.node(switch).blocked for switch in names if switch not in drained},
+        moved=tuple(sorted(moved)),
+        detoured=tuple(sorted(deployment.name for deployment in _crossing(present, drained))),
+        stuck=stuck,
+        stranded=stranded,
     )
 
 
-def suppose_moved(draft: Situation, deployment: Deployment, old: Release, placement: Placement) -> None:
-    """Edits the draft as if the deployment's copies had been rebuilt, and served, where `placement` says."""
+def _suppose_moved(draft: Situation, deployment: Deployment, old: Release, placement: Placement) -> None:
+    """Edit the draft as if the deployment's copies had been rebuilt, and served, where `placement` says."""
     state = draft.state
     release = replace(old, serial=state.next_serial(), placement=placement, created_s=draft.now_s)
     state.releases[release.serial] = release
@@ -78,21 +122,6 @@ def suppose_moved(draft: Situation, deployment: Deployment, old: Release, placem
     if not is_to_serve:
         return
     draft.update_deployment(deployment, interim=None, serving=release.serial)
-    for segment, program, copy in copies_of(release):
-        pipeline = state.node(copy.switch).pipeline
-        segments = (*pipeline.segments, LoadedSegment(segment.id, program, copy.layout))
-        draft.update_node(copy.switch, pipeline=replace(pipeline, segments=segments))
-
-
-def forecast_drain(draft: Situation, names: Collection[str]) -> DrainForecast:
-    """Lets the planner claim the switches, in a draft with the maintenance and its moves."""
-    for switch in names:
-        draft.update_node(switch, tried_s=0.0)
-    state = switches.claim(draft).state
-    nodes = {switch: state.node(switch) for switch in names}
-    pending = ((d, state.pending(d.id)) for d in state.deployments.values())
-    return DrainForecast(
-        drained=tuple(switch for switch, node in nodes.items() if node.duty is not Duty.IN),
-        blocked={switch: node.blocked for switch, node in nodes.items() if node.duty is Duty.IN},
-        stranded={d.name: new.routing.stranded for d, new in pending if new and new.routing.stranded},
-    )
+    for switch, segment in wanted_by(None, release):
+        pipeline = state.node(switch).pipeline
+        draft.update_node(switch, pipeline=Pipeline(pipeline.number, (*pipeline.segments, segment)))

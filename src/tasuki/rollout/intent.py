@@ -4,14 +4,15 @@ from dataclasses import dataclass, replace
 
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from tasuki.fabric import Reason, Refusal, Service
-from tasuki.place import Chain, Placement, gate
-from tasuki.rollout.facts.retention import name_prefix, to_forget
-from tasuki.rollout.facts.room import occupancy
-from tasuki.rollout.facts.situation import Situation, in_words
-from tasuki.rollout.facts.state import (
+from tasuki.place import Placed, Placement, gate
+from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.rehearsal import Obstacle, find_obstacle
+from tasuki.rollout.retention import name_prefix, to_forget
+from tasuki.rollout.room import occupancy
+from tasuki.rollout.situation import Situation, in_words
+from tasuki.rollout.state import (
     Build,
     Deployment,
-    Duty,
     Maintenance,
     Receipt,
     Release,
@@ -53,7 +54,10 @@ def receipt_key(name: str, idempotency_key: str) -> str:
 def earlier_answer(
     state: State, name: str, idempotency_key: str | None, *, document: str | None, restores: int | None
 ) -> Receipt | None:
-    """A request is known by its document, or by the version that it restores if that is no longer kept."""
+    """Find what a request with this key was answered before.
+
+    A request is known by its document, or by the version that it restores if that is no longer kept.
+    """
     receipt = None if idempotency_key is None else state.receipts.get(receipt_key(name, idempotency_key))
     if receipt and (receipt.document != document if document else receipt.restores != restores):
         raise InputError("This Idempotency-Key was already used, for a different request.")
@@ -67,30 +71,39 @@ def find(state: State, name: str) -> Deployment:
     return deployment
 
 
-def placed(release: Release | None) -> tuple[Chain, Placement] | None:
-    return (release.chain, release.placement) if release else None
+def placed(release: Release | None) -> Placed | None:
+    return release.placed if release else None
 
 
 def check_vnis(state: State, deployment: str, service: Service) -> None:
-    """A VNI is free once its last user has let go of it and that user's routes have closed."""
-    wanted = {port.vni: port for port in service.ports}
-    running = {(g.deployment, g.release) for g in state.generations.values() if g.stage is not Stage.CLOSED}
-    targets = {(d.id, d.target) for d in state.deployments.values()}
-    targets.update((d.id, d.serving) for d in state.deployments.values() if d.paused)
-    for owner, serial in [*targets, *running - targets]:
-        release = state.release(serial) if owner != deployment else None
-        for vni in wanted.keys() & {port.vni for port in release.chain.service.ports} if release else ():
-            if (owner, serial) in targets:
-                raise InputError(f"VNI {vni} of port {wanted[vni].port} is in use by another deployment.")
+    """Raise unless its VNIs are free. One is free once its last user's routes have closed."""
+    ports = {port.vni: port.port for port in service.ports}
+
+    def shared_with(serial: int | None) -> int | None:
+        release = state.release(serial)
+        return (
+            min(ports.keys() & {p.vni for p in release.chain.service.ports}, default=None)
+            if release
+            else None
+        )
+
+    for other in state.deployments.values():
+        for serial in (other.target, other.serving if other.paused else None):
+            if other.id != deployment and (vni := shared_with(serial)) is not None:
+                raise InputError(f"VNI {vni} of port {ports[vni]} is in use by another deployment.")
+    for generation in state.generations.values():
+        is_running = generation.deployment != deployment and generation.stage is not Stage.CLOSED
+        if is_running and (vni := shared_with(generation.release)) is not None:
             raise UnavailableError(f"VNI {vni} is still being released by its last user.")
 
 
 def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement) -> State | Refusal:
-    """Makes a version the target, if the gate finds that its placement still fits."""
+    """Make a version the target, if its placement still fits and its rollout can finish."""
     situation = given.draft()
     state = situation.state
     known = state.named(edit.name)
-    if ((known.id, known.version) if known else (edit.deployment, 0)) != (edit.deployment, edit.version - 1):
+    latest = (known.id, known.version) if known else (edit.deployment, 0)
+    if latest != (edit.deployment, edit.version - 1):
         raise ConflictError(f"{edit.name} changed while this edit was being placed.")
     if edit.tenant and edit.tenant not in state.tenants:
         raise ConflictError(f"Tenant {edit.tenant} was removed while this edit was being placed.")
@@ -101,7 +114,11 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     state.deployments[deployment.id] = deployment
     if reasons := _retarget(situation, deployment, edit.version, build, placement):
         return Refusal(reasons)
-    situation.update_deployment(deployment, version=edit.version)
+    situation.update_deployment(deployment, version=edit.version, stuck=(), stuck_release=None)
+    # A failure may delay an edit, and must not refuse it. So no switch is taken to be dead for good.
+    release = state.target(state.deployments[deployment.id])
+    if obstacle := find_obstacle(given, situation, deployment, release, dead=frozenset()):
+        return obstacle
     _remember(situation, edit, build.chain.metadata_bytes)
     return state
 
@@ -111,11 +128,7 @@ def _retarget(
 ) -> tuple[Reason, ...]:
     state = situation.state
     target = state.release(deployment.target)
-    if target and (target.chain, target.build.banks, target.placement) == (
-        build.chain,
-        build.banks,
-        placement,
-    ):
+    if target and _is_indistinguishable(target, build, placement):
         # Nothing that a switch could tell apart has changed, so no switch hears of it.
         state.releases[target.serial] = replace(target, version=version, build=build)
         return ()
@@ -123,8 +136,12 @@ def _retarget(
     if reasons := _faults(situation, deployment, release, after=state.release(deployment.serving)):
         return reasons
     state.releases[release.serial] = release
-    situation.update_deployment(deployment, target=release.serial, interim=None, stuck=())
+    situation.update_deployment(deployment, target=release.serial, interim=None)
     return ()
+
+
+def _is_indistinguishable(release: Release, build: Build, placement: Placement) -> bool:
+    return (release.chain, release.build.banks, release.placement) == (build.chain, build.banks, placement)
 
 
 def _faults(
@@ -154,15 +171,25 @@ def _remember(situation: Situation, edit: Edit, metadata_bytes: int) -> None:
 def rearrange(
     given: Situation, old: Release, build: Build, placement: Placement, why: str
 ) -> State | Refusal:
-    """Runs the same version from other switches, or from a better split."""
+    """Run the same version from other switches, or from a better split."""
     situation = given.draft()
     state = situation.state
     deployment = _owner(state, old)
     if deployment is None or (old.serial != deployment.target and build != old.build):
         raise ConflictError(f"{old.chain.name} changed while it was being placed again.")
-    move = _retarget if old.serial == deployment.target else _set_interim
-    if reasons := move(situation, deployment, old.version, build, placement):
+    if _is_indistinguishable(old, build, placement):
+        return Obstacle((Reason("rollout", "Its rollout is obstructed, and no other placement was found."),))
+    is_target = old.serial == deployment.target
+    if reasons := (_retarget if is_target else _set_interim)(
+        situation, deployment, old.version, build, placement
+    ):
         return Refusal(reasons)
+    situation.update_deployment(deployment, stuck=(), stuck_release=None)
+    moved = state.deployments[deployment.id]
+    release = state.release(moved.target if is_target else moved.interim)
+    dead = frozenset(situation.observed.down.keys() & situation.fabric.switches.keys())
+    if release and (obstacle := find_obstacle(given, situation, deployment, release, dead=dead)):
+        return obstacle
     situation.record("rearranged", why, deployment=deployment.id, version=old.version)
     return state
 
@@ -170,7 +197,7 @@ def rearrange(
 def _set_interim(
     situation: Situation, deployment: Deployment, version: int, build: Build, placement: Placement
 ) -> tuple[Reason, ...]:
-    """The version that is held back was acknowledged, so it must still be able to take over."""
+    """Move the version that serves. The one that is held back must still be able to take over."""
     state = situation.state
     interim = Release(state.next_serial(), version, build, placement, situation.now_s)
     for before, release in (
@@ -180,12 +207,12 @@ def _set_interim(
         if reasons := _faults(situation, deployment, release, after=before):
             return reasons
     state.releases[interim.serial] = interim
-    situation.update_deployment(deployment, interim=interim.serial, stuck=())
+    situation.update_deployment(deployment, interim=interim.serial)
     return ()
 
 
 def _owner(state: State, release: Release) -> Deployment | None:
-    """The deployment whose target or next release it still is, and of the same version."""
+    """Find the deployment whose target or next release it still is, and of the same version."""
     for deployment in state.deployments.values():
         for found in (state.release(deployment.target), state.next_release(deployment)):
             if found and (found.serial, found.version) == (release.serial, release.version):
@@ -194,11 +221,10 @@ def _owner(state: State, release: Release) -> Deployment | None:
 
 
 def note_stuck(given: Situation, old: Release, refusal: Refusal) -> State:
+    """Report why a release cannot move. Drains then go ahead without waiting for it."""
     situation = given.draft()
     if deployment := _owner(situation.state, old):
-        situation.update_deployment(
-            deployment, stuck=refusal.reasons, stuck_s=situation.now_s, stuck_release=old.serial
-        )
+        situation.update_deployment(deployment, stuck=refusal.reasons, stuck_release=old.serial)
     return situation.state
 
 
@@ -211,11 +237,11 @@ def delete(given: Situation, name: str, author: str) -> State:
 
 
 def pause(given: Situation, name: str, author: str, *, paused: bool) -> State:
-    """A paused deployment stays on the version that serves. Its copies and routes are still repaired."""
+    """Keep a deployment on the version that serves, or let it go on. Repairs and drains are not paused."""
     situation = given.draft()
     deployment, kind = find(situation.state, name), "paused" if paused else "resumed"
     if paused != deployment.paused:
-        situation.update_deployment(deployment, paused=paused, interim=None, stuck=())
+        situation.update_deployment(deployment, paused=paused, interim=None, stuck=(), stuck_release=None)
     situation.record(kind, f"The rollout of {name} is {kind}.", deployment=deployment.id, author=author)
     return situation.state
 
@@ -232,7 +258,8 @@ def request_maintenance(
     state.maintenance[name] = Maintenance(tuple(dict.fromkeys(switches)), allow_drops, created_s)
     for deployment in given.state.deployments.values():
         if deployment.stuck:
-            situation.update_deployment(deployment, stuck=())
+            situation.update_deployment(deployment, stuck=(), stuck_release=None)
+    _withdraw_leave(given.state, situation)
     message = f"Maintenance {name} asks for {in_words(switches)}."
     situation.record("maintenance_requested", message, switches=switches, author=author)
     return state
@@ -243,11 +270,27 @@ def end_maintenance(given: Situation, name: str, author: str) -> State:
     request = situation.state.maintenance.pop(name, None)
     if request is None:
         raise NotFoundError(f"There is no maintenance named {name}.")
-    # One that went on leaving could be reprogrammed, on a leave to drop packets that has just ended.
-    for switch in set(request.switches) - situation.state.under_maintenance():
-        if situation.state.node(switch).duty is Duty.LEAVING:
-            situation.update_node(switch, duty=Duty.IN)
+    _withdraw_leave(given.state, situation)
     situation.record(
         "maintenance_ended", f"Maintenance {name} has ended.", switches=request.switches, author=author
     )
     return situation.state
+
+
+def _withdraw_leave(before: State, situation: Situation) -> None:
+    """Take back the switches that are no longer asked for, or were granted on a leave to drop packets.
+
+    If flows are being dropped, the latter are recalled: they return to service, and must be granted anew.
+    """
+    state = situation.state
+    stranded = [reason for each in state.generations.values() for reason in each.routing.stranded]
+    withdrawn = (before.may_drop() - state.may_drop()) & state.requested()
+    for switch in sorted(withdrawn) if stranded else ():
+        if situation.admin_state(switch) is not AdminState.IN_SERVICE:
+            message = f"Drops are no longer allowed, so {switch} must return. {stranded[0].message}"
+            reason = Reason("no_path", message, subjects=(switch,), remedy="Power it on, or allow drops.")
+            situation.update_node(switch, recalled=(reason,))
+    # One that went on draining could be reprogrammed, on a leave to drop packets that has just ended.
+    for switch in sorted(before.under_maintenance() - state.under_maintenance()):
+        if situation.admin_state(switch) in (AdminState.DRAINING, AdminState.DRAINED):
+            situation.transition(switch, Cause.RELEASED)

@@ -1,110 +1,96 @@
-"""The rollout planner: a pure function from what is stored and what is reported to what to store next.
+"""One step of the planner: from what is stored and what is reported to what to store next.
 
-It keeps nothing between calls, so recovering from a crash is the same as carrying on. The caller must
-store the result before it tells any node of it.
+It is level-triggered. It looks only at how things are, and never at how they came to be so. Recovering from
+a crash is therefore the same as carrying on.
 """
 
 from collections.abc import Iterator
 from itertools import islice
 
 from tasuki.forwarding import Pipeline
-from tasuki.rollout.facts.situation import Situation
-from tasuki.rollout.facts.state import Duty, Generation, Stage, State, link_ends, link_name
-from tasuki.rollout.steps import accounts, dead_ends, generations, repairs, switches
+from tasuki.rollout import accounts, buffering, generations, losses, routes, switches, upkeep
+from tasuki.rollout.jobs import Procedure
+from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.routes import Need
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Generation, Stage, State, link_ends, link_name
 
-SHUN_S = 5.0
-SHUN_WHEN_NEEDED_S = 0.5
-RENEWALS_IN_A_STEP = 12
 
-
-def step(given: Situation) -> State:
+def step(given: Situation) -> Procedure[State]:
+    """Decide the next state. It must be stored before any node hears of it."""
     situation = given.draft()
-    for node, report in situation.observed.reports.items():
-        if report.boot != situation.state.node(node).boot:
-            _admit(situation, node, report.boot)
-        accounts.absorb(situation.state, node, report, situation.observed.before_restart.get(node))
-    accounts.date_reports(situation, before=given.state)
-    _shun_broken_links(situation)
+    _take_in_reports(situation, before=given.state)
+    _hold_down_broken_links(situation)
     for deployment in list(situation.state.deployments.values()):
-        generations.advance(situation, deployment)
+        with situation.containing_faults(deployment.id):
+            generations.advance(situation, deployment)
     switches.advance(situation)
+    upkeep.forget_what_is_unstuck(situation)
+
     # Routing is slow, and no repair, commit or count of losses should have to wait for it to be sent.
-    has_news = _has_committed(given.state, situation.state) or repairs.has_closed_one(given, situation.state)
-    if not repairs.repair(situation) and not has_news:
-        situation = switches.claim(situation)
+    has_news = _has_urgent_news(given, situation.state)
+    repairs = {name: need for name, need in _needs(situation) if need is Need.REPAIR}
+    yield from routes.renew(situation, repairs)
+    if not has_news and not _is_repairing(situation):
+        situation = yield from switches.claim(situation)
         switches.advance(situation)
-        _renew_some(situation)
-    _forget(situation.state)
+        yield from routes.renew(situation, dict(islice(_needs(situation), given.policy.renewals_in_a_step)))
+
+    _forget(situation)
     return situation.state
 
 
-def _has_committed(before: State, after: State) -> bool:
-    pending = (number for number, g in before.generations.items() if g.stage is Stage.PENDING)
-    return any(
-        number in after.generations and after.generations[number].stage is not Stage.PENDING
-        for number in pending
-    )
+def _take_in_reports(situation: Situation, before: State) -> None:
+    for node, report in situation.observed.reports.items():
+        if report.boot != situation.state.node(node).boot:
+            _admit_boot(situation, node, report.boot)
+        accounts.absorb(situation.state, node, report, situation.observed.before_restart.get(node))
+    losses.date_reports(situation, before)
 
 
-def _renew_some(situation: Situation) -> None:
-    """Those whose routes are oldest go first. The rest wait a step, so that every step is short."""
-    state = situation.state
-    enough = len(state.generations) + RENEWALS_IN_A_STEP
-    newest = {generation.deployment: number for number, generation in state.generations.items()}
-    in_turn = sorted(state.deployments.values(), key=lambda d: newest.get(d.id, 0))
-    due = (deployment for deployment in in_turn if generations.is_due(situation, deployment))
-    while batch := list(islice(due, enough - len(state.generations))):
-        generations.renew(situation, batch)
-
-
-def store_is_behind(situation: Situation) -> str | None:
-    """A node that has seen a revision which the store has not. Nothing may then be planned."""
-    reports = situation.observed.reports
-    return next((node for node, report in reports.items() if report.revision > situation.state.serial), None)
-
-
-def _admit(situation: Situation, name: str, boot: str) -> None:
-    """Stores a node's new boot. Only a config that names it counts, and a deposed leader cannot store one."""
+def _admit_boot(situation: Situation, name: str, boot: str) -> None:
+    """Store a node's new boot. Only a config that names it counts, and a deposed leader cannot store one."""
     state, before = situation.state, situation.state.node(name)
-    duty = Duty.LEAVING if before.duty is Duty.LOADING else before.duty
-    situation.update_node(name, boot=boot, duty=duty, pipeline=Pipeline(), blocked=())
+    situation.update_node(name, boot=boot, pipeline=Pipeline(), blocked=())
+    if before.admin_state is AdminState.REPROGRAMMING:
+        situation.transition(name, Cause.LOADING_ENDED)
     for generation in list(state.generations.values()):
         if generation.stage is Stage.PENDING and name in generation.routing.entries:
             del state.generations[generation.number]
-    for link in [link for link in state.shunned if name in link_ends(link)]:
-        del state.shunned[link]
-    if before.boot and duty is not Duty.OUT:
-        since_s = situation.observed.back.get(name)
-        gap = f" after at least {since_s:.1f} s" if since_s else ""
-        lost = (
-            "What its hosts sent meanwhile was lost."
-            if name in situation.fabric.endpoints
-            else "It is empty."
-        )
-        situation.record("restarted", f"{name} has restarted{gap}. {lost}", switches=(name,))
+    for link in list(state.hold_downs):
+        if name in link_ends(link):
+            del state.hold_downs[link]
+    if before.boot and before.admin_state is not AdminState.DRAINED:
+        away_s = situation.observed.back.get(name)
+        gap = f" after at least {away_s:.1f} s" if away_s else ""
+        is_endpoint = name in situation.fabric.endpoints
+        loss = "What its hosts sent meanwhile was lost." if is_endpoint else "It is empty."
+        situation.record("restarted", f"{name} has restarted{gap}. {loss}", switches=(name,))
 
 
-def _shun_broken_links(situation: Situation) -> None:
-    """New routes keep off a link that broke between two live nodes, and try it again after a while."""
-    state = situation.state
-    needed = _needed_links(situation) if state.shunned else ()
-    for link, until_s in list(state.shunned.items()):
-        if until_s - (SHUN_S - SHUN_WHEN_NEEDED_S) * (link in needed) <= situation.now_s:
-            del state.shunned[link]
+def _hold_down_broken_links(situation: Situation) -> None:
+    """Keep new routes off a link that broke between two live nodes, and try it again after a while."""
+    state, policy = situation.state, situation.policy
+    needed = _needed_links(situation) if state.hold_downs else ()
+    for link, failed_s in list(state.hold_downs.items()):
+        hold_down_s = policy.urgent_hold_down_s if link in needed else policy.hold_down_s
+        if situation.now_s >= failed_s + hold_down_s:
+            del state.hold_downs[link]
     broken: set[str] = set()
     restored: set[str] = set()
-    for deployment in state.deployments if situation.observed.troubled else ():
-        for generation in filter(None, (state.current(deployment), state.pending(deployment))):
+    for number in sorted(situation.observed.troubled & state.generations.keys()):
+        generation = state.generations[number]
+        if generation.stage is Stage.PENDING or generation is state.current(generation.deployment):
             broken.update(_broken_links(situation, generation))
             restored.update(_restored_links(situation, generation))
     for link in sorted(broken - restored):
-        state.shunned.setdefault(link, situation.now_s + SHUN_S)
+        state.hold_downs.setdefault(link, situation.now_s)
     for link in restored:
-        state.shunned.pop(link, None)
+        state.hold_downs.pop(link, None)
 
 
 def _restored_links(situation: Situation, generation: Generation) -> Iterator[str]:
-    """The links that broke, and by the word of both ends carry packets again."""
+    """Yield the links that broke, and by the word of both ends carry packets again."""
     for node in generation.routing.entries:
         progress = situation.heard(node, generation)
         for neighbour in progress.restored if progress else ():
@@ -117,33 +103,78 @@ def _broken_links(situation: Situation, generation: Generation) -> Iterator[str]
     for node in generation.routing.entries:
         progress = situation.progress(node, generation)
         for neighbour in sorted(progress.down) if progress and progress.cut else ():
-            restarted = generation.stage is Stage.COMMITTED and not situation.holds(neighbour, generation)
-            if situation.up(neighbour) and not restarted:
+            has_restarted = generation.stage is Stage.COMMITTED and not situation.holds(neighbour, generation)
+            if situation.up(neighbour) and not has_restarted:
                 yield link_name(node, neighbour)
 
 
 def _needed_links(situation: Situation) -> set[str]:
-    """The shunned links that may be all that keeps a flow stranded, or packets parked."""
+    """Return the links in hold-down that may be all that keeps a flow stranded, or packets buffered."""
+    state, needed = situation.state, set[str]()
+    for deployment in state.deployments:
+        with situation.containing_faults(deployment):
+            if buffering.needs_pickup(situation, deployment):
+                return set(state.hold_downs)
+        current = state.current(deployment)
+        if current and current.routing.stranded:
+            needed |= current.missing
+    return needed
+
+
+def _has_urgent_news(before: Situation, after: State) -> bool:
+    """Say whether the step has committed a generation, or closed one that a failure had hit."""
+    for number, old in before.state.generations.items():
+        stage = after.generations[number].stage if number in after.generations else None
+        if old.stage is Stage.PENDING and stage is Stage.COMMITTED:
+            return True
+        if old.stage is Stage.COMMITTED and stage is not Stage.COMMITTED and losses.is_hit(before, old):
+            return True
+    return False
+
+
+def _needs(situation: Situation) -> Iterator[tuple[str, Need]]:
+    """Yield the deployments that need new routes, and might get them. Those with the oldest go first."""
     state = situation.state
-    if any(dead_ends.are_parked(situation, deployment) for deployment in state.deployments):
-        return set(state.shunned)
-    currents = filter(None, map(state.current, state.deployments))
-    return {name for current in currents if current.routing.stranded for name in current.missing}
+    newest = {generation.deployment: number for number, generation in state.generations.items()}
+    for deployment in sorted(state.deployments.values(), key=lambda each: newest.get(each.id, 0)):
+        need = None
+        with situation.containing_faults(deployment.id):
+            need = routes.need_for_routes(situation, deployment)
+            if need is None and not state.pending(deployment.id):
+                situation.memory.routes.pop(deployment.id, None)
+            elif not routes.is_worth_trying(situation, deployment):
+                need = None
+        if need:
+            yield deployment.id, need
 
 
-def _forget(state: State) -> None:
-    """Drops the deleted deployments that have left the fabric, and the releases that nothing runs."""
-    for deployment in list(state.deployments.values()):
-        remaining = state.generations_of(deployment.id) if deployment.target is None else None
-        if remaining is not None and all(
-            g.release is None and g.stage is not Stage.PENDING for g in remaining
-        ):
-            del state.deployments[deployment.id]
-            state.totals.pop(deployment.id, None)
-            for generation in remaining:
-                del state.generations[generation.number]
-            state.versions = {k: v for k, v in state.versions.items() if v.deployment != deployment.id}
-    used = {serial for d in state.deployments.values() for serial in (d.target, d.interim, d.serving)}
-    used.update(generation.release for generation in state.generations.values())
+def _is_repairing(situation: Situation) -> bool:
+    """Say whether other work should wait for the generations that a failure has hit to close.
+
+    A claim would replace their successors with later ones, and any routing delays the steps that follow.
+    """
+    for _, successor in losses.Damage(situation).under_repair():
+        if situation.now_s < successor.created_s + situation.policy.right_of_way_s:
+            return True
+    return False
+
+
+def _forget(situation: Situation) -> None:
+    """Drop the deleted deployments that have left the fabric, and the releases that nothing runs."""
+    state = situation.state
+    for deployment in [each for each in state.deployments.values() if each.target is None]:
+        remaining = state.generations_of(deployment.id)
+        if any(each.release is not None or each.stage is Stage.PENDING for each in remaining):
+            continue
+        del state.deployments[deployment.id]
+        for generation in remaining:
+            del state.generations[generation.number]
+        state.totals.pop(deployment.id, None)
+        state.versions = {key: v for key, v in state.versions.items() if v.deployment != deployment.id}
+        situation.memory.routes.pop(deployment.id, None)
+        situation.memory.moves.pop(deployment.id, None)
+    used = {generation.release for generation in state.generations.values()}
+    for deployment in state.deployments.values():
+        used.update((deployment.serving, deployment.interim, deployment.target))
     for serial in state.releases.keys() - used:
         del state.releases[serial]

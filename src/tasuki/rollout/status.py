@@ -1,12 +1,13 @@
 """How far a rollout or a maintenance has come, and what it is waiting for."""
 
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import Literal
 
 from tasuki.fabric import Reason
-from tasuki.rollout.facts.room import copies_of
-from tasuki.rollout.facts.situation import Situation
-from tasuki.rollout.facts.state import Deployment, Duty, Maintenance, Release
+from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, Maintenance, Release
 
 
 @dataclass(frozen=True, slots=True)
@@ -17,33 +18,39 @@ class MaintenanceProgress:
 
 
 def maintenance_progress(situation: Situation, request: Maintenance) -> MaintenanceProgress:
-    """It is `blocked` once all that can be granted has been. Blocked switches are still tried again."""
-    nodes = {switch: situation.state.node(switch) for switch in request.switches}
-    drained = tuple(switch for switch, node in nodes.items() if node.duty is Duty.OUT)
-    blocked = {
-        switch: node.blocked
-        for switch, node in nodes.items()
-        if node.blocked and node.duty is Duty.IN and not (request.allow_drops and _only_drops(node.blocked))
-    }
-    if len(drained) == len(nodes):
-        return MaintenanceProgress("ready", drained, {})
-    return MaintenanceProgress(
-        "blocked" if len(drained) + len(blocked) == len(nodes) else "draining", drained, blocked
-    )
+    """Sort a request's switches. It is `blocked` once all that can be granted has been."""
+    drained, blocked = [], {}
+    for switch in request.switches:
+        node = situation.state.node(switch)
+        if node.admin_state is AdminState.DRAINED:
+            drained.append(switch)
+        elif node.recalled and not situation.up(switch):
+            blocked[switch] = node.recalled
+        elif node.admin_state is AdminState.IN_SERVICE and _is_lasting(node.blocked, request):
+            blocked[switch] = node.blocked
+    if len(drained) == len(request.switches):
+        return MaintenanceProgress("ready", tuple(drained), {})
+    is_decided = len(drained) + len(blocked) == len(request.switches)
+    return MaintenanceProgress("blocked" if is_decided else "draining", tuple(drained), blocked)
 
 
-def _only_drops(reasons: tuple[Reason, ...]) -> bool:
-    return all(reason.code in ("no_path", "copies") for reason in reasons)
+def _is_lasting(reasons: tuple[Reason, ...], request: Maintenance) -> bool:
+    """Say whether any of these is more than a rollout to wait for, or a drop that is allowed."""
+    passing = ("rollout", "no_path", "copies") if request.allow_drops else ("rollout",)
+    return any(reason.code not in passing for reason in reasons)
 
 
 def hosts_of(situation: Situation, deployment: Deployment) -> list[str]:
-    """Every switch that could run a part of the deployment for a packet that enters now."""
+    """List every switch that could run a part of the deployment for a packet that enters now."""
     release = situation.state.release(deployment.target if deployment.serving is None else deployment.serving)
-    return sorted({copy.switch for _, _, copy in copies_of(release)}) if release else []
+    return sorted(release.switches) if release else []
 
 
 def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: bool = True) -> str | None:
-    """None once the latest version is live on all its copies. What blocks a drain may be another tenant."""
+    """Say what a rollout is waiting for, and None once the latest version is live on all its copies.
+
+    What blocks a drain may be another tenant, and is left out unless `naming_others`.
+    """
     target = situation.state.release(deployment.target)
     if target is None:
         return "its routes to close"
@@ -60,13 +67,14 @@ def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: 
 
 
 def _lacking(situation: Situation, target: Release, *, naming_others: bool) -> str | None:
-    groups: dict[str, set[str]] = {}
-    for segment, _, copy in copies_of(target):
+    """Name the switches that lack a copy, and what must happen to them."""
+    groups: dict[str, set[str]] = defaultdict(set)
+    for segment, copy in target.copies():
         node = situation.state.node(copy.switch)
         if not situation.up(copy.switch):
-            groups.setdefault("to come back", set()).add(copy.switch)
+            groups["to come back"].add(copy.switch)
         elif segment.id not in situation.loaded(copy.switch):
-            what = "to be reprogrammed" if node.duty is Duty.LOADING else "to drain"
+            what = "to be reprogrammed" if node.admin_state is AdminState.REPROGRAMMING else "to drain"
             why = f" ({node.blocked[0].message})" if node.blocked and naming_others else ""
-            groups.setdefault(what + why, set()).add(copy.switch)
+            groups[what + why].add(copy.switch)
     return "; ".join(f"{', '.join(sorted(switches))} {what}" for what, switches in groups.items()) or None

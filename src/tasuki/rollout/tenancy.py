@@ -9,8 +9,8 @@ from dataclasses import replace
 
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, QuotaError
 from tasuki.fabric import Service
-from tasuki.rollout.facts.situation import Situation
-from tasuki.rollout.facts.state import Deployment, State, Tenant
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, State, Tenant
 
 OPERATOR = "operator"
 MOST_SENDER_TERMS = 512

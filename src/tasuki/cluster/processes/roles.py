@@ -63,8 +63,8 @@ def _run_control(state: StateFolder, name: str) -> None:
 
         run_controller(name, fabric, directory)
     else:
-        from tasuki.control.office import OrchestratorSettings
         from tasuki.control.orchestrator import run_orchestrator
+        from tasuki.control.settings import OrchestratorSettings
         from tasuki.emulator.engine import Segment
 
         settings = OrchestratorSettings(

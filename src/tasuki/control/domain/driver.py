@@ -8,12 +8,13 @@ from dataclasses import dataclass, field
 import structlog
 
 from tasuki.control.domain.blobs import Blobs
+from tasuki.control.domain.holdings import Holdings, routes_of
 from tasuki.control.domain.messages import Configure, FromController, Outranked, PackedRoutes, Report
 from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError, UnavailableError
 from tasuki.wire.directory import Directory
 from tasuki.wire.keepalive import KeepaliveSender
 from tasuki.wire.p4runtime.client import NodeClient
-from tasuki.wire.p4runtime.externs import Change, DeviceConfig, Inventory, Query
+from tasuki.wire.p4runtime.externs import DeviceConfig, Query
 from tasuki.wire.p4runtime.service import ElectionId
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tasuki.wire.watchdog import Watch, Watchdog
@@ -48,15 +49,14 @@ class Driver:
         self._election_id = election_id
         self._around = around
         self._config: Configure | None = None
-        self._routes: dict[int, PackedRoutes] = {}
+        self._routes: Mapping[int, PackedRoutes] = {}
         self._config_changed = asyncio.Event()
         self._client: NodeClient | None = None
         self._dialled = asyncio.Event()
         self._outranked = False
 
     def configure(self, config: Configure) -> None:
-        routes = (self._routes[each] if isinstance(each, int) else each for each in config.routes)
-        self._routes = {each.generation: each for each in routes}
+        self._routes = routes_of(config, self._routes)
         self._config = config
         self._config_changed.set()
 
@@ -135,12 +135,12 @@ class Driver:
                     keepalive.send()
 
     async def _follow_configs(self, client: NodeClient) -> None:
-        holdings = _Holdings(client, await client.inventory(), self._around.blobs)
+        holdings = Holdings(await client.inventory())
         while True:
             self._config_changed.clear()
             try:
                 if self._config is not None:
-                    await holdings.match(self._config, self._routes)
+                    await self._match(client, holdings, self._config)
             except NotFoundError as error:
                 log.warning("content missing", node=self._node, why=str(error))
                 await asyncio.sleep(_BLOB_RETRY_S)
@@ -148,50 +148,17 @@ class Driver:
             except InputError as error:
                 # The node's own report says so, and only another config can help.
                 log.warning("config rejected", node=self._node, why=str(error))
-                holdings = _Holdings(client, await client.inventory(), self._around.blobs)
+                holdings = Holdings(await client.inventory())
             await self._config_changed.wait()
 
-
-class _Holdings:
-    """What a node holds, as one session knows it. Nobody else can write while the session lasts."""
-
-    def __init__(self, client: NodeClient, inventory: Inventory, blobs: Blobs) -> None:
-        self._client = client
-        self._held = inventory
-        self._blobs = blobs
-        self._commits_written: Mapping[str, tuple[int, ...]] = {}
-
-    async def match(self, config: Configure, routes: Mapping[int, PackedRoutes]) -> None:
-        if config.boot != self._held.boot or config.revision < self._held.revision:
+    async def _match(self, client: NodeClient, holdings: Holdings, config: Configure) -> None:
+        if not holdings.accepts(config):
             return
-        pipeline = config.reprogram
-        if pipeline is not None and pipeline.number != self._held.pipeline:
-            programs = await self._blobs.get(segment.program for segment in pipeline.segments)
-            await self._client.reprogram(DeviceConfig(config.boot, config.revision, pipeline, programs))
-            self._held = Inventory(config.boot, config.revision, pipeline.number, frozenset(), frozenset())
-            self._commits_written = {}
-        await self._write(config, routes)
-
-    async def _write(self, config: Configure, routes: Mapping[int, PackedRoutes]) -> None:
-        held = self._held
-        wanted = {
-            generation: each
-            for generation, each in routes.items()
-            if generation in held.generations or generation not in config.commits.get(each.deployment, ())
-        }
-        banks = frozenset(key for each in wanted.values() for key in each.banks)
-        contents = await self._blobs.get(key.digest for key in banks - held.banks)
-        change = Change(
-            config.boot,
-            config.revision,
-            remove_generations=held.generations.difference(wanted),
-            remove_banks=held.banks - banks,
-            add_banks={key: contents[key.digest] for key in banks - held.banks},
-            add_routes=tuple(wanted[new].encoded for new in sorted(wanted.keys() - held.generations)),
-            commits=dict(config.commits.items() - self._commits_written.items()),
-            forget=config.forget,
-            senders=config.senders,
-        )
-        await self._client.write(change)
-        self._held = Inventory(config.boot, config.revision, held.pipeline, frozenset(wanted), banks)
-        self._commits_written = config.commits
+        routes, blobs = self._routes, self._around.blobs
+        if pipeline := holdings.pipeline_to_load(config):
+            programs = await blobs.get(segment.program for segment in pipeline.segments)
+            await client.reprogram(DeviceConfig(config.boot, config.revision, pipeline, programs))
+            holdings.note_loaded(config, pipeline)
+        contents = await blobs.get(key.digest for key in holdings.banks_to_add(config, routes))
+        await client.write(holdings.change(config, routes, contents))
+        holdings.note_written(config, routes)

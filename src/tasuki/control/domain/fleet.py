@@ -1,17 +1,13 @@
 """The leader's view of all nodes, through whichever controllers are alive.
 
-Each handing of a node to a controller has a higher *assignment* number than the last, and the
-controller bids for the node with (epoch, assignment). So the node obeys only its latest controller, and
-the leader heeds only reports that bear the node's present assignment. Those were all made after any
-that it heeded before, which keeps a node's reports in order across takeovers.
+This keeps the connections. `assignments.py` decides who has which node, and whose reports count.
 """
 
 import asyncio
 import contextlib
 import itertools
-import math
 import time
-from collections import Counter, defaultdict, deque
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,8 +17,8 @@ import structlog
 from grpclib.const import Status
 
 from tasuki.control.domain import messages
-from tasuki.control.domain.messages import FromController, FromLeader, PackedRoutes
-from tasuki.control.domain.shares import homes, stand_in
+from tasuki.control.domain.assignments import Assignments
+from tasuki.control.domain.messages import FromController, FromLeader
 from tasuki.errors import NotFoundError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig, NodeReport
@@ -53,18 +49,8 @@ class ControllerStatus:
 
 
 @dataclass(slots=True)
-class _Posting:
-    """Where a node is now, and the generations whose routes its controller has."""
-
-    controller: str
-    assignment: int
-    generations: frozenset[int] = frozenset()
-
-
-@dataclass(slots=True)
 class _Connection:
     channel: _ControllerChannel
-    heard_s: float = -math.inf
     answers: dict[int, asyncio.Future[messages.Answer | None]] = field(default_factory=dict)
 
     def settle(self, number: int, answer: messages.Answer | None) -> None:
@@ -99,13 +85,9 @@ class Fleet:
         self._epoch = epoch
         self._blob = blob
         self._on_report = on_report
-        self._homes = homes(fabric, directory.controllers)
-        self._configs: dict[str, NodeConfig] = {}
-        self._postings: dict[str, _Posting] = {}
-        self._unreported_since_s = dict.fromkeys(self._homes, -math.inf)
+        self._nodes = fabric.neighbours.keys()
+        self._assignments = Assignments(fabric, directory.controllers, self._send)
         self._connections: dict[str, _Connection] = {}
-        self._starting = set(directory.controllers)
-        self._assignment = 0
         self._losses_s: deque[float] = deque(maxlen=4)
         self._question_numbers = itertools.count()
         self._watchdog = Watchdog()
@@ -122,22 +104,17 @@ class Fleet:
             for connection in self._connections.values():
                 connection.give_up()
             self._connections.clear()
-            self._postings.clear()
 
     def configure(self, configs: Mapping[str, NodeConfig]) -> None:
         """Never waits. A node's latest config replaces its earlier ones, sent or not."""
-        for node, config in configs.items():
-            if config != self._configs.get(node):
-                self._configs[node] = config
-                self._send_config(node)
+        self._assignments.configure(configs)
 
     def heard_until_s(self) -> float:
         """On the monotonic clock. Later news may be stuck in a silent controller, or between two."""
-        heard_s = (connection.heard_s for connection in self._connections.values())
-        return min(itertools.chain(heard_s, self._unreported_since_s.values()), default=-math.inf)
+        return self._assignments.heard_until_s()
 
     def controllers(self) -> list[ControllerStatus]:
-        shares = Counter(posting.controller for posting in self._postings.values())
+        shares = Counter(map(self._assignments.controller_of, self._nodes))
         return [
             ControllerStatus(name, name in self._connections, shares[name])
             for name in self._directory.controllers
@@ -160,11 +137,11 @@ class Fleet:
         return msgspec.json.decode(answer, type=list[CapturedPacket])
 
     async def _ask(self, node: str, query: Query, takes_s: float = 0.0) -> bytes:
-        if node not in self._homes:
+        if node not in self._nodes:
             raise NotFoundError(f"The fabric has no node named {node}.")
-        if node not in self._postings:
+        connection = self._connections.get(self._assignments.controller_of(node) or "")
+        if connection is None:
             raise UnavailableError(f"No controller has {node} at present.")
-        connection = self._connections[self._postings[node].controller]
         number = next(self._question_numbers)
         connection.answers[number] = asyncio.get_running_loop().create_future()
         connection.channel.send(messages.Ask(number, node, query))
@@ -183,8 +160,7 @@ class Fleet:
     async def _end_grace(self) -> None:
         """Controllers that start with the leader get a moment to claim their own shares."""
         await asyncio.sleep(_START_GRACE_S)
-        self._starting.clear()
-        self._share_out()
+        self._assignments.end_grace()
 
     async def _keep_up(self, controller: str) -> None:
         while True:
@@ -207,8 +183,7 @@ class Fleet:
         doubles the silence that the next one takes.
         """
         recent = sum(at_s > time.monotonic() - _STORM_S for at_s in self._losses_s)
-        postings = filter(None, map(self._postings.get, self._unreported_since_s))
-        is_dialling = any(posting.controller == controller for posting in postings)
+        is_dialling = self._assignments.is_dialling(controller)
         return max(1 << max(0, recent - 1), _DEAD_INTERVAL_WHEN_DIALLING * is_dialling)
 
     async def _converse(self, controller: str) -> None:
@@ -223,14 +198,13 @@ class Fleet:
                 while True:
                     message = await channel.receive()
                     watch.heard()
-                    connection.heard_s = time.monotonic()
+                    self._assignments.heard(controller, time.monotonic())
                     match message:
                         case messages.Report():
                             self._heed(message)
                         case messages.Beat() if controller not in self._connections:
                             self._connections[controller] = connection
-                            self._starting.discard(controller)
-                            self._share_out()
+                            self._assignments.join(controller, time.monotonic())
                         case messages.Fetch(digest):
                             fetches.create_task(self._send_blob(channel, digest))
                         case messages.Answer(number):
@@ -239,13 +213,11 @@ class Fleet:
                             self._note_rank(by)
 
     def _heed(self, report: messages.Report) -> None:
-        posting = self._postings.get(report.node)
-        if posting is not None and posting.assignment == report.assignment:
-            self._unreported_since_s.pop(report.node, None)
+        if self._assignments.heeds(report):
             self._on_report(report.node, None if report.encoded is None else _decode_report(report.encoded))
 
     def _note_rank(self, seen: ElectionId) -> None:
-        if seen > (self._epoch, self._assignment) and (self.ahead is None or seen.epoch > self.ahead):
+        if seen > (self._epoch, self._assignments.latest) and (self.ahead is None or seen.epoch > self.ahead):
             self.ahead = seen.epoch
 
     async def _send_blob(self, channel: _ControllerChannel, digest: str) -> None:
@@ -261,51 +233,8 @@ class Fleet:
         if connection is None:
             return
         connection.give_up()
-        for node in [node for node, at in self._postings.items() if at.controller == controller]:
-            del self._postings[node]
-            self._unreported_since_s.setdefault(node, connection.heard_s)
-        self._share_out()
+        self._assignments.lose(controller)
 
-    def _share_out(self) -> None:
-        """Sends nodes home where they can go. Any other stays where it is, or gets a stand-in."""
-        alive = sorted(self._connections)
-        moves: dict[str, list[str]] = defaultdict(list)
-        releases: dict[str, list[str]] = defaultdict(list)
-        for node, home in self._homes.items():
-            posting = self._postings.get(node)
-            if posting is None and alive and home not in self._starting:
-                moves[home if home in self._connections else stand_in(node, alive)].append(node)
-            elif posting is not None and posting.controller != home and home in self._connections:
-                releases[posting.controller].append(node)
-                moves[home].append(node)
-                self._unreported_since_s.setdefault(node, self._connections[posting.controller].heard_s)
-        for controller, nodes in releases.items():
-            self._connections[controller].channel.send(messages.Release(tuple(nodes)))
-        for controller, nodes in moves.items():
-            self._assignment += 1
-            self._connections[controller].channel.send(messages.Assign(self._assignment, tuple(nodes)))
-            for node in nodes:
-                self._postings[node] = _Posting(controller, self._assignment)
-                self._send_config(node)
-
-    def _send_config(self, node: str) -> None:
-        config, posting = self._configs.get(node), self._postings.get(node)
-        if config is None or posting is None:
-            return
-        routes = tuple(
-            each.generation if each.generation in posting.generations else PackedRoutes.of(each)
-            for each in config.routes
-        )
-        posting.generations = frozenset(each.generation for each in config.routes)
-        self._connections[posting.controller].channel.send(
-            messages.Configure(
-                node,
-                config.boot,
-                config.revision,
-                routes,
-                config.commits,
-                config.reprogram,
-                config.forget,
-                config.senders,
-            )
-        )
+    def _send(self, controller: str, message: FromLeader) -> None:
+        if connection := self._connections.get(controller):
+            connection.channel.send(message)

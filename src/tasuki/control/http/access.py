@@ -12,13 +12,12 @@ from fastapi.routing import APIRoute
 from starlette.requests import ClientDisconnect
 from starlette.types import Message
 
-from tasuki.control.admission import Caller
-from tasuki.control.http.desk import Desk
-from tasuki.control.office import Office, Seat
+from tasuki.control.http.context import ServerContext
+from tasuki.control.leader import Leader
 from tasuki.control.views import Counts
 from tasuki.digests import digest
 from tasuki.errors import ForbiddenError, UnavailableError
-from tasuki.rollout import Deployment, Situation, State, intent, tenancy
+from tasuki.rollout import Caller, Deployment, Situation, State, intent, tenancy
 from tasuki.store import current_leader
 from tasuki.wire.directory import Directory
 
@@ -32,12 +31,12 @@ Handler = Callable[[Request], Coroutine[Any, Any, Response]]
 
 
 @dataclass(frozen=True, slots=True)
-class Visit:
+class RequestContext:
     """One request to the leader. `situation` was the latest at some instant after the request came."""
 
     caller: Caller
-    desk: Desk
-    office: Office
+    server: ServerContext
+    leader: Leader
     situation: Situation
 
     @property
@@ -46,18 +45,18 @@ class Visit:
 
     @property
     def directory(self) -> Directory:
-        return self.desk.seat.settings.directory
+        return self.server.settings.directory
 
     @property
     def tenant(self) -> str | None:
         return self.caller.tenant
 
-    async def with_fresh_counts(self) -> "Visit":
-        await self.office.leader.catch_up()
-        return replace(self, situation=self.office.leader.situation())
+    async def with_fresh_counts(self) -> "RequestContext":
+        await self.leader.catch_up()
+        return replace(self, situation=self.leader.situation())
 
     def packet_counts(self) -> Counts:
-        return self.desk.packet_counts.of(self.situation, self.office.leader.losses)
+        return self.server.packet_counts.of(self.situation)
 
     def full_name(self, name: str) -> str:
         return tenancy.full_name(self.tenant, name)
@@ -66,32 +65,32 @@ class Visit:
         return intent.find(self.state, self.full_name(name))
 
 
-async def _visit(request: Request) -> Visit:
-    visit: Visit = request.scope["visit"]
-    return visit
+async def _context(request: Request) -> RequestContext:
+    context: RequestContext = request.scope["context"]
+    return context
 
 
-Visiting = Annotated[Visit, Depends(_visit)]
+Context = Annotated[RequestContext, Depends(_context)]
 
 
 def new_tenant_token() -> str:
     return _TENANT_TOKEN_PREFIX + secrets.token_urlsafe(32)
 
 
-async def admit(request: Request) -> Visit:
+async def admit(request: Request) -> RequestContext:
     """Only the leader knows the tenants. Any other orchestrator sends on what looks like a tenant's token."""
-    desk: Desk = request.app.state.desk
+    server: ServerContext = request.app.state.server
     operator = is_operator(request)
     if not (operator or _token(request).startswith(_TENANT_TOKEN_PREFIX)):
         raise _unknown_token()
-    office = await leading_office(request)
-    situation = office.leader.situation()
+    leader = await confirmed_leader(request)
+    situation = leader.situation()
     caller = Caller(tenancy.OPERATOR) if operator else _tenant(situation.state, _token(request))
-    return Visit(caller, desk, office, situation)
+    return RequestContext(caller, server, leader, situation)
 
 
 def is_operator(request: Request) -> bool:
-    expected: str = request.app.state.desk.seat.settings.operator_token
+    expected: str = request.app.state.server.settings.operator_token
     return hmac.compare_digest(_token(request).encode(), expected.encode())
 
 
@@ -113,14 +112,15 @@ def _unknown_token() -> HTTPException:
     return HTTPException(401, detail, {"WWW-Authenticate": "Bearer"})
 
 
-async def leading_office(request: Request) -> Office:
-    """A leader that was paused may have been deposed, so it asks the store before every answer."""
-    seat: Seat = request.app.state.desk.seat
-    if office := seat.office:
-        await office.leader.term.confirm()
-        return office
-    leader = await current_leader(seat.store)
-    if leader in (None, str(seat.settings.directory.orchestrators[seat.settings.name])):
+async def confirmed_leader(request: Request) -> Leader:
+    """Return this orchestrator's leader, or redirect. It may be deposed, so ask the store first."""
+    server: ServerContext = request.app.state.server
+    if server.leader:
+        own = server.leader
+        await own.term.confirm()
+        return own
+    leader = await current_leader(server.store)
+    if leader in (None, str(server.settings.directory.orchestrators[server.settings.name])):
         raise UnavailableError("No orchestrator leads at present.")
     query = request.scope["query_string"].decode("latin-1")
     target = request.scope["raw_path"].decode("latin-1") + (f"?{query}" if query else "")
@@ -138,14 +138,14 @@ class GuardedRoute(APIRoute):
         handle = super().get_route_handler()
 
         async def guarded(request: Request) -> Response:
-            visit = request.scope["visit"] = await admit(request)
-            if visit.tenant and not self.for_tenants:
+            context = request.scope["context"] = await admit(request)
+            if context.tenant and not self.for_tenants:
                 raise ForbiddenError("Only the operator may do this.")
-            with visit.desk.serving(visit.tenant):
+            with context.server.serving(context.tenant):
                 if request.method != "GET":  # Nothing may change before the whole request has come.
                     request = _with_json(request, await _read_body(request, self.largest_body_bytes))
-                    if visit.tenant:  # Its token may have ended while its body was coming.
-                        request.scope["visit"] = await admit(request)
+                    if context.tenant:  # Its token may have ended while its body was coming.
+                        request.scope["context"] = await admit(request)
                 return await handle(request)
 
         return guarded

@@ -9,14 +9,13 @@ from fastapi import FastAPI
 
 from tasuki.control.http import openapi, problems
 from tasuki.control.http.connections import BoundedConnection
-from tasuki.control.http.desk import Desk
+from tasuki.control.http.context import ServerContext
 from tasuki.control.http.metrics import Timed
 from tasuki.control.http.polling import Polling
 from tasuki.control.http.routes import ROUTERS
-from tasuki.control.office import Seat
 
 
-def create_app(seat: Seat) -> FastAPI:
+def create_app(server: ServerContext) -> FastAPI:
     # FastAPI's own documentation pages load their scripts from outside.
     app = FastAPI(
         docs_url=None,
@@ -24,10 +23,10 @@ def create_app(seat: Seat) -> FastAPI:
         redirect_slashes=False,
         generate_unique_id_function=lambda route: route.name,
     )
-    app.state.desk = desk = Desk(seat)
+    app.state.server = server
     app.openapi = functools.cache(lambda: openapi.describe(app))  # type: ignore[method-assign]
     app.add_middleware(Polling)
-    app.add_middleware(Timed, metrics=desk.metrics)
+    app.add_middleware(Timed, metrics=server.metrics)
     problems.install(app)
     for router in ROUTERS:
         app.include_router(router)
@@ -41,11 +40,11 @@ class _Server(uvicorn.Server):
         yield
 
 
-async def serve(seat: Seat) -> None:
-    directory = seat.settings.directory
-    address, tls = directory.orchestrators[seat.settings.name], directory.tls
+async def serve(server: ServerContext) -> None:
+    directory = server.settings.directory
+    address, tls = directory.orchestrators[server.settings.name], directory.tls
     config = uvicorn.Config(
-        create_app(seat),
+        create_app(server),
         host=address.host,
         port=address.port,
         http=BoundedConnection,

@@ -2,8 +2,7 @@
 
 from tasuki.control.inspection.arrays import read_counters, read_registers
 from tasuki.control.inspection.captures import capture
-from tasuki.control.inspection.drains import plan_maintenance
 from tasuki.control.inspection.splits import explain, graph
 from tasuki.control.inspection.traces import trace
 
-__all__ = ["capture", "explain", "graph", "plan_maintenance", "read_counters", "read_registers", "trace"]
+__all__ = ["capture", "explain", "graph", "read_counters", "read_registers", "trace"]

@@ -8,7 +8,7 @@ from tasuki import api
 from tasuki.control.leader import Leader
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding import Register
-from tasuki.rollout import Deployment, Duty, Generation, Situation, State, Totals, add_cells, owner_of
+from tasuki.rollout import AdminState, Deployment, Generation, Situation, State, Totals, add_cells, owner_of
 
 MOST_ATTEMPTS = 20
 
@@ -55,7 +55,7 @@ def _reported(state: State, deployment: Deployment) -> Iterator[tuple[tuple[str,
 async def _read_copy(leader: Leader, situation: Situation, switch: str, segment: str) -> Arrays | None:
     if not situation.up(switch) or segment not in situation.loaded(switch):
         return None
-    if situation.state.node(switch).duty is Duty.LOADING:
+    if situation.state.node(switch).admin_state is AdminState.REPROGRAMMING:
         return None  # Its tally is of the old pipeline, and it would answer for the new one.
     try:
         return await leader.fleet.read_counters(switch, segment)

@@ -6,9 +6,8 @@ from functools import partial
 
 from tasuki import api, p4
 from tasuki.control import views
-from tasuki.control.admission.builds import decode_split
+from tasuki.control.builds import decode_split
 from tasuki.control.leader import Leader
-from tasuki.control.office import Office
 from tasuki.rollout import Deployment, Release, Situation, version_key
 from tasuki.split import Edge, Split, dependency_graph
 
@@ -17,21 +16,20 @@ async def split_of(leader: Leader, release: Release) -> Split:
     return await asyncio.to_thread(decode_split, await leader.blobs.get(release.build.split))
 
 
-async def explain(office: Office, situation: Situation, deployment: Deployment) -> api.Explanation:
+async def explain(leader: Leader, situation: Situation, deployment: Deployment) -> api.Explanation:
     release = situation.state.target(deployment)
-    return views.explanation(situation, release, await split_of(office.leader, release))
+    return views.explanation(situation, release, await split_of(leader, release))
 
 
 async def graph(
-    office: Office, situation: Situation, deployment: Deployment, tenant: str | None
+    leader: Leader, situation: Situation, deployment: Deployment, tenant: str | None
 ) -> api.Graph:
-    state, blobs = situation.state, office.leader.blobs
+    state, blobs = situation.state, leader.blobs
     with blobs.reading(state):
         body = await blobs.get(state.versions[version_key(deployment.id, deployment.version)].document)
-        split = await split_of(office.leader, state.target(deployment))
-    request = await office.solvers.read(deployment.name, body, tenant)
-    async with office.solvers.turn(tenant):
-        return await office.solvers.run(partial(_graph, deployment, request.program, split))
+        split = await split_of(leader, state.target(deployment))
+    program = (await leader.read(deployment.name, body, tenant)).request.program
+    return await leader.workers.run(partial(_graph, deployment, program, split), tenant)
 
 
 def _graph(deployment: Deployment, program: bytes, split: Split) -> api.Graph:

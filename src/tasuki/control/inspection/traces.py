@@ -8,7 +8,7 @@ from typing import Any
 from tasuki import api, p4
 from tasuki.control.inspection.arrays import read_registers
 from tasuki.control.inspection.splits import split_of
-from tasuki.control.office import Office
+from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, InputError
 from tasuki.forwarding import Deliver, Hop, Ingress, Run
 from tasuki.forwarding.flows import flow_hash, share_bounds
@@ -30,9 +30,9 @@ class Snapshot:
 
 
 async def trace(
-    office: Office, situation: Situation, deployment: Deployment, packet: api.TraceRequest, tenant: str | None
+    leader: Leader, situation: Situation, deployment: Deployment, packet: api.TraceRequest, tenant: str | None
 ) -> api.Trace:
-    leader, current = office.leader, situation.state.current(deployment.id)
+    current = situation.state.current(deployment.id)
     release = situation.state.release(current.release) if current else None
     if current is None or release is None:
         raise ConflictError(f"{deployment.name} carries no packets yet. Wait until it is live.")
@@ -50,8 +50,9 @@ async def trace(
         frozenset(situation.observed.down),
         situation.fabric.mtu_bytes - release.chain.metadata_bytes,
     )
-    async with office.solvers.turn(tenant):
-        return await office.solvers.run(partial(follow, snapshot, packet.port, bytes.fromhex(packet.frame)))
+    return await leader.workers.run(
+        partial(follow, snapshot, packet.port, bytes.fromhex(packet.frame)), tenant
+    )
 
 
 def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:

@@ -24,7 +24,7 @@ from tasuki.control.views.fabric import (
     switch_state,
     switches,
 )
-from tasuki.control.views.plans import plan
+from tasuki.control.views.plans import maintenance_plan, plan
 from tasuki.control.views.rollouts import rollouts
 
 __all__ = [
@@ -38,6 +38,7 @@ __all__ = [
     "fabric",
     "fabric_status",
     "maintenance",
+    "maintenance_plan",
     "plan",
     "reasons",
     "rollouts",

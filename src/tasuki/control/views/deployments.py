@@ -7,8 +7,8 @@ from tasuki import api
 from tasuki.control.views.fabric import reasons
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS
 from tasuki.rollout import (
+    Damage,
     Deployment,
-    LossMemory,
     Situation,
     State,
     Totals,
@@ -31,9 +31,11 @@ class PacketCounts:
         self._counts: Counts = {}
         self._summed_s = 0.0
 
-    def of(self, situation: Situation, losses: LossMemory) -> Counts:
+    def of(self, situation: Situation) -> Counts:
         if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
-            self._counts = packet_counts(situation.state, situation.observed, losses.update(situation))
+            self._counts = packet_counts(
+                situation.state, situation.observed, Damage(situation).known_losses()
+            )
             self._summed_s = situation.now_s
         return self._counts
 

@@ -7,7 +7,7 @@ from tasuki import api
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Fabric, Reason, StageUse, SwitchModel, dump_fabric
 from tasuki.forwarding import NodeReport
-from tasuki.rollout import Duty, Situation, State, copies_of, maintenance_progress, releases_of
+from tasuki.rollout import AdminState, Situation, State, maintenance_progress
 from tasuki.wire.directory import Directory
 
 _UNHEARD = NodeReport(boot="", sequence=0)
@@ -60,8 +60,8 @@ def endpoint(situation: Situation, directory: Directory, name: str) -> api.Endpo
 
 def switch_state(situation: Situation, name: str) -> api.SwitchState:
     """A drained switch may be off, and that is no failure."""
-    duty = situation.state.node(name).duty
-    return duty.value if situation.up(name) or duty is Duty.OUT else "down"
+    admin_state = situation.state.node(name).admin_state
+    return admin_state.value if situation.up(name) or admin_state is AdminState.DRAINED else "down"
 
 
 def switches(situation: Situation, directory: Directory) -> list[api.Switch]:
@@ -82,8 +82,8 @@ def switch(situation: Situation, directory: Directory, name: str) -> api.SwitchD
 def _guests(state: State) -> Mapping[str, set[str]]:
     guests = defaultdict(set)
     for deployment in state.deployments.values():
-        for release in releases_of(state, deployment):
-            for _, _, copy in copies_of(release):
+        for release in state.releases_of(deployment):
+            for _, copy in release.copies():
                 guests[copy.switch].add(deployment.name)
     return guests
 

@@ -1,11 +1,10 @@
 """A dry run's outcome, beside what runs now."""
 
 from tasuki import api
-from tasuki.control.admission import Proposal
 from tasuki.control.views.fabric import reasons
 from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Chain, Placement
-from tasuki.rollout import Situation, forecast
+from tasuki.rollout import Proposal, Situation, forecast
 
 
 def plan(situation: Situation, name: str, outcome: Proposal | Refusal, tenant: str | None) -> api.Plan:
@@ -19,7 +18,7 @@ def plan(situation: Situation, name: str, outcome: Proposal | Refusal, tenant: s
     )
     if isinstance(outcome, Refusal):
         return present.model_copy(update={"reasons": reasons(outcome.reasons)})
-    chain, placement = outcome.compiled.build.chain, outcome.placement
+    chain, placement = outcome.build.chain, outcome.placement
     rollout = forecast.forecast_rollout(situation, chain, placement)
     return present.model_copy(
         update={
@@ -30,6 +29,20 @@ def plan(situation: Situation, name: str, outcome: Proposal | Refusal, tenant: s
             "expected_s": round(rollout.expected_s, 1),
             "warnings": reasons(placement.warnings),
         }
+    )
+
+
+def maintenance_plan(drain: forecast.DrainForecast) -> api.MaintenancePlan:
+    blocked = (
+        api.BlockedSwitch(switch=switch, reasons=reasons(why)) for switch, why in drain.blocked.items()
+    )
+    return api.MaintenancePlan(
+        drained=drain.drained,
+        blocked=tuple(blocked),
+        moved=drain.moved,
+        detoured=drain.detoured,
+        stuck={deployment: reasons(why) for deployment, why in drain.stuck.items()},
+        stranded={deployment: reasons(why) for deployment, why in drain.stranded.items()},
     )
 
 

@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from tasuki import api
-from tasuki.rollout import Deployment, Duty, Event, Situation, copies_of
+from tasuki.rollout import AdminState, Deployment, Event, Situation
 
 
 @dataclass(slots=True)
@@ -73,7 +73,7 @@ def rollouts(situation: Situation, deployments: list[Deployment], limit: int) ->
 def _rollout(situation: Situation, reader: _Reader, history: _History) -> api.Rollout:
     waiting = []
     for switch in _lacking(situation, history):
-        if situation.state.node(switch).duty is Duty.LEAVING:
+        if situation.state.node(switch).admin_state is AdminState.DRAINING:
             reader.turn(history, switch)
         elif not any(turn.switch == switch and turn.loaded_s is None for turn in history.turns):
             waiting.append(switch)
@@ -96,9 +96,9 @@ def _rollout(situation: Situation, reader: _Reader, history: _History) -> api.Ro
 def _lacking(situation: Situation, history: _History) -> list[str]:
     if history.version != history.deployment.version:
         return []
-    copies = copies_of(situation.state.target(history.deployment))
+    copies = situation.state.target(history.deployment).copies()
     return sorted(
-        {copy.switch for segment, _, copy in copies if segment.id not in situation.loaded(copy.switch)}
+        {copy.switch for segment, copy in copies if segment.id not in situation.loaded(copy.switch)}
     )
 
 

@@ -1,24 +1,61 @@
-"""Which of a change's routes a node takes, and whether it has room for them."""
+"""Which changes a node obeys, which of their routes it takes, and whether it has room for them. No I/O."""
 
 import itertools
 from collections.abc import Collection, Mapping
+from typing import Protocol
 
-from tasuki.errors import InputError
+from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import TAG_BYTES, SwitchModel
-from tasuki.forwarding import NodeRoutes
+from tasuki.forwarding import NodeRoutes, check_routes
 from tasuki.forwarding.packets import TAGS
-from tasuki.wire.p4runtime.externs import Change, unpack
+from tasuki.wire.p4runtime.externs import Change, DeviceConfig, unpack
 
 
-def new_routes(change: Change, held: Mapping[int, NodeRoutes]) -> dict[int, NodeRoutes]:
-    """A committed generation is left out: its edges belong to sessions that this node was no part of."""
-    offered: list[NodeRoutes] = [unpack(encoded, NodeRoutes) for encoded in change.add_routes]
-    return {
-        routes.generation: routes
-        for routes in offered
-        if routes.generation not in held
-        and routes.generation not in change.commits.get(routes.deployment, ())
-    }
+class Forwarder(Protocol):
+    """The part of a node that runs its routes."""
+
+    def install(self, routes: NodeRoutes, /) -> None: ...
+    def remove(self, generation: int, /) -> None: ...
+    def commit(self, deployment: str, generations: tuple[int, ...], /) -> None: ...
+    def forget(self, deployment: str, /) -> None: ...
+
+
+def require_current(node: str, boot: str, revision: int, order: Change | DeviceConfig) -> None:
+    """Raise `ConflictError` if an order is for another boot of a node, or older than its last."""
+    if order.boot != boot:
+        raise ConflictError(f"The change is for another boot of {node}.")
+    if order.revision < revision:
+        raise ConflictError(f"{node} is at revision {revision}, which is past {order.revision}.")
+
+
+def routes_after(
+    change: Change, held: Mapping[int, NodeRoutes], node: str, neighbours: Collection[str]
+) -> dict[int, NodeRoutes]:
+    """Return the routes that a node holds after a change. Raises `InputError` for any that are malformed."""
+    after = {number: routes for number, routes in held.items() if number not in change.remove_generations}
+    for encoded in change.add_routes:
+        routes: NodeRoutes = unpack(encoded, NodeRoutes)
+        # A committed generation's edges belong to sessions that this node was no part of.
+        is_committed = routes.generation in change.commits.get(routes.deployment, ())
+        if routes.generation not in after and not is_committed:
+            check_routes(routes, node, neighbours, used_tags=())  # See `check_room`.
+            after[routes.generation] = routes
+    return after
+
+
+def apply_routes(
+    forwarder: Forwarder, change: Change, before: Mapping[int, NodeRoutes], after: Mapping[int, NodeRoutes]
+) -> None:
+    """Carry out a change that has been checked. It cannot fail."""
+    for number in sorted(before.keys() & change.remove_generations):
+        forwarder.remove(number)
+    for number, routes in after.items():
+        if routes is not before.get(number):
+            forwarder.install(routes)
+    for deployment, generations in change.commits.items():
+        forwarder.commit(deployment, generations)
+    for deployment in change.forget:
+        forwarder.forget(deployment)
 
 
 def check_room(node: str, model: SwitchModel | None, held: Collection[NodeRoutes]) -> None:

@@ -16,13 +16,13 @@ import structlog
 from tasuki.emulator import engine
 from tasuki.emulator.device.heap import shrink_soon
 from tasuki.emulator.device.reporter import Reporter
-from tasuki.emulator.device.routes import check_room, new_routes
+from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
 from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
 from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
-from tasuki.errors import ConflictError, InputError
+from tasuki.errors import InputError
 from tasuki.fabric import Fabric
-from tasuki.forwarding import Binding, NodeReport, NodeRoutes, check_routes
+from tasuki.forwarding import Binding, NodeReport, NodeRoutes
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
 
@@ -113,24 +113,16 @@ class Device:
         """`authorise` raises if the caller may no longer change this node."""
         async with self._changing:
             await self._in_service()
-            self._require_current(change.boot, change.revision)
+            require_current(self.name, self._boot, self._revision, change)
             with self._reporting_rejection(change.revision, authorise):
                 load = functools.partial(self.tables.after, change, self._loader)
                 tables = await in_worker(load) if change.add_banks else load()
-                kept = {g: routes for g, routes in self.routes.items() if g not in change.remove_generations}
-                added = new_routes(change, kept)
-                self._check_routes(kept | added, tables)
+                routes = routes_after(change, self.routes, self.name, self._neighbours)
+                self._check_routes(routes, tables)
                 authorise()
                 self.node.restrict_senders(change.senders)
-            for generation in self.routes.keys() - kept.keys():
-                self.node.remove(generation)
-            self.tables, self.routes = tables, kept | added
-            for routes in added.values():
-                self.node.install(routes)
-            for deployment, generations in change.commits.items():
-                self.node.commit(deployment, generations)
-            for deployment in change.forget:
-                self.node.forget(deployment)
+            before, self.tables, self.routes = self.routes, tables, routes
+            apply_routes(self.node, change, before, routes)
             self._revision, self._rejected = change.revision, None
             if change.add_banks or change.remove_banks:
                 shrink_soon()
@@ -140,7 +132,7 @@ class Device:
         """Does nothing if the switch has this pipeline. Like hardware, it never asks if it was drained."""
         async with self._changing:
             await self._in_service()
-            self._require_current(config.boot, config.revision)
+            require_current(self.name, self._boot, self._revision, config)
             if config.pipeline.number == self.tables.pipeline.number:
                 return
             with self._reporting_rejection(config.revision, authorise):
@@ -180,12 +172,6 @@ class Device:
         if self._outage is not None:
             await asyncio.wait([self._outage])
 
-    def _require_current(self, boot: str, revision: int) -> None:
-        if boot != self._boot:
-            raise ConflictError(f"The change is for another boot of {self.name}.")
-        if revision < self._revision:
-            raise ConflictError(f"{self.name} is at revision {self._revision}, which is past {revision}.")
-
     @contextlib.contextmanager
     def _reporting_rejection(self, revision: int, authorise: Callable[[], None]) -> Iterator[None]:
         try:
@@ -197,9 +183,7 @@ class Device:
             raise
 
     def _check_routes(self, held: Mapping[int, NodeRoutes], tables: Tables) -> None:
-        for generation, routes in held.items():
-            if routes is not self.routes.get(generation):
-                check_routes(routes, self.name, self._neighbours, used_tags=())  # See `check_room`.
+        for routes in held.values():
             for binding in routes.bindings.values():
                 tables.check_binding(binding)
         check_room(self.name, self._model, held.values())

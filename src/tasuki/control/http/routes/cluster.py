@@ -12,8 +12,8 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.http import access, metrics
-from tasuki.control.http.access import GuardedRoute, OperatorRoute, Visit, Visiting
-from tasuki.control.http.desk import Desk
+from tasuki.control.http.access import Context, GuardedRoute, OperatorRoute, RequestContext
+from tasuki.control.http.context import ServerContext
 from tasuki.control.http.routes.deployments import list_deployments
 from tasuki.control.http.routes.fabric import list_switches
 from tasuki.control.http.routes.maintenance import list_maintenance
@@ -26,17 +26,17 @@ open_router = APIRouter(tags=["cluster"])
 
 
 @operator_router.get("/cluster")
-async def get_cluster(visit: Visiting) -> api.Cluster:
+async def get_cluster(context: Context) -> api.Cluster:
     """Who leads, and how many switches are in each state."""
-    situation, leader, fabric = visit.situation, visit.office.leader, visit.situation.fabric
+    situation, leader, fabric = context.situation, context.leader, context.situation.fabric
     states = Counter(views.switch_state(situation, name) for name in fabric.switches)
     return api.Cluster(
         fabric=fabric.name,
         budget_bytes=fabric.metadata_budget_bytes,
-        leader=visit.desk.seat.settings.name,
+        leader=context.server.settings.name,
         epoch=leader.term.epoch,
         now_s=situation.now_s,
-        orchestrators={name: str(address) for name, address in visit.directory.orchestrators.items()},
+        orchestrators={name: str(address) for name, address in context.directory.orchestrators.items()},
         controllers=tuple(map(api.Controller.model_validate, leader.fleet.controllers())),
         frozen=leader.frozen,
         switches={state: states[state] for state in get_args(api.SwitchState)},
@@ -45,48 +45,50 @@ async def get_cluster(visit: Visiting) -> api.Cluster:
 
 
 @router.get("/caller")
-async def get_caller(visit: Visiting) -> api.Caller:
+async def get_caller(context: Context) -> api.Caller:
     """Whom the token belongs to, and what it allows."""
-    tenant = views.tenant(visit.state, visit.tenant) if visit.tenant else None
-    return api.Caller(name=visit.caller.name, tenant=tenant)
+    tenant = views.tenant(context.state, context.tenant) if context.tenant else None
+    return api.Caller(name=context.caller.name, tenant=tenant)
 
 
 @router.get("/events")
 async def list_events(
-    visit: Visiting,
+    context: Context,
     deployment: str | None = None,
     after: Annotated[int, Query(ge=0, description="Only those with a higher `serial`.")] = 0,
     limit: Annotated[int, Query(ge=1, le=KEPT_EVENTS, description="Only the latest so many.")] = 200,
     audited: Annotated[bool, Query(description="Only what someone asked for.")] = False,
 ) -> list[api.Event]:
     """The timeline, oldest first."""
-    name = deployment and visit.full_name(deployment)
-    found = views.events(visit.state, visit.tenant, after=after, name=name, audited=audited)
+    name = deployment and context.full_name(deployment)
+    found = views.events(context.state, context.tenant, after=after, name=name, audited=audited)
     return list(itertools.islice(found, limit))[::-1]
 
 
 @router.get("/rollouts")
 async def list_rollouts(
-    visit: Visiting,
+    context: Context,
     deployment: str | None = None,
     limit: Annotated[int, Query(ge=1, le=KEPT_EVENTS, description="Only the latest so many.")] = 50,
 ) -> list[api.Rollout]:
     """Each version's waves of switches, oldest first, as far back as the timeline goes."""
-    shown = [visit.find(deployment)] if deployment else tenancy.deployments_of(visit.state, visit.tenant)
-    return views.rollouts(visit.situation, shown, limit)
+    shown = (
+        [context.find(deployment)] if deployment else tenancy.deployments_of(context.state, context.tenant)
+    )
+    return views.rollouts(context.situation, shown, limit)
 
 
 @router.get("/drops")
-async def list_drops(visit: Visiting) -> list[api.Drops]:
+async def list_drops(context: Context) -> list[api.Drops]:
     """Dropped packets, by deployment and reason."""
-    visit = await visit.with_fresh_counts()
-    return views.drops(visit.state, visit.packet_counts(), visit.tenant)
+    context = await context.with_fresh_counts()
+    return views.drops(context.state, context.packet_counts(), context.tenant)
 
 
 @router.get("/refusals")
-async def list_refusals(visit: Visiting) -> list[api.Refusal]:
+async def list_refusals(context: Context) -> list[api.Refusal]:
     """This leader's latest refusals, oldest first. A refusal changes nothing, so none is stored."""
-    return visit.desk.refusals(visit.state, visit.tenant)
+    return context.server.refusals(context.state, context.tenant)
 
 
 @open_router.get("/healthz")
@@ -98,9 +100,9 @@ async def check_health() -> dict[str, bool]:
 @open_router.get("/readyz")
 async def check_readiness(request: Request) -> dict[str, bool]:
     """This orchestrator leads, and has heard from every node."""
-    leader = (await access.leading_office(request)).leader
+    leader = await access.confirmed_leader(request)
     booted = (leader.state.node(name).boot for name in leader.network.fabric.neighbours)
-    if not (leader.has_heard_of_all and all(booted)):
+    if not (leader.situation().observed.is_complete and all(booted)):
         raise UnavailableError("Some nodes have not been heard from yet.")
     return {"ready": True}
 
@@ -111,22 +113,24 @@ async def get_metrics(
     local: Annotated[bool, Query(description="Do not redirect: for scraping every orchestrator.")] = False,
 ) -> Response:
     """Prometheus text. A tenant gets its own deployments' series, and no others."""
-    desk: Desk = request.app.state.desk
-    if local and desk.seat.office is None and access.is_operator(request):
-        found = list(metrics.of_orchestrator(desk.metrics, leads=False))
+    server: ServerContext = request.app.state.server
+    if local and server.leader is None and access.is_operator(request):
+        found = list(metrics.of_orchestrator(server.metrics, leads=False))
     else:
-        visit = await access.admit(request)
-        with desk.serving(visit.tenant):
-            found = await _leaders_metrics(visit)
+        context = await access.admit(request)
+        with server.serving(context.tenant):
+            found = await _leaders_metrics(context)
     return Response(await asyncio.to_thread(metrics.render, found), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
 
-async def _leaders_metrics(visit: Visit) -> list[Metric]:
-    budget_bytes = visit.situation.fabric.metadata_budget_bytes
-    found = list(metrics.of_deployments(await list_deployments(visit), await list_drops(visit), budget_bytes))
-    if visit.tenant is None:
-        found += metrics.of_orchestrator(visit.desk.metrics, leads=True)
+async def _leaders_metrics(context: RequestContext) -> list[Metric]:
+    budget_bytes = context.situation.fabric.metadata_budget_bytes
+    found = list(
+        metrics.of_deployments(await list_deployments(context), await list_drops(context), budget_bytes)
+    )
+    if context.tenant is None:
+        found += metrics.of_orchestrator(context.server.metrics, leads=True)
         found += metrics.of_fabric(
-            await get_cluster(visit), await list_switches(visit), await list_maintenance(visit)
+            await get_cluster(context), await list_switches(context), await list_maintenance(context)
         )
     return found

@@ -15,7 +15,7 @@ router = APIRouter(include_in_schema=False)
 async def get_page(request: Request) -> Response:
     """A page may ask only its own server, so a follower sends the browser on, if anyone leads."""
     with contextlib.suppress(UnavailableError):
-        await access.leading_office(request)
+        await access.confirmed_leader(request)
     return await get_page_file(web.INDEX, request)
 
 

@@ -4,36 +4,38 @@ from fastapi import APIRouter
 
 from tasuki import api
 from tasuki.control import inspection
-from tasuki.control.http.access import GuardedRoute, Visiting
+from tasuki.control.http.access import Context, GuardedRoute
 
 router = APIRouter(prefix="/v1/deployments/{name}", tags=["programs"], route_class=GuardedRoute)
 
 
 @router.get("/explanation")
-async def explain(name: str, visit: Visiting) -> api.Explanation:
+async def explain(name: str, context: Context) -> api.Explanation:
     """The latest version's segments and their hosts, what crosses each cut, and what would save bytes."""
-    return await inspection.explain(visit.office, visit.situation, visit.find(name))
+    return await inspection.explain(context.leader, context.situation, context.find(name))
 
 
 @router.get("/graph")
-async def get_graph(name: str, visit: Visiting) -> api.Graph:
+async def get_graph(name: str, context: Context) -> api.Graph:
     """The latest version's tables, the segments that they are in, and what flows between them."""
-    return await inspection.graph(visit.office, visit.situation, visit.find(name), visit.tenant)
+    return await inspection.graph(context.leader, context.situation, context.find(name), context.tenant)
 
 
 @router.get("/counters")
-async def read_counters(name: str, visit: Visiting) -> api.Counters:
+async def read_counters(name: str, context: Context) -> api.Counters:
     """The program's own counters, read from the switches now."""
-    return await inspection.read_counters(visit.office.leader, visit.find(name))
+    return await inspection.read_counters(context.leader, context.find(name))
 
 
 @router.get("/registers")
-async def read_registers(name: str, visit: Visiting) -> list[api.Register]:
+async def read_registers(name: str, context: Context) -> list[api.Register]:
     """The registers of the version that serves, read from their owners now."""
-    return await inspection.read_registers(visit.office.leader, visit.situation, visit.find(name))
+    return await inspection.read_registers(context.leader, context.situation, context.find(name))
 
 
 @router.post("/trace")
-async def trace_packet(name: str, packet: api.TraceRequest, visit: Visiting) -> api.Trace:
+async def trace_packet(name: str, packet: api.TraceRequest, context: Context) -> api.Trace:
     """One packet's way over the routes, entries and registers of this moment. Nothing is sent."""
-    return await inspection.trace(visit.office, visit.situation, visit.find(name), packet, visit.tenant)
+    return await inspection.trace(
+        context.leader, context.situation, context.find(name), packet, context.tenant
+    )

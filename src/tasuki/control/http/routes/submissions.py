@@ -1,18 +1,22 @@
 """New versions, and dry runs of them."""
 
 import asyncio
+import secrets
 import time
+from dataclasses import replace
 from typing import Annotated
 
 from fastapi import APIRouter, Header, Path, Query, Request, Response
 
 from tasuki import api
-from tasuki.control import admission, views
-from tasuki.control.http.access import SubmissionRoute, Visit, Visiting
+from tasuki.control import views
+from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
 from tasuki.control.http.openapi import DEPLOYMENT_BODY
+from tasuki.control.leader import Document
+from tasuki.control.request import check_deliveries
 from tasuki.errors import NotFoundError
-from tasuki.fabric import Refusal
-from tasuki.rollout import intent, version_key
+from tasuki.fabric import Refusal, check_endpoints
+from tasuki.rollout import Submission, intent, reconciler, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=SubmissionRoute)
 
@@ -34,12 +38,12 @@ async def put_deployment(
     name: Name,
     request: Request,
     response: Response,
-    visit: Visiting,
+    context: Context,
     idempotency_key: IdempotencyKey = None,
     base_version: BaseVersion = None,
 ) -> api.Acknowledgement:
     """Split and place a new version. A success is the acknowledgement: the version is durable."""
-    acknowledgement = await _submit(visit, name, await request.body(), idempotency_key, base_version)
+    acknowledgement = await _submit(context, name, await request.body(), idempotency_key, base_version)
     response.status_code = 201 if acknowledgement.version == 1 else 200
     return acknowledgement
 
@@ -48,43 +52,53 @@ async def put_deployment(
 async def restore_version(
     name: str,
     number: int,
-    visit: Visiting,
+    context: Context,
     idempotency_key: IdempotencyKey = None,
     base_version: BaseVersion = None,
 ) -> api.Acknowledgement:
     """Submit an earlier version again, under a new number."""
-    deployment = visit.find(name)
-    version = visit.state.versions.get(version_key(deployment.id, number))
+    deployment = context.find(name)
+    version = context.state.versions.get(version_key(deployment.id, number))
     if version is not None:
-        body = await visit.office.leader.blobs.get(version.document)
-        return await _submit(visit, name, body, idempotency_key, base_version, restores=number)
+        body = await context.leader.blobs.get(version.document)
+        return await _submit(context, name, body, idempotency_key, base_version, restores=number)
     # To restore the oldest version that is kept pushes it out, and the request must still be safe to repeat.
-    key = _own_key(visit, idempotency_key) if 0 < number < deployment.version else None
-    receipt = intent.earlier_answer(visit.state, deployment.name, key, document=None, restores=number)
+    key = _own_key(context, idempotency_key) if 0 < number < deployment.version else None
+    receipt = intent.earlier_answer(context.state, deployment.name, key, document=None, restores=number)
     if receipt is None:
         raise NotFoundError(f"{deployment.name} has no version {number}, or no longer keeps it.")
     return api.Acknowledgement(version=receipt.version, metadata_bytes=receipt.metadata_bytes)
 
 
 @router.post("/{name}/plan", openapi_extra=DEPLOYMENT_BODY)
-async def plan_deployment(name: Name, request: Request, visit: Visiting) -> api.Plan:
+async def plan_deployment(name: Name, request: Request, context: Context) -> api.Plan:
     """What submitting this would do, or every reason why it would be refused. Nothing changes."""
-    wanted = await _read(visit, name, await request.body())
-    outcome = await visit.office.admission.dry_run(wanted, visit.caller)
-    return await asyncio.to_thread(views.plan, visit.situation, wanted.name, outcome, visit.tenant)
+    wanted, document = await _read(context, name, await request.body())
+    outcome = await context.leader.ask(reconciler.DryRun(wanted), document)
+    return await asyncio.to_thread(views.plan, context.situation, wanted.name, outcome, context.tenant)
 
 
-async def _read(visit: Visit, name: str, body: bytes) -> admission.Request:
-    return await visit.office.solvers.read(visit.full_name(name), body, visit.tenant)
+async def _read(context: RequestContext, name: str, body: bytes) -> tuple[Submission, Document]:
+    """Parse a document, and check the addresses in it. All other checks are the reconciler's."""
+    name, caller = context.full_name(name), context.caller
+    document = await context.leader.read(name, body, caller.tenant)
+    service = document.request.service
+    check_endpoints(service, context.situation.fabric)
+    receivers = context.server.settings.deliver_to_networks
+    if caller.rights and caller.rights.receivers is not None:
+        receivers = caller.rights.receivers
+    check_deliveries(service, receivers, context.directory)
+    fresh_id = f"{name}@{secrets.token_hex(4)}"
+    return Submission(name, service, document.request.digest, caller, fresh_id), document
 
 
-def _own_key(visit: Visit, key: str | None) -> str | None:
+def _own_key(context: RequestContext, key: str | None) -> str | None:
     """Receipts outlive a tenant, and its name may be given to another."""
-    return f"{visit.state.tenants[visit.tenant].created_s}/{key}" if key and visit.tenant else key
+    return f"{context.state.tenants[context.tenant].created_s}/{key}" if key and context.tenant else key
 
 
 async def _submit(
-    visit: Visit,
+    context: RequestContext,
     name: str,
     body: bytes,
     key: str | None,
@@ -92,18 +106,14 @@ async def _submit(
     *,
     restores: int | None = None,
 ) -> api.Acknowledgement:
-    wanted, office, caller = await _read(visit, name, body), visit.office, visit.caller
-    outcome = await office.admission.submit(
-        wanted,
-        body,
-        caller,
-        idempotency_key=_own_key(visit, key),
-        base_version=base_version,
-        restores=restores,
+    (wanted, document), caller = await _read(context, name, body), context.caller
+    wanted = replace(
+        wanted, idempotency_key=_own_key(context, key), base_version=base_version, restores=restores
     )
+    outcome = await context.leader.ask(reconciler.Submit(wanted), document)
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)
         refusal = api.Refusal(at_s=time.time(), deployment=wanted.name, author=caller.name, reasons=reasons)
-        visit.desk.note_refusal(caller.tenant, refusal)
+        context.server.note_refusal(caller.tenant, refusal)
         raise api.RefusedError(f"{wanted.name} is refused. {reasons[0].message}", reasons)
     return api.Acknowledgement(version=outcome.version, metadata_bytes=outcome.metadata_bytes)

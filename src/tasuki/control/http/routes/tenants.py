@@ -7,7 +7,7 @@ from fastapi import APIRouter, Path
 
 from tasuki import api
 from tasuki.control import views
-from tasuki.control.http.access import OperatorRoute, Visiting, new_tenant_token
+from tasuki.control.http.access import Context, OperatorRoute, new_tenant_token
 from tasuki.digests import digest
 from tasuki.errors import InputError, NotFoundError
 from tasuki.rollout import Situation, State, Tenant, tenancy
@@ -18,13 +18,13 @@ Name = Annotated[str, Path(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,30}$")]
 
 
 @router.get("")
-async def list_tenants(visit: Visiting) -> list[api.Tenant]:
+async def list_tenants(context: Context) -> list[api.Tenant]:
     """All tenants, by name."""
-    return [views.tenant(visit.state, name) for name in sorted(visit.state.tenants)]
+    return [views.tenant(context.state, name) for name in sorted(context.state.tenants)]
 
 
 @router.put("/{name}")
-async def put_tenant(name: Name, wanted: api.TenantRequest, visit: Visiting) -> api.NewTenant:
+async def put_tenant(name: Name, wanted: api.TenantRequest, context: Context) -> api.NewTenant:
     """Add a tenant, or give one a new token and end its old one. Rights left out stay as they are."""
     token = new_tenant_token()
 
@@ -35,28 +35,28 @@ async def put_tenant(name: Name, wanted: api.TenantRequest, visit: Visiting) -> 
             tenant = Tenant(token_sha256=digest(token.encode()), created_s=now.now_s, **_rights(wanted))
         else:
             raise InputError(f"There is no tenant named {name}, and a new one needs `vnis`.")
-        return tenancy.put_tenant(now, name, tenant, visit.caller.name)
+        return tenancy.put_tenant(now, name, tenant, context.caller.name)
 
-    return api.NewTenant(**dict(views.tenant(await visit.office.leader.change(decide), name)), token=token)
+    return api.NewTenant(**dict(views.tenant(await context.leader.change(decide), name)), token=token)
 
 
 @router.patch("/{name}")
-async def change_tenant(name: Name, wanted: api.TenantRequest, visit: Visiting) -> api.Tenant:
+async def change_tenant(name: Name, wanted: api.TenantRequest, context: Context) -> api.Tenant:
     """Change the rights that are named. The others, and the token, stay as they are."""
 
     def decide(now: Situation) -> State:
         if name not in now.state.tenants:
             raise NotFoundError(f"There is no tenant named {name}.")
         tenant = replace(now.state.tenants[name], **_rights_named(wanted))
-        return tenancy.put_tenant(now, name, tenant, visit.caller.name)
+        return tenancy.put_tenant(now, name, tenant, context.caller.name)
 
-    return views.tenant(await visit.office.leader.change(decide), name)
+    return views.tenant(await context.leader.change(decide), name)
 
 
 @router.delete("/{name}", status_code=204)
-async def remove_tenant(name: str, visit: Visiting) -> None:
+async def remove_tenant(name: str, context: Context) -> None:
     """Its token stops working. Its deployments must have been deleted."""
-    await visit.office.leader.change(lambda now: tenancy.remove_tenant(now, name, visit.caller.name))
+    await context.leader.change(lambda now: tenancy.remove_tenant(now, name, context.caller.name))
 
 
 def _rights(wanted: api.TenantRequest) -> dict[str, Any]:

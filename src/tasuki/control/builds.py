@@ -1,0 +1,116 @@
+"""Compiles a version into named segments and their banks. It runs in a solver process."""
+
+import time
+from collections.abc import Callable, Mapping
+
+import msgspec
+
+from tasuki.control.request import Request
+from tasuki.digests import digest
+from tasuki.errors import UnsupportedError
+from tasuki.fabric import TAG_BYTES, Reason, Refusal
+from tasuki.forwarding import Register
+from tasuki.p4 import Program, fit_together, load_entries, load_program
+from tasuki.place import Chain, ChainSegment
+from tasuki.rollout import Build, Compiled, CompileJob
+from tasuki.split import RegisterShape, Segment, Split, segment_entries, split
+
+TargetCompiler = Callable[[Program], object]
+"""What a switch does with a segment. It raises UnsupportedError for one that the switch could not run."""
+
+
+def blobs_needed(job: CompileJob) -> set[str]:
+    """Return the digests of the latest earlier build's split, and of the banks of all of them."""
+    digests = {build.split for build in job.earlier[-1:]}
+    for build in job.earlier:
+        digests.update(build.banks)
+    return digests
+
+
+def decode_split(blob: bytes) -> Split:
+    return msgspec.msgpack.decode(blob, type=Split)
+
+
+def compile_version(
+    job: CompileJob, request: Request, blobs: Mapping[str, bytes], target_compiler: TargetCompiler
+) -> Compiled | Refusal:
+    """Split a request's program and its entries. `blobs` are those of `blobs_needed`."""
+    try:
+        program = load_program(request.program)
+        entries = load_entries(request.entries, program)
+        result = _split(job, program, digest(request.program), blobs, target_compiler)
+    except UnsupportedError as error:
+        return Refusal((Reason("unsupported", str(error), proven=True),))
+    if isinstance(result, Refusal):
+        return result
+    source = digest(request.program)
+    banks = segment_entries(program, result, entries)
+    segments = tuple(
+        ChainSegment(
+            _segment_id(job, segment, bank, blobs),
+            segment.needs,
+            tuple(_register(job, r) for r in segment.registers),
+        )
+        for segment, bank in zip(result.segments, banks, strict=True)
+    )
+    chain = Chain(request.name, request.service, TAG_BYTES + result.carried_bytes, segments)
+    programs, stored = [segment.program for segment in result.segments], msgspec.msgpack.encode(result)
+    build = Build(chain, source, digest(stored), tuple(map(digest, programs)), tuple(map(digest, banks)))
+    names = (build.split, *build.programs, *build.banks)
+    return Compiled(build, dict(zip(names, (stored, *programs, *banks), strict=True)))
+
+
+def _split(
+    job: CompileJob,
+    program: Program,
+    source: str,
+    blobs: Mapping[str, bytes],
+    target_compiler: TargetCompiler,
+) -> Split | Refusal:
+    previous = decode_split(blobs[job.earlier[-1].split]) if job.earlier else None
+    if previous and job.may_keep_split and not job.improve and job.earlier[-1].source == source:
+        return previous
+    result = split(
+        program,
+        job.limits,
+        time_limit_s=job.search_s,
+        clock=time.process_time,
+        seed=job.seed,
+        previous=previous,
+        improve=job.improve,
+    )
+    if isinstance(result, Split):
+        # A switch would find out only once it has been emptied, and the version acknowledged.
+        for segment in result.segments:
+            if previous is None or all(segment.program != old.program for old in previous.segments):
+                target_compiler(load_program(segment.program))
+    return result
+
+
+def _segment_id(job: CompileJob, segment: Segment, bank: bytes, blobs: Mapping[str, bytes]) -> str:
+    """Name a segment. An unchanged one keeps its name, and so its switches, if its two banks fit there."""
+    content = digest(segment.program)
+    rivals = [
+        (earlier.id, build.banks[i])
+        for build in job.earlier
+        for i, earlier in enumerate(build.chain.segments)
+        if build.programs[i] == content
+    ]
+    if not rivals:
+        return f"{job.deployment}:{content[:24]}"
+    kept = rivals[-1][0]
+    if others := {other for name, other in rivals if name == kept} - {digest(bank)}:
+        program = load_program(segment.program)
+        ours = load_entries(bank, program)
+        if not all(fit_together(program, ours, load_entries(blobs[other], program)) for other in others):
+            return f"{job.deployment}:{content[:24]}.{job.version}"
+    return kept
+
+
+def _register(job: CompileJob, shape: RegisterShape) -> Register:
+    """Identify a register. It keeps its id, and so its cells, while it keeps its name, width and size."""
+    for segment in job.earlier[-1].chain.segments if job.earlier else ():
+        for register in segment.registers:
+            if RegisterShape(register.name, register.width_bits, register.size) == shape:
+                return register
+    return Register(f"{job.deployment}:{shape.name}.{job.version}", shape.name, shape.width_bits, shape.size)

@@ -1,0 +1,151 @@
+"""Which controller has which node, what it is sent for it, and whose reports count. No I/O.
+
+Each handing of a node to a controller has a higher *assignment* number than the last, and the
+controller bids for the node with (epoch, assignment). So the node obeys only its latest controller, and
+the leader heeds only reports that bear the node's present assignment. Those were all made after any
+that it heeded before, which keeps a node's reports in order across takeovers.
+"""
+
+import math
+import zlib
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass
+
+from tasuki.control.domain import messages
+from tasuki.control.domain.messages import FromLeader, PackedRoutes
+from tasuki.fabric import Fabric
+from tasuki.forwarding import NodeConfig
+
+
+@dataclass(slots=True)
+class _Assignment:
+    """Where a node is now, and the generations whose routes its controller has."""
+
+    controller: str
+    number: int
+    generations: frozenset[int] = frozenset()
+
+
+class Assignments:
+    """One leader's. `send` takes a controller and a message, which it delivers in order or not at all."""
+
+    def __init__(
+        self, fabric: Fabric, controllers: Collection[str], send: Callable[[str, FromLeader], None]
+    ) -> None:
+        self.latest = 0
+        self._send = send
+        self._homes = homes(fabric, controllers)
+        self._starting = set(controllers)
+        self._heard_s: dict[str, float] = {}
+        self._configs: dict[str, NodeConfig] = {}
+        self._assigned: dict[str, _Assignment] = {}
+        self._unreported_since_s = dict.fromkeys(self._homes, -math.inf)
+
+    # Controllers
+
+    def join(self, controller: str, now_s: float) -> None:
+        self._heard_s[controller] = now_s
+        self._starting.discard(controller)
+        self._share_out()
+
+    def heard(self, controller: str, now_s: float) -> None:
+        if controller in self._heard_s:
+            self._heard_s[controller] = now_s
+
+    def lose(self, controller: str) -> None:
+        heard_s = self._heard_s.pop(controller)
+        for node, assignment in list(self._assigned.items()):
+            if assignment.controller == controller:
+                del self._assigned[node]
+                self._unreported_since_s.setdefault(node, heard_s)
+        self._share_out()
+
+    def end_grace(self) -> None:
+        """Stop keeping their own shares for the controllers that have not joined yet."""
+        self._starting.clear()
+        self._share_out()
+
+    def controller_of(self, node: str) -> str | None:
+        return self._assigned[node].controller if node in self._assigned else None
+
+    def is_dialling(self, controller: str) -> bool:
+        """Say whether a controller has been given nodes of which it has not yet reported."""
+        return any(self.controller_of(node) == controller for node in self._unreported_since_s)
+
+    def heard_until_s(self) -> float:
+        """Return the time up to which no news can be stuck in a silent controller, or between two."""
+        return min([*self._heard_s.values(), *self._unreported_since_s.values()], default=-math.inf)
+
+    # Nodes
+
+    def configure(self, configs: Mapping[str, NodeConfig]) -> None:
+        for node, config in configs.items():
+            if config != self._configs.get(node):
+                self._configs[node] = config
+                self._send_config(node)
+
+    def heeds(self, report: messages.Report) -> bool:
+        """Say whether a report is from the node's present controller. An earlier one's may be older news."""
+        assignment = self._assigned.get(report.node)
+        if assignment is None or assignment.number != report.assignment:
+            return False
+        self._unreported_since_s.pop(report.node, None)
+        return True
+
+    def _share_out(self) -> None:
+        """Send nodes home where they can go. Any other stays where it is, or gets a stand-in."""
+        alive = sorted(self._heard_s)
+        moves: dict[str, list[str]] = defaultdict(list)
+        releases: dict[str, list[str]] = defaultdict(list)
+        for node, home in self._homes.items():
+            present = self.controller_of(node)
+            if present is None and alive and home not in self._starting:
+                moves[home if home in alive else stand_in(node, alive)].append(node)
+            elif present is not None and present != home and home in alive:
+                releases[present].append(node)
+                moves[home].append(node)
+                self._unreported_since_s.setdefault(node, self._heard_s[present])
+        for controller, nodes in releases.items():
+            self._send(controller, messages.Release(tuple(nodes)))
+        for controller, nodes in moves.items():
+            self.latest += 1
+            self._send(controller, messages.Assign(self.latest, tuple(nodes)))
+            for node in nodes:
+                self._assigned[node] = _Assignment(controller, self.latest)
+                self._send_config(node)
+
+    def _send_config(self, node: str) -> None:
+        config, assignment = self._configs.get(node), self._assigned.get(node)
+        if config is None or assignment is None:
+            return
+        routes = tuple(
+            each.generation if each.generation in assignment.generations else PackedRoutes.of(each)
+            for each in config.routes
+        )
+        assignment.generations = frozenset(each.generation for each in config.routes)
+        message = messages.Configure(
+            node=node,
+            boot=config.boot,
+            revision=config.revision,
+            routes=routes,
+            commits=config.commits,
+            reprogram=config.reprogram,
+            forget=config.forget,
+            senders=config.senders,
+        )
+        self._send(assignment.controller, message)
+
+
+def homes(fabric: Fabric, controllers: Collection[str]) -> dict[str, str]:
+    """Give equal shares, each domain in one if possible. An endpoint goes with its first switch."""
+    domains = {name: switch.domain for name, switch in fabric.switches.items()}
+    domains |= {name: domains[endpoint.switches[0]] for name, endpoint in fabric.endpoints.items()}
+    nodes = sorted(domains, key=lambda node: (domains[node], node))
+    names = sorted(controllers)
+    return {node: names[index * len(names) // len(nodes)] for index, node in enumerate(nodes)}
+
+
+def stand_in(node: str, alive: Sequence[str]) -> str:
+    """Spread the share of a lost controller over all the others."""
+    return alive[zlib.crc32(node.encode()) % len(alive)]

@@ -1,0 +1,19 @@
+"""What an orchestrator is given when it starts."""
+
+from dataclasses import dataclass
+
+from tasuki.control.builds import TargetCompiler
+from tasuki.fabric import Fabric
+from tasuki.wire.directory import Directory
+
+
+@dataclass(frozen=True, slots=True)
+class OrchestratorSettings:
+    name: str
+    fabric: Fabric
+    directory: Directory
+    store_url: str
+    operator_token: str
+    target_compiler: TargetCompiler
+    deliver_to_networks: tuple[str, ...] = ("127.0.0.0/8",)
+    solver_processes: int | None = None

@@ -1,0 +1,191 @@
+"""Counts that outlive the nodes that made them, and register writes that may have been lost.
+
+A node counts from its boot. Its last counts are kept as a *tally*, and once it has forgotten them they move
+to its deployments' *totals*. A deployment's counts are the sum of both.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+
+from tasuki.forwarding import NO_DEPLOYMENT, Export, NodeReport, Phase
+from tasuki.rollout.situation import Observed, Situation
+from tasuki.rollout.state import Cells, Generation, State, Tally, Totals
+
+
+def owner_of(segment: str) -> str:
+    """Return the id of a segment's deployment, with which the segment's own id begins."""
+    return segment.split(":", 1)[0]
+
+
+# Packets and counters
+
+
+def absorb(state: State, node: str, report: NodeReport, before_restart: NodeReport | None) -> None:
+    """Take in a node's counts. What it has forgotten since the last report moves to the totals."""
+    tally = state.tallies.get(node) or Tally()
+    if (report.boot, report.sequence) == (tally.boot, tally.sequence):
+        return
+    if (report.boot, report.pipeline) != (tally.boot, tally.pipeline):
+        for segment, arrays in tally.counters.items():
+            add_to_totals(state, owner_of(segment), counters=arrays)
+        tally = replace(tally, counters={})
+    if report.boot != tally.boot:
+        for deployment, counts in _last_counts(tally, before_restart).items():
+            add_to_totals(state, deployment, counts=counts)
+
+    balances = {number: each for number, each in tally.balances.items() if number in state.generations}
+    earlier = {**tally.admitted, **report.once_admitted}
+    admitted = {number: each for number, each in earlier.items() if number in state.generations}
+    for number, progress in report.generations.items():
+        if progress.balance or number in balances:
+            balances[number] = progress.balance
+        if progress.admitted:
+            admitted[number] = progress.admitted
+    kept = {name: counts for name, counts in report.counts.items() if _is_kept(state, name)}
+    state.tallies[node] = Tally(
+        boot=report.boot,
+        sequence=report.sequence,
+        pipeline=report.pipeline,
+        counts=kept,
+        balances=balances,
+        counters={**tally.counters, **report.idle_counters},
+        admitted=admitted,
+        deleted=tuple(name for name in report.counts if name not in kept),
+        elsewhere={number: each for number, each in tally.elsewhere.items() if number in state.generations},
+    )
+
+
+def _last_counts(tally: Tally, before_restart: NodeReport | None) -> Mapping[str, Mapping[str, int]]:
+    """Return the last counts of the tally's boot. Later ones than its own may have been shown already."""
+    return before_restart.counts if before_restart and before_restart.boot == tally.boot else tally.counts
+
+
+def _is_kept(state: State, deployment: str) -> bool:
+    return deployment in state.deployments or deployment == NO_DEPLOYMENT
+
+
+def add_to_totals(
+    state: State,
+    deployment: str,
+    *,
+    counts: Mapping[str, int] | None = None,
+    counters: Mapping[str, Cells] | None = None,
+    register_losses: int = 0,
+) -> None:
+    if not _is_kept(state, deployment):
+        return
+    totals = state.totals.get(deployment, Totals())
+    arrays = dict(totals.counters)
+    for name, cells in (counters or {}).items():
+        arrays[name] = add_cells([arrays.get(name, {}), cells])
+    summed = Counter(totals.counts) + Counter(counts)
+    state.totals[deployment] = Totals(dict(summed), arrays, totals.register_losses + register_losses)
+
+
+def add_cells(arrays: Iterable[Cells]) -> Cells:
+    total: dict[int, tuple[int, int]] = {}
+    for cells in arrays:
+        for index, (packets, size_bytes) in cells.items():
+            before = total.get(index, (0, 0))
+            total[index] = before[0] + packets, before[1] + size_bytes
+    return total
+
+
+def packet_counts(
+    state: State, observed: Observed | None = None, losses: Mapping[int, int] | None = None
+) -> dict[str, Counter[str]]:
+    """Add up each deployment's packets since its first version: entered, delivered, and dropped by reason.
+
+    Packets that no deployment claimed, such as those of a VNI unknown to their endpoint, are under
+    NO_DEPLOYMENT. What is `observed` counts too, and so do the generations' `losses`, whether or not the
+    planner has stored them yet.
+    """
+    observed, losses = observed or Observed(), losses or {}
+    counts = {}
+    for name in (*state.deployments, NO_DEPLOYMENT):
+        counts[name] = Counter(state.totals.get(name, Totals()).counts)
+
+    by_boot = {}
+    for node, tally in state.tallies.items():
+        by_boot[node, tally.boot] = _last_counts(tally, observed.before_restart.get(node))
+    for node, report in observed.reports.items():
+        by_boot[node, report.boot] = report.counts
+    for counted in by_boot.values():
+        for name in counted.keys() & counts.keys():
+            counts[name].update(counted[name])
+
+    for generation in state.generations.values():
+        if lost := max(generation.lost, losses.get(generation.number, 0)):
+            counts[generation.deployment]["switch_failure"] += lost
+    return counts
+
+
+# Registers
+
+
+def book_lost_writes(situation: Situation, generation: Generation) -> None:
+    """Book what the holders have seen, at once: they may be reprogrammed before the generation closes."""
+    doubtful: set[str] = set()
+    for holders in generation.routing.holders.values():
+        for node in holders:
+            if progress := situation.progress(node, generation):
+                doubtful |= progress.took_over | progress.incomplete
+    _book_registers(situation, generation, doubtful)
+
+
+def book_unheard_holders(situation: Situation, closed: Generation) -> None:
+    """Book the registers of holders that are out of reach, and so cannot say what they saw.
+
+    A standby can have run only if the owner was cut off.
+    """
+    reported, finished, cut_off = set(), set(), set[str]()
+    for node in closed.routing.entries:
+        if progress := situation.progress(node, closed):
+            reported.add(node)
+            cut_off |= progress.cut
+            if progress.phase is Phase.CLOSED:
+                finished.add(node)
+    doubtful = set()
+    for register, (owner, *standbys) in closed.routing.holders.items():
+        is_unfinished = owner in reported and owner not in finished
+        if is_unfinished or (owner in cut_off and not finished.issuperset(standbys)):
+            doubtful.add(register)
+    _book_registers(situation, closed, doubtful)
+
+
+def book_abandoned_cells(situation: Situation, old: Generation, new: Generation) -> None:
+    """Book the registers that the new generation keeps, and whose owner neither stays nor hands them over."""
+    release = situation.state.release(new.release)
+    abandoned = set()
+    for segment in release.chain.segments if release else ():
+        for register in segment.registers:
+            holders = old.routing.holders.get(register.id)
+            if holders and not (
+                situation.holds(holders[0], old) and _passes_on(new, holders[0], register.id)
+            ):
+                abandoned.add(register.id)
+    _book_registers(situation, old, abandoned)
+
+
+def _passes_on(new: Generation, owner: str, register: str) -> bool:
+    if new.routing.holders.get(register, ())[:1] == (owner,):
+        return True
+    for entry in new.routing.entries.get(owner, ()):
+        action = entry.action
+        if (
+            isinstance(action, Export)
+            and action.hand_over
+            and any(r.id == register for r in action.registers)
+        ):
+            return True
+    return False
+
+
+def _book_registers(situation: Situation, generation: Generation, registers: set[str]) -> None:
+    known = situation.state.generations[generation.number].doubtful
+    if news := registers - known:
+        situation.update_generation(generation, doubtful=known | news)
+        add_to_totals(situation.state, generation.deployment, register_losses=1)
+        message = f"Writes may have been lost from {', '.join(sorted(news))}."
+        situation.record("register_writes_lost", message, deployment=generation.deployment)

@@ -1,0 +1,418 @@
+"""The way of an edit up to its acknowledgement: check, split, place, rehearse, store.
+
+Workers only propose. The gate and the rehearsal decide, on the very state that the version is then stored in.
+"""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, replace
+from functools import partial
+from itertools import islice
+from typing import TypeVar
+
+from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
+from tasuki.fabric import Refusal, Service
+from tasuki.place import Chain, Occupancy, Placement, split_limits
+from tasuki.rollout import intent, tenancy
+from tasuki.rollout.jobs import (
+    Compiled,
+    CompileJob,
+    ForBlobs,
+    ForJob,
+    PlaceJob,
+    Procedure,
+    commit,
+    until,
+)
+from tasuki.rollout.rehearsal import Obstacle
+from tasuki.rollout.room import occupancy
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Build, Receipt, Release, State, Tenant, version_key
+from tasuki.split import Limits
+
+Fitted = TypeVar("Fitted")
+
+Decide = Callable[[Situation, Placement], State | Refusal]
+
+_MOST_WAITS_FOR_ROOM = 2
+_MOST_BLIND_RETRIES = 2
+"""After an obstacle that blames no switch, only the seed can change."""
+
+
+@dataclass(frozen=True, slots=True)
+class Caller:
+    """Who is asking. `tenant` and `rights` are None for the operator."""
+
+    name: str
+    tenant: str | None = None
+    rights: Tenant | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Submission:
+    """A version that a caller wants, known by the digest of its `document`.
+
+    `fresh_id` becomes the deployment's id if the name is new. `restores` is the number of the earlier version
+    whose document this is, if that is what was asked for.
+    """
+
+    name: str
+    service: Service
+    document: str
+    caller: Caller
+    fresh_id: str
+    idempotency_key: str | None = None
+    base_version: int | None = None
+    restores: int | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Proposal:
+    """What a dry run would have stored."""
+
+    build: Build
+    placement: Placement
+
+
+@dataclass(frozen=True, slots=True)
+class Subject:
+    """The version that is being split and placed, and the tenant whose share of the workers that takes."""
+
+    deployment: str
+    name: str
+    version: int
+    document: str
+    service: Service
+    tenant: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Move:
+    """A release to place again, off some switches. A `successor` waits behind it for the end of a pause.
+
+    Its copies stay where they can, unless it is placed `afresh`, or `loosely` to shorten its routes.
+    """
+
+    old: Release
+    avoid: frozenset[str]
+    successor: Release | None = None
+    afresh: bool = False
+    loosely: bool = False
+
+
+class Admission:
+    """The procedures that split and place. `now` gives the latest situation, which any wait makes stale."""
+
+    def __init__(self, now: Callable[[], Situation], splitters: int) -> None:
+        self._now = now
+        self._splitters = splitters
+        self._tenants_by_name: dict[str, str | None] = {}
+        self.compiling = 0
+        self.placing = 0
+
+    def submit(self, submission: Submission) -> Procedure[Receipt | Refusal]:
+        """Admit a version. A receipt is the acknowledgement, and anything else has changed nothing."""
+        name = submission.name
+        yield from until(lambda: name not in self._tenants_by_name)
+        edit = self._edit(submission)
+        if receipt := intent.earlier_answer(
+            self._now().state, name, edit.idempotency_key, document=edit.document, restores=edit.restores
+        ):
+            return receipt
+        if submission.base_version not in (None, edit.version - 1):
+            raise ConflictError(f"{name} is at version {edit.version - 1}, not {submission.base_version}.")
+        self._check_quota(submission)
+
+        def store(compiled: Compiled, *, is_best: bool) -> Procedure[State | Refusal]:
+            yield ForBlobs(compiled.blobs)
+            decide = partial(_acknowledge, edit, compiled.build)
+            return (yield from self.place(edit.deployment, compiled.build.chain, decide, may_wait=is_best))
+
+        self._tenants_by_name[name] = submission.caller.tenant
+        try:
+            yield from self._check_ports(edit, submission)
+            outcome = yield from self.first_split_that_fits(_subject(edit, submission), store)
+        finally:
+            del self._tenants_by_name[name]
+        if isinstance(outcome, Refusal):
+            return outcome
+        version = outcome.versions[version_key(edit.deployment, edit.version)]
+        return Receipt(edit.document, edit.version, version.metadata_bytes, outcome.serial, edit.restores)
+
+    def dry_run(self, submission: Submission) -> Procedure[Proposal | Refusal]:
+        """Do all that `submit` does, but store nothing."""
+        edit = self._edit(submission)
+
+        def propose(compiled: Compiled, *, is_best: bool) -> Procedure[Proposal | Refusal]:
+            def decide(situation: Situation, placement: Placement) -> State | Refusal:
+                latest = replace(self._edit(submission), deployment=edit.deployment)
+                return intent.acknowledge(situation, latest, compiled.build, placement)
+
+            chain = compiled.build.chain
+            outcome = yield from self.place(edit.deployment, chain, decide, may_wait=is_best, dry=True)
+            if isinstance(outcome, Refusal):
+                return outcome
+            return Proposal(compiled.build, outcome.target(outcome.deployments[edit.deployment]).placement)
+
+        yield from self._check_ports(edit, submission)
+        return (yield from self.first_split_that_fits(_subject(edit, submission), propose))
+
+    # Checking
+
+    def _edit(self, submission: Submission) -> intent.Edit:
+        state, caller = self._now().state, submission.caller
+        known = state.named(submission.name)
+        if known and caller.tenant not in (None, known.tenant):
+            raise ForbiddenError(f"The name {submission.name} is taken.")
+        return intent.Edit(
+            deployment=known.id if known else submission.fresh_id,
+            name=submission.name,
+            tenant=caller.tenant or tenancy.tenant_of(state, submission.name),
+            author=caller.name,
+            version=known.version + 1 if known else 1,
+            document=submission.document,
+            idempotency_key=submission.idempotency_key,
+            restores=submission.restores,
+        )
+
+    def _check_quota(self, submission: Submission) -> None:
+        """Count the deployments still being admitted too, or requests side by side would all pass."""
+        caller = submission.caller
+        if caller.tenant and caller.rights:
+            coming = {name for name, tenant in self._tenants_by_name.items() if tenant == caller.tenant}
+            tenancy.check_quota(self._now().state, caller.tenant, caller.rights, submission.name, coming)
+
+    def _check_ports(self, edit: intent.Edit, submission: Submission) -> Procedure[None]:
+        """Wait for a VNI that is being released, so that to delete and apply again just works."""
+        if submission.caller.rights:
+            tenancy.check_rights(submission.caller.rights, submission.service)
+        deadline_s = self._now().now_s + self._now().policy.wait_for_room_s
+
+        def is_decided() -> bool:
+            try:
+                intent.check_vnis(self._now().state, edit.deployment, submission.service)
+            except UnavailableError:
+                if self._now().now_s > deadline_s:
+                    raise
+                return False
+            return True
+
+        yield from until(is_decided)
+
+    # Splitting
+
+    def first_split_that_fits(
+        self, subject: Subject, fit: Callable[..., Procedure[Fitted | Refusal]]
+    ) -> Procedure[Fitted | Refusal]:
+        """Give `fit` the best split, and then each next best, which gives up bytes to suit the room left."""
+        refusals: list[Refusal] = []
+        for limits in self._limits_to_try(subject):
+            is_best = not refusals
+            compiled = yield from self._split(subject, limits, is_best=is_best)
+            outcome = (
+                compiled if isinstance(compiled, Refusal) else (yield from fit(compiled, is_best=is_best))
+            )
+            if not isinstance(outcome, Refusal):
+                return outcome
+            refusals.append(outcome)
+            if isinstance(compiled, Refusal) and self._is_final(compiled):
+                break
+        return Refusal(refusals[0].reasons)
+
+    def _limits_to_try(self, subject: Subject) -> Iterator[Limits]:
+        choices = partial(
+            split_limits, self._now().network, subject.service, avoid=self._now().switches_to_avoid()
+        )
+        # The first nearly always fits and does not depend on the room, so that is added up only afterwards.
+        yield next(choices(Occupancy()))
+        room = occupancy(self._now(), besides=subject.deployment)
+        yield from islice(choices(room), 1, self._now().policy.most_splits)
+
+    def _is_final(self, refusal: Refusal) -> bool:
+        """Say whether no later limits could do better. They are tighter, unless they are another model's."""
+        models = [model for model in self._now().network.models if model.stages]
+        return len(models) <= 1 or any(reason.code == "unsupported" for reason in refusal.reasons)
+
+    def _split(self, subject: Subject, limits: Limits, *, is_best: bool) -> Procedure[Compiled | Refusal]:
+        policy = self._now().policy
+        job = replace(self.compile_job(subject, limits, policy.edit_search_s), may_keep_split=is_best)
+        if is_best and not job.earlier:
+            fair_s = policy.queue_search_s * self._splitters / (self.compiling + 1)
+            job = replace(job, search_s=min(policy.first_search_s, max(policy.edit_search_s, fair_s)))
+        compiled = yield from self.compile(job, subject.tenant)
+        if is_best and isinstance(compiled, Refusal) and not _is_proven(compiled):
+            longer = replace(job, improve=True, search_s=policy.last_chance_search_s)
+            compiled = yield from self.compile(longer, subject.tenant)
+        return compiled
+
+    def compile_job(self, subject: Subject, limits: Limits, search_s: float) -> CompileJob:
+        state = self._now().state
+        known = state.deployments.get(subject.deployment)
+        earlier = tuple(release.build for release in state.releases_of(known)) if known else ()
+        return CompileJob(
+            subject.deployment, subject.name, subject.version, subject.document, limits, earlier, search_s
+        )
+
+    def compile(self, job: CompileJob, tenant: str | None) -> Procedure[Compiled | Refusal]:
+        self.compiling += 1
+        try:
+            compiled: Compiled | Refusal = yield ForJob(job, tenant)
+            return compiled
+        finally:
+            self.compiling -= 1
+
+    # Placing
+
+    def place(
+        self,
+        deployment: str,
+        chain: Chain,
+        decide: Decide,
+        *,
+        move: Move | None = None,
+        may_wait: bool = False,
+        dry: bool = False,
+    ) -> Procedure[State | Refusal]:
+        """Place a chain, and commit what `decide` makes of that placement, unless the run is `dry`.
+
+        Other rollouts hold room for two releases, and it `may_wait` for them to release some.
+        """
+        deadline_s = self._now().now_s + self._now().policy.wait_for_room_s
+        outcome = yield from self._place_in_turn(deployment, chain, decide, move, dry=dry)
+        for _ in range(_MOST_WAITS_FOR_ROOM if may_wait else 0):
+            if not isinstance(outcome, Refusal) or _is_proven(outcome):
+                break
+            has_waited = yield from self._wait_for_room(outcome, deadline_s)
+            if not has_waited:
+                break
+            outcome = yield from self._place_in_turn(deployment, chain, decide, move, dry=dry)
+        return outcome
+
+    def _wait_for_room(self, refusal: Refusal, deadline_s: float) -> Procedure[bool]:
+        """Wait for the rollouts and detours that are under way now. Say whether there were any."""
+        links = any(reason.code == "link_capacity" for reason in refusal.reasons)
+        awaited = _holding_extra_room(self._now(), links=links)
+        if not awaited or self._now().now_s >= deadline_s:
+            return False
+
+        def have_ended() -> bool:
+            awaited.intersection_update(_holding_extra_room(self._now(), links=links))
+            return not awaited or self._now().now_s >= deadline_s
+
+        yield from until(have_ended)
+        return True
+
+    def _place_in_turn(
+        self, deployment: str, chain: Chain, decide: Decide, move: Move | None, *, dry: bool
+    ) -> Procedure[State | Refusal]:
+        # A drain moves most deployments at once, and an edit must not wait in line behind them all.
+        placers = self._now().policy.placers - (1 if move else 0)
+        yield from until(lambda: self.placing < placers)
+        self.placing += 1
+        try:
+            return (yield from self._place_until_accepted(deployment, chain, decide, move, dry=dry))
+        finally:
+            self.placing -= 1
+
+    def _place_until_accepted(
+        self, deployment: str, chain: Chain, decide: Decide, move: Move | None, *, dry: bool
+    ) -> Procedure[State | Refusal]:
+        """Place again whenever another deployment took the room first, or the rollout could not finish."""
+        undrainable: frozenset[str] = frozenset()
+        obstacle, blind_retries = None, 0
+        for seed in range(self._now().policy.most_placements):
+            placement = yield from self._ask_placer(deployment, chain, move, undrainable, seed)
+            if isinstance(placement, Refusal):
+                # With switches ruled out, its reasons alone would mislead, and prove nothing.
+                return obstacle or placement
+            deciding = partial(_decide_on, decide, placement)
+            outcome = deciding(self._now()) if dry else (yield from commit(deciding))
+            if isinstance(outcome, State):
+                return outcome
+            if isinstance(outcome, Obstacle):
+                obstacle = obstacle or outcome
+                if outcome.switches <= undrainable:
+                    blind_retries += 1
+                if blind_retries > _MOST_BLIND_RETRIES:
+                    break
+                undrainable |= outcome.switches
+        if obstacle:
+            return obstacle
+        raise UnavailableError(f"Other changes kept taking the room for {chain.name}.")
+
+    def _ask_placer(
+        self, deployment: str, chain: Chain, move: Move | None, undrainable: frozenset[str], seed: int
+    ) -> Procedure[Placement | Refusal]:
+        job = place_job(self._now(), deployment, chain, move, undrainable, seed)
+        placement: Placement | Refusal = yield ForJob(job)
+        absent = self._now().switches_to_avoid()
+        if isinstance(placement, Refusal) and move is None and absent:
+            # An edit moves its copies off absent switches only if there is room.
+            placement = yield ForJob(replace(job, avoid=job.avoid & undrainable))
+        return placement
+
+
+def place_job(
+    situation: Situation,
+    deployment: str,
+    chain: Chain,
+    move: Move | None,
+    undrainable: frozenset[str] = frozenset(),
+    seed: int = 0,
+) -> PlaceJob:
+    """Describe the room for an edit or a move. Switches that are `undrainable` keep just what they hold."""
+    state = situation.state
+    known = state.deployments.get(deployment)
+    serving = state.release(known.serving if known else None)
+    previous = move.old if move else state.release(known.target if known else None)
+    avoid = set(move.avoid if move else situation.switches_to_avoid())
+    for release in filter(None, (previous, serving)):
+        for segment, copy in release.copies():
+            if copy.switch in undrainable and segment.id not in situation.loaded(copy.switch):
+                avoid.add(copy.switch)
+    if move and move.afresh:
+        previous = None
+    room = occupancy(situation, besides=deployment)
+    return PlaceJob(
+        chain,
+        replace(room, pinned=room.pinned | undrainable),
+        previous=intent.placed(previous),
+        serving=intent.placed(serving),
+        successor=intent.placed(move.successor if move else None),
+        avoid=frozenset(avoid),
+        seed=seed,
+        loosely=bool(move and move.loosely),
+    )
+
+
+def _holding_extra_room(situation: Situation, *, links: bool) -> set[str]:
+    """Return the deployments that will release room by themselves. With `links`, passing detours count."""
+    state, holding = situation.state, set()
+    for deployment in state.deployments.values():
+        coming = state.next_release(deployment)
+        is_flipping = coming is not state.release(deployment.serving) and not deployment.is_stuck_on(coming)
+        generations = state.generations_of(deployment.id)
+        is_detoured = len(generations) > 1 or any(
+            situation.in_service(node) for generation in generations for node in generation.missing
+        )
+        if is_flipping or (links and is_detoured):
+            holding.add(deployment.id)
+    return holding
+
+
+def _subject(edit: intent.Edit, submission: Submission) -> Subject:
+    tenant = submission.caller.tenant
+    return Subject(edit.deployment, edit.name, edit.version, edit.document, submission.service, tenant)
+
+
+def _acknowledge(
+    edit: intent.Edit, build: Build, situation: Situation, placement: Placement
+) -> State | Refusal:
+    return intent.acknowledge(situation, edit, build, placement)
+
+
+def _decide_on(decide: Decide, placement: Placement, situation: Situation) -> State | Refusal:
+    return decide(situation, placement)
+
+
+def _is_proven(refusal: Refusal) -> bool:
+    return any(reason.proven for reason in refusal.reasons)

@@ -1,0 +1,272 @@
+"""Packets that failures have left with no route, and how the next generation picks them up.
+
+Backups cover one failure. After several, a next-hop group may have no live hop, and its node buffers the
+packets. The next generation gets a `Resume` entry for each such group, which takes them on.
+
+Sometimes the only route left leads through a switch that is being reprogrammed. The generation goes ahead all
+the same, so that no other flow waits, and the groups that lack a route get a `Wait`: they go on buffering.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from tasuki.forwarding import TO_STANDBY, Deliver, Hop, Ingress, Phase, Resume, Run
+from tasuki.place import FAR, Outage, PickUp, Routing
+from tasuki.rollout.room import wanted_segments
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Generation, Release, Stage, Wait
+
+
+class _Group(NamedTuple):
+    """One next-hop group of one entry of one node."""
+
+    node: str
+    entry: int
+    number: int
+
+
+# Where packets are, or will be, buffered
+
+
+def is_dropping(situation: Situation, current: Generation) -> bool:
+    """Say whether packets that enter now can come to a group with no live hop."""
+    return any(_groups_without_route(situation, current))
+
+
+def needs_pickup(situation: Situation, deployment: str) -> bool:
+    """Say whether packets are buffered that no generation resumes, and that a new one could."""
+    for generation in situation.state.generations_of(deployment):
+        groups = _not_resumed(situation, generation, _buffering(situation, generation))
+        if groups and not _must_all_wait(situation, generation, groups):
+            return True
+    return False
+
+
+def may_be_buffering(situation: Situation, deployment: str) -> bool:
+    """Say whether packets are buffered, or are on backups, where a second failure may not have shown yet."""
+    for generation in situation.state.generations_of(deployment):
+        if _not_resumed(situation, generation, _buffering(situation, generation)):
+            return True
+        if generation.stage is Stage.COMMITTED and generation.number in situation.observed.troubled:
+            heard = (situation.heard(node, generation) for node in generation.routing.lasting)
+            if any(progress and progress.cut for progress in heard):
+                return True
+    return False
+
+
+def _buffering(situation: Situation, generation: Generation) -> Iterator[_Group]:
+    """Yield the groups at which nodes report packets."""
+    if generation.number not in situation.observed.troubled:
+        return
+    for node in generation.routing.entries:
+        if progress := situation.progress(node, generation):
+            for entry, number in sorted(progress.buffered):
+                yield _Group(node, entry, number)
+
+
+def _groups_without_route(situation: Situation, current: Generation) -> Iterator[_Group]:
+    """Follow the packets from every ingress, as the nodes would, to the groups that would buffer them."""
+    entries = current.routing.entries
+    ahead = []
+    for endpoint in situation.endpoints_of(current):
+        for index, entry in enumerate(entries[endpoint]):
+            if isinstance(entry.action, Ingress):
+                ahead.append(Hop(endpoint, index))
+    seen: set[Hop] = set()
+    while ahead:
+        at = ahead.pop()
+        for number, hops in entries[at.node][at.entry].groups.items():
+            if number == TO_STANDBY:
+                continue
+            group = _Group(at.node, at.entry, number)
+            live = [hop for hop in hops if not _is_link_dead(situation, current, at.node, hop.node)]
+            if not live and (hops or _wait_at(current, group)):
+                yield group
+            elif live and live[0] not in seen:
+                seen.add(live[0])
+                ahead.append(live[0])
+
+
+def _is_link_dead(situation: Situation, current: Generation, a: str, b: str) -> bool:
+    """Ask only the link's own ends. That the control plane cannot reach a node says nothing of its links."""
+    for node, other in ((a, b), (b, a)):
+        progress = situation.progress(node, current)
+        if situation.up(node) and (progress is None or other in progress.down):
+            return True
+    return False
+
+
+def _still_filling(situation: Situation, current: Generation) -> Iterator[_Group]:
+    """Yield the `Resume` entries that wait, and to which an older generation may yet pass packets."""
+    for wait in current.waits:
+        action = current.routing.entries[wait.node][wait.entry].action
+        older = situation.state.generations.get(action.generation) if isinstance(action, Resume) else None
+        if older and not situation.reached(wait.node, older, Phase.CLOSED):
+            yield _Group(wait.node, wait.entry, wait.group)
+
+
+def _not_resumed(situation: Situation, generation: Generation, groups: Iterable[_Group]) -> list[_Group]:
+    """Keep the groups on nodes in reach that no committed generation resumes already."""
+    return [
+        group
+        for group in groups
+        if situation.holds(group.node, generation) and not _is_resumed(situation, generation, group)
+    ]
+
+
+def _is_resumed(situation: Situation, generation: Generation, group: _Group) -> bool:
+    resume = Resume(generation.number, group.entry, group.number)
+    for later in situation.state.generations_of(generation.deployment):
+        if later.stage is Stage.COMMITTED and situation.holds(group.node, later):
+            actions = [entry.action for entry in later.routing.entries[group.node]]
+            if resume in actions:
+                return True
+    return False
+
+
+# Picking them up
+
+
+def pickups(situation: Situation, deployment: str, release: Release) -> tuple[PickUp, ...]:
+    """List what a new generation should resume. Groups that are empty for now count too."""
+    state, found = situation.state, []
+    for generation in state.generations_of(deployment):
+        groups = list(_buffering(situation, generation))
+        if generation is state.current(deployment):
+            groups += _groups_without_route(situation, generation)
+            groups += _still_filling(situation, generation)
+        begun = state.release(generation.release)
+        for group in _not_resumed(situation, generation, dict.fromkeys(groups)):
+            goal = _goal(generation, group)
+            can_finish = begun is not None and _can_finish(release, begun, goal)
+            resume = Resume(generation.number, group.entry, group.number)
+            found.append(PickUp(group.node, resume, goal if can_finish else None))
+    return tuple(found)
+
+
+def _goal(generation: Generation, group: _Group) -> Run | Deliver:
+    """Find what was to happen next to the packets of a group."""
+    if wait := _wait_at(generation, group):
+        return wait.goal
+    entries = generation.routing.entries
+    hop = entries[group.node][group.entry].groups[group.number][0]
+    while True:
+        entry = entries[hop.node][hop.entry]
+        if isinstance(entry.action, Run):
+            return Run(entry.action.segment, entry.action.in_port)
+        if isinstance(entry.action, Deliver):
+            return entry.action
+        hop = entry.groups[0][0]
+
+
+def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
+    """Say whether a release may go on with packets that another has begun.
+
+    Another build may take only those that no segment has run on yet, or that all have, at the same ports.
+    """
+    if begun.build == release.build:
+        return True
+    is_whole = isinstance(goal, Deliver) or goal.segment == 0
+    return is_whole and begun.chain.service.ports == release.chain.service.ports
+
+
+# Waiting for a switch that is being reprogrammed
+
+
+def find_waits(
+    situation: Situation, release: Release, routing: Routing, resumed: Sequence[PickUp]
+) -> tuple[Wait, ...]:
+    """Choose which of a new generation's groups with no hops are to buffer packets, not drop them."""
+    candidates = list(_groups_without_hops(release, routing, resumed))
+    if not candidates or not situation.reprogramming():
+        return ()
+    outlook, waits = _Outlook(situation, release, routing), []
+    for wait in candidates:
+        # A backup's group may have no route only because it avoids a failure. If that comes, it needs one.
+        follows_a_run = isinstance(routing.entries[wait.node][wait.entry].action, Run)
+        if outlook.has_route_soon(wait) and (follows_a_run or not outlook.has_route_now(wait)):
+            waits.append(wait)
+    return tuple(waits)
+
+
+def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[PickUp]) -> Iterator[Wait]:
+    goals = {(pickup.node, pickup.resume): pickup.goal for pickup in resumed}
+    last_segment = len(release.chain.segments) - 1
+    for node, entries in routing.entries.items():
+        for index, entry in enumerate(entries):
+            for group, hops in entry.groups.items():
+                if hops:
+                    continue
+                match entry.action:
+                    case Ingress(port=port):
+                        yield Wait(node, index, group, Run(0, port))
+                    case Run(segment=segment) if segment == last_segment:
+                        yield Wait(node, index, group, Deliver(group))
+                    case Run(segment=segment):
+                        yield Wait(node, index, group, Run(segment + 1))
+                    case Resume() as resume if goal := goals[node, resume]:
+                        yield Wait(node, index, group, goal)
+
+
+def _wait_at(generation: Generation, group: _Group) -> Wait | None:
+    for wait in generation.waits:
+        if (wait.node, wait.entry, wait.group) == group:
+            return wait
+    return None
+
+
+def _must_all_wait(situation: Situation, generation: Generation, groups: Iterable[_Group]) -> bool:
+    """Say whether these can only go on waiting. An older generation's cannot: it must close."""
+    state = situation.state
+    release = state.release(generation.release)
+    if not generation.waits or not release or generation is not state.current(generation.deployment):
+        return False
+    outlook = _Outlook(situation, release, generation.routing)
+    for group in groups:
+        wait = _wait_at(generation, group)
+        if wait is None or outlook.has_route_now(wait) or not outlook.has_route_soon(wait):
+            return False
+    return True
+
+
+class _Outlook:
+    """Whether a generation's packets could go on now, and once the switches being reprogrammed are back."""
+
+    def __init__(self, situation: Situation, release: Release, routing: Routing) -> None:
+        self._network = situation.network
+        self._chain = release.chain
+        self._holders = routing.holders
+        self._outage = situation.outage()
+        self._hosts = situation.hosts(release)
+        # A switch that is being drained is recalled only once the others are back, and it completes a route.
+        self._returning = situation.reprogramming().union(filter(situation.up, situation.recallable()))
+        self._wanted = wanted_segments(situation.state)
+
+    def has_route_now(self, wait: Wait) -> bool:
+        return self._has_route(wait, frozenset())
+
+    def has_route_soon(self, wait: Wait) -> bool:
+        # A switch cannot empty while it holds packets, so one that is draining waits for no other that is.
+        if wait.node in self._outage.draining:
+            return self._has_route(wait, self._returning - self._outage.draining)
+        return self._has_route(wait, self._returning)
+
+    def _has_route(self, wait: Wait, returning: frozenset[str]) -> bool:
+        absent = (self._outage.nodes | self._outage.draining) - returning - {wait.node}
+        view = self._network.without(Outage(absent, self._outage.links))
+        for choices in self._needs(wait.goal, returning):
+            if all(view.hops(wait.node, node) >= FAR for node in choices):
+                return False
+        return True
+
+    def _needs(self, goal: Run | Deliver, returning: frozenset[str]) -> Iterator[Sequence[str]]:
+        """Yield sets of nodes, of which one each must be in reach. Packets can join only a whole path."""
+        endpoints = {port.port: port.endpoint for port in self._chain.service.ports}
+        if isinstance(goal, Deliver):
+            yield [endpoints[goal.port]]
+            return
+        yield list(endpoints.values()) if goal.segment else [endpoints[goal.in_port]]
+        for segment, hosts in zip(self._chain.segments, self._hosts, strict=True):
+            owners = [self._holders[each.id][0] for each in segment.registers if each.id in self._holders]
+            coming = [switch for switch in returning if segment.id in self._wanted.get(switch, ())]
+            yield owners or [*hosts, *coming]

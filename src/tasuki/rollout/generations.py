@@ -1,0 +1,131 @@
+"""Carries each deployment's generations from pending through committed to closed.
+
+A packet is never mixed, because a generation is committed only when all its nodes hold it, and its
+tags are freed only when it has closed on every node in reach. See docs/forwarding.md for the rest.
+"""
+
+from dataclasses import replace
+
+from tasuki.forwarding import Phase
+from tasuki.rollout import accounts, losses
+from tasuki.rollout.routes import would_abandon_packets
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, Generation, Stage, version_key
+
+
+def advance(situation: Situation, deployment: Deployment) -> None:
+    """Take the steps that the nodes' reports have made safe."""
+    state = situation.state
+    for generation in state.generations_of(deployment.id):
+        accounts.book_lost_writes(situation, generation)
+    if pending := state.pending(deployment.id):
+        if _is_void(situation, deployment, pending):
+            del state.generations[pending.number]
+        elif _is_installed(situation, pending):
+            _commit(situation, deployment, pending)
+    committed = [each for each in state.generations_of(deployment.id) if each.stage is not Stage.PENDING]
+    if not committed:
+        return
+    *older, current = committed
+    release = state.release(current.release)
+    if release and release.version != deployment.live_version and _has_all_traffic(situation, current, older):
+        _mark_live(situation, deployment, release.version)
+    losses.count_losses(situation, current)
+    for old in older:
+        _retire(situation, old)
+
+
+def _is_void(situation: Situation, deployment: Deployment, pending: Generation) -> bool:
+    """Say whether a pending generation is no longer wanted, or can no longer be installed."""
+    state = situation.state
+    release = state.release(pending.release)
+    if release not in (state.release(deployment.serving), state.next_release(deployment)):
+        return True
+    if would_abandon_packets(situation, deployment, release):
+        return True
+    if situation.now_s > pending.created_s + situation.policy.install_timeout_s:
+        return True
+    for node in pending.routing.entries:
+        progress = situation.progress(node, pending)
+        if not situation.up(node) or (progress and progress.cut):
+            return True
+    return not all(map(situation.in_service, pending.routing.lasting))
+
+
+def _is_installed(situation: Situation, pending: Generation) -> bool:
+    heard = (situation.progress(node, pending) for node in pending.routing.entries)
+    return all(progress and progress.phase >= Phase.READY for progress in heard)
+
+
+def _commit(situation: Situation, deployment: Deployment, pending: Generation) -> None:
+    if current := situation.state.current(deployment.id):
+        accounts.book_abandoned_cells(situation, current, pending)
+    situation.update_generation(pending, stage=Stage.COMMITTED)
+    situation.update_deployment(deployment, serving=pending.release)
+    release = situation.state.release(pending.release)
+    if release and pending.release != deployment.serving:
+        message = f"Traffic flips to version {release.version}, in generation {pending.number}."
+        situation.record("flipped", message, deployment=deployment.id, version=release.version)
+    if release and (stranded := pending.routing.stranded):
+        message = f"{len(stranded)} pairs of ports have no path. {stranded[0].message}"
+        situation.record("stranded", message, deployment=deployment.id, version=release.version)
+
+
+def _has_all_traffic(situation: Situation, current: Generation, older: list[Generation]) -> bool:
+    """Say whether no packet can enter an older generation any more."""
+    for endpoint in situation.endpoints_of(current):
+        if situation.up(endpoint) and not situation.reached(endpoint, current, Phase.AWAKE):
+            return False
+    for old in older:
+        if not all(_admits_nothing(situation, endpoint, old) for endpoint in situation.endpoints_of(old)):
+            return False
+    return True
+
+
+def _admits_nothing(situation: Situation, endpoint: str, old: Generation) -> bool:
+    if situation.up(endpoint):
+        return situation.reached(endpoint, old, Phase.SUPERSEDED)
+    # An endpoint out of reach may still be stamping old tags, unless its switches have shut it out.
+    uplinks = old.routing.entries.keys() & situation.fabric.endpoints[endpoint].switches
+    return all(situation.reached(switch, old, Phase.CLOSED) for switch in uplinks)
+
+
+def _mark_live(situation: Situation, deployment: Deployment, number: int) -> None:
+    state = situation.state
+    key = version_key(deployment.id, number)
+    if key in state.versions:
+        state.versions[key] = replace(state.versions[key], live_s=situation.now_s)
+    situation.update_deployment(deployment, live_version=number)
+    situation.record("live", f"Version {number} is live.", deployment=deployment.id, version=number)
+
+
+def _retire(situation: Situation, old: Generation) -> None:
+    """Close a superseded generation, which takes it off the switches. Forget it once its counts are final."""
+    if old.stage is Stage.COMMITTED and _has_closed(situation, old):
+        accounts.book_unheard_holders(situation, old)
+        old = situation.update_generation(
+            old, stage=Stage.CLOSED, unseen=losses.unseen_entries(situation, old)
+        )
+    old = losses.count_losses(situation, old)
+    if old.stage is not Stage.CLOSED or losses.has_buffered_at_endpoints(situation, old):
+        return
+    if all(_can_let_go(situation, endpoint, old) for endpoint in situation.endpoints_of(old)):
+        losses.book_losses(situation, old)
+        del situation.state.generations[old.number]
+
+
+def _has_closed(situation: Situation, old: Generation) -> bool:
+    in_reach = filter(situation.up, old.routing.entries)
+    return all(situation.reached(node, old, Phase.CLOSED) for node in in_reach)
+
+
+def _can_let_go(situation: Situation, endpoint: str, closed: Generation) -> bool:
+    if not losses.is_final(situation, endpoint, closed):
+        return False
+    current = situation.state.current(closed.deployment)
+    release = situation.state.release(current.release) if current else None
+    if current is None or release is None or endpoint in current.routing.entries:
+        return True
+    # An endpoint that was left out of later routes needs this generation to know whose packets it drops.
+    has_a_port = any(port.endpoint == endpoint for port in release.chain.service.ports)
+    return not (has_a_port and situation.holds(endpoint, closed))

@@ -1,0 +1,172 @@
+"""The slow work that the reconciler hands out, and how its procedures wait for it.
+
+Whatever takes several steps, such as admitting an edit, is a *procedure*: a generator that yields what it
+is waiting for, and is sent the outcome. So it reads from top to bottom like a coroutine, but needs no event
+loop and does no I/O. `reconciler.py` runs them.
+"""
+
+from collections.abc import Callable, Generator, Mapping
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from tasuki.fabric import Refusal
+from tasuki.place import (
+    Chain,
+    Network,
+    Occupancy,
+    Outage,
+    PickUp,
+    Placed,
+    Placement,
+    Route,
+    Routing,
+    place,
+    route,
+)
+from tasuki.rollout.room import Charges, others_of
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Build, State
+from tasuki.split import Limits
+
+Outcome = TypeVar("Outcome")
+Decision = TypeVar("Decision", bound=State | Refusal)
+
+
+@dataclass(frozen=True, slots=True)
+class CompileJob:
+    """Split one version of a program, and name its segments. Gives `Compiled` or a `Refusal`.
+
+    `document` is the digest of the request. `earlier` are the builds that may still be running when this one
+    starts, the latest last. To `improve` is to search on from the latest's split although the program is the
+    same. `search_s` is processor time, so a busy machine delays an edit and does not refuse it.
+    """
+
+    deployment: str
+    name: str
+    version: int
+    document: str
+    limits: Limits
+    earlier: tuple[Build, ...]
+    search_s: float
+    may_keep_split: bool = True
+    improve: bool = False
+    seed: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Compiled:
+    """A build, and by their digests those blobs that may have to be stored before it."""
+
+    build: Build
+    blobs: Mapping[str, bytes]
+
+
+@dataclass(frozen=True, slots=True)
+class PlaceJob:
+    """The arguments of `place`."""
+
+    chain: Chain
+    occupancy: Occupancy
+    previous: Placed | None
+    serving: Placed | None
+    avoid: frozenset[str]
+    seed: int = 0
+    loosely: bool = False
+    successor: Placed | None = None
+
+    def run(self, network: Network) -> Placement | Refusal:
+        return place(
+            network,
+            self.chain,
+            self.occupancy,
+            previous=self.previous,
+            serving=self.serving,
+            successor=self.successor,
+            avoid=self.avoid,
+            seed=self.seed,
+            loosely=self.loosely,
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class RouteJob:
+    """The arguments of `route`, but for the room that others have left."""
+
+    deployment: str
+    chain: Chain
+    hosts: tuple[tuple[str, ...], ...]
+    primary: tuple[Route, ...]
+    outage: Outage
+    holders: Mapping[str, tuple[str, ...]]
+    pickups: tuple[PickUp, ...] = ()
+
+    def run(self, network: Network, charges: Charges) -> Routing:
+        return route(
+            network,
+            self.chain,
+            self.hosts,
+            self.primary,
+            others_of(charges, self.deployment),
+            outage=self.outage,
+            holders=self.holders,
+            pickups=self.pickups,
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class RouteBatch:
+    """Route several deployments side by side, each as if it were the only one to change.
+
+    The planner waits for it, and routes by itself any deployment for which the answer has nothing.
+    """
+
+    charges: Charges
+    jobs: tuple[RouteJob, ...]
+
+    def run(self, network: Network) -> dict[str, Routing]:
+        return {job.deployment: job.run(network, self.charges) for job in self.jobs}
+
+
+Job = CompileJob | PlaceJob | RouteBatch
+
+
+@dataclass(frozen=True, slots=True)
+class ForJob:
+    """Wait for a worker. `tenant` is whose share of the workers it takes, and None is the operator's."""
+
+    job: Job
+    tenant: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class ForBlobs:
+    """Wait until these are stored. They are kept at least until the procedure ends."""
+
+    blobs: Mapping[str, bytes]
+
+
+@dataclass(frozen=True, slots=True)
+class ForCommit:
+    """Have `decide` called on the latest state. If it gives a new state, wait until that is durable."""
+
+    decide: Callable[[Situation], State | Refusal]
+
+
+@dataclass(frozen=True, slots=True)
+class ForCondition:
+    """Wait until `holds` says so. No other procedure runs between that and this one's next wait."""
+
+    holds: Callable[[], bool]
+
+
+Procedure = Generator[ForJob | ForBlobs | ForCommit | ForCondition, Any, Outcome]
+
+
+def commit(decide: Callable[[Situation], Decision]) -> Procedure[Decision]:
+    decision: Decision = yield ForCommit(decide)
+    return decision
+
+
+def until(holds: Callable[[], bool]) -> Procedure[None]:
+    if not holds():
+        yield ForCondition(holds)

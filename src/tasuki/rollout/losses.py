@@ -1,0 +1,251 @@
+"""Counts the packets that a failure took with it, and that no node could count.
+
+There is one rule: **what went into the dead part of a generation, and did not come out, was lost.** There is
+one figure, `Generation.lost`, which `count_losses` keeps up to date. It may be too high, and never too low.
+
+What crossed into the dead part is read where it is final soonest. While the generation is open, that is at
+the dead links, since nothing crosses them any more. Once it has closed, nothing is in flight anywhere, so it
+is the sum of every node's balance. That also covers a dead endpoint, where packets enter on no link.
+"""
+
+from collections import defaultdict
+from collections.abc import Container, Iterator, Mapping, Set
+from dataclasses import replace
+from itertools import pairwise
+
+from tasuki.forwarding import Phase
+from tasuki.rollout.accounts import add_to_totals
+from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.room import cached_while_alive
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Elsewhere, Generation, Stage, State
+
+
+def count_losses(situation: Situation, generation: Generation) -> Generation:
+    """Bring a generation's `lost` up to date. While that cannot be known, the last figure stands."""
+    lost = lost_packets(situation, generation)
+    if lost is None or lost == generation.lost:
+        return generation
+    return situation.update_generation(generation, lost=lost)
+
+
+def lost_packets(situation: Situation, generation: Generation) -> int | None:
+    """Return what a committed generation has lost so far, or None if the reports do not tell yet."""
+    if generation.stage is Stage.CLOSED:
+        return _read_balances(situation, generation)
+    return _read_dead_links(situation, generation) if is_hit(situation, generation) else None
+
+
+def book_losses(situation: Situation, closed: Generation) -> None:
+    """Move the final figure to the deployment's totals, as the generation is forgotten."""
+    if closed.lost:
+        add_to_totals(situation.state, closed.deployment, counts={"switch_failure": closed.lost})
+        message = f"Up to {closed.lost} packets were lost with a failed node."
+        situation.record("packets_lost", message, deployment=closed.deployment)
+
+
+def is_hit(situation: Situation, generation: Generation) -> bool:
+    """Say whether a node or link that carries its packets has failed. A backup's failure costs nothing."""
+    carrying = generation.routing.carrying
+    for node in carrying:
+        progress = situation.heard(node, generation)
+        if progress is None and not _was_emptied(situation, node, generation):
+            return True
+        if progress is not None and not progress.cut.isdisjoint(carrying):
+            return True
+    return False
+
+
+def _was_emptied(situation: Situation, switch: str, generation: Generation) -> bool:
+    """Say whether a switch closed the generation and was then reprogrammed or handed over, before others."""
+    node = situation.state.node(switch)
+    is_superseded = generation is not situation.state.current(generation.deployment)
+    was_touched = node.admin_state is AdminState.DRAINED or node.pipeline.number > generation.number
+    return is_superseded and was_touched
+
+
+# While the generation is open
+
+
+def _read_dead_links(situation: Situation, generation: Generation) -> int | None:
+    """Add up what went into the dead links, less what was dropped behind them with a reason.
+
+    That is unknown while the live end of one has yet to report, or while an endpoint is silent.
+    """
+    live, silent = {}, set()
+    for node in generation.routing.entries:
+        if progress := situation.heard(node, generation):
+            live[node] = progress
+        else:
+            silent.add(node)
+    if not silent.isdisjoint(situation.fabric.endpoints):
+        return None
+    for node in generation.routing.entries:
+        far_ends = live[node].severed if node in live else _neighbours(generation).get(node, ())
+        if any(other in live and node not in live[other].severed for other in far_ends):
+            return None
+    sent = sum(sum(progress.severed.values()) for progress in live.values())
+    for node, progress in live.items():
+        # Both ends of a link that has come back report the same figure.
+        sent += sum(packets for other, packets in progress.restored.items() if node < other)
+    return max(0, sent + sum(_last_balance(situation, node, generation) for node in silent))
+
+
+@cached_while_alive
+def _neighbours(generation: Generation) -> Mapping[str, Set[str]]:
+    neighbours = defaultdict(set)
+    for node, entries in generation.routing.entries.items():
+        for entry in entries:
+            for source in entry.sources:
+                neighbours[node].add(source)
+                neighbours[source].add(node)
+    return neighbours
+
+
+def _last_balance(situation: Situation, node: str, generation: Generation) -> int:
+    """Return a silent node's balance, from the same report as the drops that are shown for it."""
+    for report in (situation.observed.reports.get(node), situation.observed.before_restart.get(node)):
+        if report and (progress := report.generations.get(generation.number)):
+            return progress.balance
+    return situation.state.tallies[node].balances.get(generation.number, 0)
+
+
+# Once it has closed
+
+
+def _read_balances(situation: Situation, closed: Generation) -> int | None:
+    """Count the packets that entered, and were neither delivered nor dropped with a reason."""
+    if has_buffered_at_endpoints(situation, closed):
+        return None
+    tallies = situation.state.tallies
+    balance = sum(tallies[node].balances.get(closed.number, 0) for node in closed.routing.entries)
+    unreported = sum(_unreported(situation, closed, name) for name in situation.endpoints_of(closed))
+    return max(0, balance + closed.unseen + unreported)
+
+
+def has_buffered_at_endpoints(situation: Situation, closed: Generation) -> bool:
+    heard = (situation.heard(endpoint, closed) for endpoint in situation.endpoints_of(closed))
+    return any(progress and progress.buffered for progress in heard)
+
+
+def _unreported(situation: Situation, closed: Generation, endpoint: str) -> int:
+    """Count what switches got from an endpoint beyond its last report, and its balance therefore lacks."""
+    state = situation.state
+    reported = state.tallies[endpoint].admitted.get(closed.number, {}).get(endpoint, 0)
+    if situation.up(endpoint) and not situation.holds(endpoint, closed):
+        # It will never say more. Some of what it did report may have died on a link, and hide later packets.
+        reported = min(reported, _at_last_report(state, closed, endpoint).received)
+    return max(0, _elsewhere(state, closed, endpoint).received - reported)
+
+
+def unseen_entries(situation: Situation, closed: Generation) -> int:
+    """Bound what entered at endpoints that failed along with a switch of theirs, so that none can tell.
+
+    Those packets cancel real losses as they leave elsewhere, but only those that left since the last report.
+    """
+    state, nodes = situation.state, closed.routing.entries
+    heard = (situation.heard(node, closed) for node in nodes)
+    if not any(progress and progress.cut for progress in heard):
+        return 0
+    silent = {node for node in nodes if not situation.holds(node, closed)}
+    most = 0
+    for endpoint in situation.endpoints_of(closed):
+        if endpoint in silent and not silent.isdisjoint(situation.fabric.endpoints[endpoint].switches):
+            now, then = _elsewhere(state, closed, endpoint), _at_last_report(state, closed, endpoint)
+            most = max(most, now.exits - then.exits)
+    return most
+
+
+def is_final(situation: Situation, endpoint: str, closed: Generation) -> bool:
+    """Say whether all is known of what entered at an endpoint. After a restart only its switches can tell."""
+    if not situation.reached(endpoint, closed, Phase.CLOSED):
+        return False
+    if situation.holds(endpoint, closed):
+        return True
+    uplinks = closed.routing.entries.keys() & situation.fabric.endpoints[endpoint].switches
+    return all(situation.reached(switch, closed, Phase.CLOSED) for switch in uplinks)
+
+
+def date_reports(situation: Situation, before: State) -> None:
+    """Note beside each endpoint's new report what the others had said, in case it proves to be its last."""
+    state, reports = situation.state, situation.observed.reports
+    for endpoint in situation.fabric.endpoints.keys() & reports.keys():
+        tally = state.tallies[endpoint]
+        if tally is before.tallies.get(endpoint):
+            continue
+        dates = dict(tally.elsewhere)
+        for number in reports[endpoint].generations.keys() & state.generations.keys():
+            dates[number] = _elsewhere(before, state.generations[number], endpoint)
+        state.tallies[endpoint] = replace(tally, elsewhere=dates)
+
+
+def _elsewhere(state: State, generation: Generation, endpoint: str) -> Elsewhere:
+    exits = received = 0
+    for node in generation.routing.entries:
+        if node != endpoint and (tally := state.tallies.get(node)):
+            admitted = tally.admitted.get(generation.number, {})
+            exits += admitted.get(node, 0) - tally.balances.get(generation.number, 0)
+            received += admitted.get(endpoint, 0)
+    return Elsewhere(exits, received)
+
+
+def _at_last_report(state: State, generation: Generation, endpoint: str) -> Elsewhere:
+    return state.tallies[endpoint].elsewhere.get(generation.number, Elsewhere())
+
+
+class Damage:
+    """The generations that are hit and still open, at one instant. The planner has seen those in `tried`."""
+
+    def __init__(self, situation: Situation, tried: Container[int] = ()) -> None:
+        self._situation = situation
+        self._tried = tried
+        self._hit = []
+        for generation in situation.state.generations.values():
+            if generation.stage is Stage.COMMITTED and is_hit(situation, generation):
+                self._hit.append(generation)
+        self.hit = frozenset(generation.number for generation in self._hit)
+
+    def known_losses(self) -> dict[int, int]:
+        """Count what each has lost, where that is known, without waiting for the planner to store it."""
+        losses = {}
+        for generation in self._hit:
+            if (lost := lost_packets(self._situation, generation)) is not None:
+                losses[generation.number] = lost
+        return losses
+
+    def is_worth_waiting_for(self) -> bool:
+        """Say whether a repair will yet close some, though their losses may be known."""
+        return any(self._awaited())
+
+    def has_uncounted_losses(self) -> bool:
+        return any(lost_packets(self._situation, hit) is None for hit in self._awaited())
+
+    def under_repair(self) -> Iterator[tuple[Generation, Generation]]:
+        """Pair each damaged generation with the one that replaces it."""
+        for deployment in {hit.deployment for hit in self._hit}:
+            for old, successor in pairwise(self._situation.state.generations_of(deployment)):
+                if old.number in self.hit:
+                    yield old, successor
+
+    def repair_ages_s(self) -> dict[int, float]:
+        """Say for each generation under repair how long, at least, its failure has been known.
+
+        The evidence goes when the node returns and the successor is replaced, so a caller keeps the earliest.
+        """
+        down, ages_s = self._situation.observed.down, {}
+        for hit, successor in self.under_repair():
+            failed_s = [down[node] for node in hit.routing.carrying if node in down]
+            ages_s[hit.number] = self._situation.now_s - min([successor.created_s, *failed_s])
+        return ages_s
+
+    def _awaited(self) -> Iterator[Generation]:
+        """Yield those that are worth waiting for.
+
+        One that the planner has left with no successor is out of reach, and waiting tells nothing. A deleted
+        deployment shows no counts, and is slow to close, since nothing resumes its buffered packets.
+        """
+        state = self._situation.state
+        for hit in self._hit:
+            is_out_of_reach = hit.number in self._tried and hit is state.generations_of(hit.deployment)[-1]
+            if not is_out_of_reach and state.deployments[hit.deployment].target is not None:
+                yield hit

@@ -1,0 +1,113 @@
+"""Every timer and threshold of the leader, in one object.
+
+None of them bears on safety. A wrong value makes the leader slow, restless or wasteful, and never lets it
+mix versions, exceed a limit or lose what it has acknowledged.
+"""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, slots=True)
+class Policy:
+    # Planning
+
+    tick_s: float = 0.25
+    """The planner looks this often even with no news, so that the other timers can expire."""
+    save_counts_every_s: float = 2.0
+    """A change to nothing but the nodes' counts waits this long for a save."""
+    longest_batching_s: float = 0.5
+    """While edits queue up, the planner stands back for as long as its last step took, up to this."""
+    renewals_in_a_step: int = 12
+    """Routes that are not urgent are laid this many at a time, so that every step is short."""
+
+    # Failures
+
+    fewest_in_a_burst: int = 8
+    burst_s: float = 1.0
+    """That many nodes lost within this time are a mass failure, of which more news is likely to come."""
+    lull_s: float = 0.25
+    """The news of a mass failure is taken to be complete after this silence."""
+    longest_wait_for_a_lull_s: float = 0.75
+    right_of_way_s: float = 5.0
+    """Other work waits this long, at most, for the generations that a failure has hit to close."""
+    hold_down_s: float = 5.0
+    """New routes keep off a link that has broken for this long."""
+    urgent_hold_down_s: float = 0.5
+    """The same, while flows have no other path."""
+    rebuild_after_s: float = 8.0
+    """Copies move off a switch that is down this long. One that is back sooner is reloaded with its own."""
+
+    # Rollouts
+
+    install_timeout_s: float = 30.0
+    """A generation that its nodes have not all installed by then is laid afresh."""
+    detour_lasts_s: float = 5.0
+    """A harmless detour is kept this long, since the next wave may well need it again."""
+    waves_to_wait_for_a_copy: int = 2
+    """A release that could run on one copy waits this many reprogrammings for the others."""
+    retry_drain_s: float = 1.0
+    """A blocked drain is tried again only once the facts have changed, and no sooner than this."""
+    move_after_s: float = 3.0
+    """A rollout that has been obstructed for this long is placed again."""
+    retry_move_s: float = 5.0
+    """A move that found no room is tried again only once the facts have changed, and no sooner than this."""
+    most_moves: int = 4
+    """How often a deployment may move with no new request or failure, before it is reported as stuck."""
+
+    # Admission
+
+    edit_search_s: float = 1.0
+    first_search_s: float = 3.0
+    last_chance_search_s: float = 8.0
+    """Processor time for the split of an edit, of a first version, and of one that would be refused."""
+    queue_search_s: float = 5.0
+    """However many first versions wait, their searches together should take about this long."""
+    most_splits: int = 8
+    most_placements: int = 24
+    """Of one split. Each learns from why the last was turned back."""
+    placers: int = 4
+    """Placements made side by side may want the same room, so more of them would mostly be thrown away."""
+    wait_for_room_s: float = 10.0
+    """An edit waits this long for a VNI or for room that other rollouts are about to release."""
+
+    # Upkeep
+
+    improve_search_s: float = 12.0
+    improve_after_s: float = 10.0
+    """A better split is sought once a release is this old."""
+    searches_of_a_split: int = 3
+    """Each has another seed. They differ by a byte or two on large programs."""
+    worthwhile_bytes_share: float = 0.04
+    worthwhile_segments_share: float = 0.2
+    """A better split reprograms most of its switches, so it must save that share of bytes, or this."""
+    shorten_every_s: float = 10.0
+    shorten_after_s: float = 60.0
+    """One deployment is looked at that often, and moved for shorter routes if its release is this old."""
+    worthwhile_hops: float = 1.5
+    worthwhile_hops_share: float = 0.15
+    """Shorter routes must save that many hops, and this share of them."""
+
+    # Garbage collection of switches that hold only retired segments
+
+    stale_kept_for_undo: int = 12
+    """The newest are left as they are, since an undo may find its segments there and load nothing."""
+    stale_tolerated_share: float = 0.04
+    """Up to this share of the switches that hold anything, none is worth a detour."""
+    stale_in_a_wave: int = 2
+    stale_catch_up_share: float = 0.005
+    """A drain leaves many behind at once. Half of the excess may then join a wave, up to this share."""
+    calm_after_failure_s: float = 10.0
+    troubled_share: float = 0.01
+    """Collection stops while more than this share of switches has just failed or is being drained."""
+
+    # Showing counts, which may be 5 s behind
+
+    stall_s: float = 3.0
+    """A controller that is silent this long, or a planner that takes this long, may be hiding losses."""
+    uncounted_for_s: float = 3.25
+    """Noticing that a node has frozen takes 1.5 s, and a sum of counts is shown for 0.25 s."""
+    longest_catch_up_s: float = 15.0
+    """With no controller left, or no way to repair, old counts are better than no status at all."""
+
+
+DEFAULT_POLICY = Policy()

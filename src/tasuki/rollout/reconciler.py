@@ -1,0 +1,461 @@
+"""The leader as one state machine: an event goes in, and what to save, send, solve and answer comes out.
+
+It does no I/O and has no clock. `control/leader.py` drives it with sockets and a store, and the simulator
+drives the same object with neither.
+
+Its safety rests on one rule: **nobody hears of a state before it is durable.** One `Save` is under way at a
+time, and nothing else is decided meanwhile. Only `Saved` puts that state in force, sends the nodes their
+configs, and lets the requests in it be answered. So a new leader finds all that anyone was ever told.
+
+The one exception is a change to nothing but the nodes' counts. No config depends on those, and the nodes
+would report them again, so they may wait for a later save.
+"""
+
+import itertools
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+from tasuki.errors import TasukiError, UnavailableError
+from tasuki.fabric import Refusal
+from tasuki.forwarding import NodeConfig
+from tasuki.place import Network
+from tasuki.rollout import forecast, planner
+from tasuki.rollout.admission import Admission, Submission
+from tasuki.rollout.configs import changed_nodes, node_configs
+from tasuki.rollout.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit
+from tasuki.rollout.losses import Damage
+from tasuki.rollout.policy import DEFAULT_POLICY, Policy
+from tasuki.rollout.situation import Memory, Observed, Situation
+from tasuki.rollout.state import State
+from tasuki.rollout.upkeep import Upkeep
+
+# What a client can ask for
+
+
+@dataclass(frozen=True, slots=True)
+class Submit:
+    """Answered with a `Receipt` or a `Refusal`."""
+
+    submission: Submission
+
+
+@dataclass(frozen=True, slots=True)
+class DryRun:
+    """Answered with a `Proposal` or a `Refusal`."""
+
+    submission: Submission
+
+
+@dataclass(frozen=True, slots=True)
+class DryRunDrain:
+    """Answered with a `DrainForecast`."""
+
+    name: str
+    switches: tuple[str, ...]
+    allow_drops: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    """A change of intent that needs no solver, such as `intent.delete`. Answered with what it decided."""
+
+    decide: Callable[[Situation], State | Refusal]
+
+
+Request = Submit | DryRun | DryRunDrain | Change
+
+
+# What goes in
+
+
+@dataclass(frozen=True, slots=True)
+class Asked:
+    """A request. Its `ticket` is positive, and comes back on all that is done for it."""
+
+    ticket: int
+    request: Request
+
+
+@dataclass(frozen=True, slots=True)
+class Reported:
+    """What the nodes have said, up to now."""
+
+    observed: Observed
+
+
+@dataclass(frozen=True, slots=True)
+class Done:
+    """The outcome of a `Solve` or a `SaveBlobs`, which may be an exception."""
+
+    ticket: int
+    outcome: object
+
+
+@dataclass(frozen=True, slots=True)
+class Saved:
+    """The `Save` under way is durable. If the store refuses it the term is over, and nothing comes in."""
+
+
+@dataclass(frozen=True, slots=True)
+class Tick:
+    """Time to work. Every other event is only noted, so this alone may take long."""
+
+
+Input = Asked | Reported | Done | Saved | Tick
+
+
+# What comes out
+
+
+@dataclass(frozen=True, slots=True)
+class Save:
+    """Store the difference between two states, all or nothing."""
+
+    before: State
+    after: State
+
+
+@dataclass(frozen=True, slots=True)
+class SaveBlobs:
+    """Store these, and keep them at least until the ticket is answered."""
+
+    ticket: int
+    blobs: Mapping[str, bytes]
+
+
+@dataclass(frozen=True, slots=True)
+class Send:
+    configs: Mapping[str, NodeConfig]
+
+
+@dataclass(frozen=True, slots=True)
+class Solve:
+    """Run a job in a worker, within a tenant's share of them. None is the operator."""
+
+    ticket: int
+    job: Job
+    tenant: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    """The end of a ticket. `outcome` may be an exception. The reconciler's own work has negative tickets."""
+
+    ticket: int
+    outcome: object
+
+
+@dataclass(frozen=True, slots=True)
+class Planned:
+    """A step of the planner is in force. It saw what was known at `began_s`, when `hit` were damaged."""
+
+    began_s: float
+    hit: frozenset[int]
+
+
+@dataclass(frozen=True, slots=True)
+class Fault:
+    """A bug, which has stopped one procedure or the work for one deployment, and nothing else."""
+
+    error: Exception
+    deployment: str | None = None
+
+
+Output = Save | SaveBlobs | Send | Solve | Answer | Planned | Fault
+
+
+@dataclass(slots=True)
+class _Write:
+    """A state on its way to the store, and the procedures that go on once it is there."""
+
+    state: State
+    outcomes: dict[int, object] = field(default_factory=dict)
+    planned: Planned | None = None
+
+
+class Reconciler:
+    """One leader's term. Call `handle` with each event, and with a `Tick` by `next_tick_s` at the latest.
+
+    `state` is the one in force, and never changes in place. `frozen` says why nothing may change, if so.
+    """
+
+    def __init__(
+        self,
+        network: Network,
+        state: State,
+        now_s: float,
+        *,
+        epoch: int,
+        splitters: int,
+        policy: Policy = DEFAULT_POLICY,
+    ) -> None:
+        self.network = network
+        self.policy = policy
+        self.state = self._durable = state
+        self.frozen: str | None = None
+        self._now_s = now_s
+        self._observed = Observed()
+        self._memory = Memory()
+        self._admission = Admission(self.situation, splitters)
+        self._upkeep = Upkeep(self.situation, self._admission, splitters, epoch)
+        self._outputs: list[Output] = []
+        self._logged_faults: set[tuple[str | None, str]] = set()
+
+        # Each procedure waits for a `Done`, for a `Saved`, or in one of the three queues.
+        self._procedures: dict[int, Procedure[Any]] = {}
+        self._runnable: dict[int, object] = {}
+        self._sleeping: dict[int, ForCondition] = {}
+        self._committing: dict[int, ForCommit] = {}
+        self._own_tickets = itertools.count(-1, -1)
+
+        self._write: _Write | None = None
+        self._counts_saved_s = -float("inf")
+        self._has_told_all = False
+        self._has_new_events = False
+        self._has_put_off = False
+        self._timing = _StepTiming(policy)
+        self._step_ticket: int | None = None
+
+    def situation(self) -> Situation:
+        return Situation(self.network, self.state, self._observed, self._now_s, self.policy, self._memory)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether no request, move or step is under way."""
+        return not self._procedures
+
+    @property
+    def next_tick_s(self) -> float:
+        if self._runnable or self._has_new_events or (self._committing and self._may_write()):
+            return self._now_s
+        soon_s = self._now_s + self.policy.tick_s
+        return min(soon_s, self._timing.due_s(self.situation())) if self._may_plan() else soon_s
+
+    def handle(self, event: Input, now_s: float) -> list[Output]:
+        """Take in one event, and return what is to be done, in order."""
+        self._now_s = now_s
+        self._has_new_events = not isinstance(event, Tick)
+        match event:
+            case Asked(ticket, request):
+                self._start(ticket, self._serve(request))
+            case Reported(observed):
+                self._observed = observed
+                self.frozen = _why_frozen(self.situation())
+            case Done(ticket, outcome):
+                self._runnable[ticket] = outcome
+            case Saved():
+                self._finish_write(is_saved=True)
+            case Tick():
+                self._work()
+        self._report_faults()
+        outputs, self._outputs = self._outputs, []
+        return outputs
+
+    def _serve(self, request: Request) -> Procedure[object]:
+        match request:
+            case Submit(submission):
+                return self._admission.submit(submission)
+            case DryRun(submission):
+                return self._admission.dry_run(submission)
+            case DryRunDrain(name, switches, allow_drops):
+                return forecast.forecast_drain(self.situation(), name, switches, allow_drops=allow_drops)
+            case Change(decide):
+                return commit(decide)
+
+    def _work(self) -> None:
+        """Run what can run, then either decide the requests that wait or take a step of the planner."""
+        is_step_due = self._may_plan() and self._timing.due_s(self.situation()) <= self._now_s
+        if is_step_due:
+            for procedure in self._upkeep.due():
+                self._start(next(self._own_tickets), procedure)
+        self._run_procedures()
+        # A decision may take long, and these outputs should not wait for it. But it is put off only once.
+        self._has_put_off = bool(self._outputs) and not self._has_put_off
+        if self._has_put_off:
+            self._has_new_events = True
+        elif self._committing and self._may_write() and not (is_step_due and self._timing.is_planners_turn):
+            self._commit_all()
+        elif is_step_due:
+            self._step_ticket = next(self._own_tickets)
+            self._start(self._step_ticket, self._plan())
+            self._run_procedures()
+
+    def _may_write(self) -> bool:
+        return self._write is None and self._step_ticket is None
+
+    def _may_plan(self) -> bool:
+        return self._may_write() and self._observed.is_complete and not self.frozen
+
+    # Procedures
+
+    def _start(self, ticket: int, procedure: Procedure[object]) -> None:
+        self._procedures[ticket] = procedure
+        self._runnable[ticket] = None
+
+    def _run_procedures(self) -> None:
+        """Resume those whose outcome has come, and then those that can wake, first come first served."""
+        runnable, self._runnable = self._runnable, {}
+        for ticket, outcome in runnable.items():
+            self._resume(ticket, outcome)
+        for ticket, wait in list(self._sleeping.items()):
+            try:
+                outcome = None
+                if not wait.holds():
+                    continue
+            except Exception as error:
+                outcome = error
+            del self._sleeping[ticket]
+            self._resume(ticket, outcome)
+            self._has_new_events = True  # It may have ended, and so freed one that fell asleep earlier.
+
+    def _resume(self, ticket: int, outcome: object) -> None:
+        procedure = self._procedures[ticket]
+        try:
+            wait = procedure.throw(outcome) if isinstance(outcome, Exception) else procedure.send(outcome)
+        except StopIteration as stop:
+            self._end(ticket, stop.value)
+        except Exception as error:
+            if ticket < 0 or not isinstance(error, TasukiError):
+                self._memory.faults.append((None, error))
+            self._end(ticket, error)
+        else:
+            self._begin_wait(ticket, wait)
+
+    def _begin_wait(self, ticket: int, wait: ForJob | ForBlobs | ForCommit | ForCondition) -> None:
+        match wait:
+            case ForJob(job, tenant):
+                self._outputs.append(Solve(ticket, job, tenant))
+            case ForBlobs(blobs):
+                self._outputs.append(SaveBlobs(ticket, blobs))
+            case ForCondition():
+                self._sleeping[ticket] = wait
+            case ForCommit():
+                self._committing[ticket] = wait
+
+    def _end(self, ticket: int, outcome: object) -> None:
+        del self._procedures[ticket]
+        if ticket == self._step_ticket:
+            self._step_ticket = None
+        else:
+            self._outputs.append(Answer(ticket, outcome))
+
+    def _report_faults(self) -> None:
+        """Report each once, since a step that meets one will meet it again."""
+        for deployment, error in self._memory.faults:
+            if (deployment, repr(error)) not in self._logged_faults:
+                self._logged_faults.add((deployment, repr(error)))
+                self._outputs.append(Fault(error, deployment))
+        self._memory.faults.clear()
+
+    # Deciding, saving, and only then sending
+
+    def _plan(self) -> Procedure[None]:
+        """Take one step of the planner. No other decision is made until it is in force."""
+        situation = self.situation()
+        self._timing.note_step(situation)
+        hit = Damage(situation).hit
+        state = yield from planner.step(situation)
+        if not self.frozen:
+            self._begin_write(_Write(state, planned=Planned(situation.now_s, hit)))
+
+    def _commit_all(self) -> None:
+        """Decide every request that waits, each on the state that the last one left, and save them as one."""
+        committing, self._committing = self._committing, {}
+        write = _Write(self.state)
+        for ticket, wait in committing.items():
+            try:
+                if self.frozen:
+                    raise UnavailableError(self.frozen)
+                decision = wait.decide(replace(self.situation(), state=write.state))
+            except Exception as error:
+                write.outcomes[ticket] = error
+            else:
+                write.outcomes[ticket] = decision
+                if isinstance(decision, State):
+                    write.state = decision
+        self._timing.note_commits(self.situation(), len(committing))
+        self._begin_write(write)
+
+    def _begin_write(self, write: _Write) -> None:
+        self._write = write
+        changed = write.state.changed_tables(self._durable)
+        are_counts_due = not 0 <= self._now_s - self._counts_saved_s < self.policy.save_counts_every_s
+        if changed - {"tallies"} or (changed and are_counts_due):
+            write.state = replace(write.state, serial=write.state.serial + 1)
+            self._outputs.append(Save(self._durable, write.state))
+        else:
+            # Serials that only discarded trials took are given back: the store knows nothing of them.
+            write.state = replace(write.state, serial=self._durable.serial)
+            self._finish_write(is_saved=False)
+
+    def _finish_write(self, *, is_saved: bool) -> None:
+        """Put the state in force, tell the nodes, and let the procedures that waited for it go on."""
+        write, self._write = self._write, None
+        if write is None:
+            raise RuntimeError("No save is under way.")
+        before, self.state = self.state, write.state
+        if is_saved:
+            self._durable, self._counts_saved_s = write.state, self._now_s
+        if self._observed.is_complete and not self.frozen:
+            fabric = self.network.fabric
+            nodes = changed_nodes(before, self.state) if self._has_told_all else fabric.neighbours
+            self._has_told_all = True
+            if nodes:
+                self._outputs.append(Send(node_configs(fabric, self.state, sorted(nodes))))
+        else:
+            self._has_told_all = False
+        if write.planned:
+            self._outputs.append(write.planned)
+        self._runnable.update(write.outcomes)
+
+
+def _why_frozen(situation: Situation) -> str | None:
+    """Say which node has seen more than the store holds. A store from an old backup must undo nothing."""
+    ahead = [
+        name for name, each in situation.observed.reports.items() if each.revision > situation.state.serial
+    ]
+    if not ahead and not situation.observed.is_outranked:
+        return None
+    return (
+        f"{ahead[0] if ahead else 'A node'} has seen a later state than the store holds. Nothing may change."
+    )
+
+
+class _StepTiming:
+    """When the planner takes its next step: at once on any news, and otherwise every tick."""
+
+    def __init__(self, policy: Policy) -> None:
+        self._policy = policy
+        self._last_step_s = -float("inf")
+        self._seen_news: int | None = None
+        self._not_before_s = -float("inf")
+        self._lull_awaited_since_s: float | None = None
+        self.is_planners_turn = True
+
+    def note_step(self, situation: Situation) -> None:
+        self._last_step_s = situation.now_s
+        self._seen_news = situation.observed.news
+        self._lull_awaited_since_s = None
+        self.is_planners_turn = False
+
+    def note_commits(self, situation: Situation, count: int) -> None:
+        """Give requests that queued behind a step as long as it took, so that they share the next wave."""
+        if count > 1 and not self.is_planners_turn and not Damage(situation).hit:
+            took_s = situation.now_s - self._last_step_s
+            self._not_before_s = situation.now_s + min(took_s, self._policy.longest_batching_s)
+        self._seen_news = None
+        self.is_planners_turn = True
+
+    def due_s(self, situation: Situation) -> float:
+        policy, now_s = self._policy, situation.now_s
+        if now_s < self._last_step_s:
+            return now_s  # The clock has been set back.
+        if situation.observed.is_amid_failures(now_s, policy):
+            # Routes made on half the news of a mass failure cross the other half, and only delay good ones.
+            if self._lull_awaited_since_s is None:
+                self._lull_awaited_since_s = now_s
+            lull_s = max(situation.observed.down.values()) + policy.lull_s
+            return min(lull_s, self._lull_awaited_since_s + policy.longest_wait_for_a_lull_s)
+        has_news = situation.observed.news != self._seen_news
+        return max(self._not_before_s, now_s if has_news else self._last_step_s + policy.tick_s)

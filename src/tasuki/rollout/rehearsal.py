@@ -1,0 +1,277 @@
+"""Proves that a rollout can finish, before it is acknowledged.
+
+The gate proves that a placement fits once it is there. Getting there means draining each switch that lacks a
+segment, flipping, and draining those of the late copies. On full links any of those may do harm, and the
+planner would then wait for ever. So they are tried here first, one switch at a time, with the planner's own
+routing and its own idea of harm.
+
+The rehearsal starts from a fabric at rest, with every passing detour ended and every failure healed. The
+planner may get through sooner. But if it does not, the fabric does come to rest, and it tries again then.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+
+from tasuki.fabric import Reason, Refusal
+from tasuki.place import Occupancy, Outage, Placement, Routing
+from tasuki.rollout.jobs import RouteJob
+from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.room import charge_for, largest_charge, others_of, wanted_by
+from tasuki.rollout.routes import NO_ROUTES, harm
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, Release
+
+_ROOMY_SHARE = 0.7
+"""Where loads and backups together stay below this share of each link, a detour is sure to be found."""
+
+_Hosts = tuple[tuple[str, ...], ...]
+_Copies = set[tuple[str, str]]
+"""Pairs of a switch and the id of a segment that it holds."""
+
+
+@dataclass(frozen=True, slots=True)
+class Obstacle(Refusal):
+    """Why a rollout could not finish, and the `switches` that another placement should leave alone."""
+
+    switches: frozenset[str] = frozenset()
+
+
+def find_obstacle(
+    before: Situation, after: Situation, deployment: Deployment, release: Release, *, dead: frozenset[str]
+) -> Obstacle | None:
+    """Rehearse a deployment's new release, and the other rollouts, which it must not hold up for good.
+
+    `before` and `after` are without the release and with it. The `dead` switches are not expected back.
+    """
+    rehearsals = _rehearsals(after, dead)
+    for rehearsal in rehearsals:
+        if obstacle := rehearsal.roll_out(after.state.deployments[deployment.id], release):
+            return obstacle
+    if reasons := _spoiled(before, after, rehearsals, dead, besides=deployment.id):
+        return Obstacle(reasons)
+    return None
+
+
+def spoiled_rollouts(before: Situation, after: Situation) -> tuple[Reason, ...]:
+    """Say which rollout could finish before some switches began to drain for maintenance, and cannot now."""
+    if not any(_unfinished(after)):
+        return ()
+    return _spoiled(before, after, _rehearsals(after, frozenset()), frozenset(), besides=None)
+
+
+def _spoiled(
+    before: Situation,
+    after: Situation,
+    rehearsals: list["_Rehearsal"],
+    dead: frozenset[str],
+    *,
+    besides: str | None,
+) -> tuple[Reason, ...]:
+    for deployment, coming in _unfinished(after):
+        if deployment.id == besides or not any(each.roll_out(deployment, coming) for each in rehearsals):
+            continue
+        if not any(each.roll_out(deployment, coming) for each in _rehearsals(before, dead)):
+            message = "A rollout that is under way needs the same switches or links."
+            return (Reason("rollout", message, remedy="Wait until that has finished."),)
+    return ()
+
+
+def _unfinished(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
+    """Yield each release that has yet to take over or to get all its copies, and is expected to."""
+    for deployment in situation.state.deployments.values():
+        coming = situation.state.next_release(deployment)
+        if coming is None or deployment.is_stuck_on(coming):
+            continue
+        has_late_copies = any(copy.late for _, copy in coming.copies())
+        if coming.serial != deployment.serving or has_late_copies:
+            yield deployment, coming
+
+
+def _rehearsals(situation: Situation, dead: frozenset[str]) -> list["_Rehearsal"]:
+    """Set up the two extremes, since other rollouts may flip before this one or after it."""
+    return [_Rehearsal(situation, dead, others_flipped=flipped) for flipped in (False, True)]
+
+
+class _Rehearsal:
+    """A fabric at rest, on which any one rollout can be tried. Trying changes nothing."""
+
+    def __init__(self, situation: Situation, dead: frozenset[str], *, others_flipped: bool) -> None:
+        self._situation = situation
+        state = self._state = situation.state
+        self._maintained = state.under_maintenance()
+        self._absent = dead.union(
+            switch
+            for switch in self._maintained
+            if situation.admin_state(switch) is not AdminState.IN_SERVICE
+        )
+        self._running: dict[str, Release] = {}
+        self._charges: dict[str, Occupancy] = {}
+        for deployment in state.deployments.values():
+            release = state.next_release(deployment) if others_flipped else state.release(deployment.serving)
+            if release:
+                self._running[deployment.id] = release
+            releases, current = state.releases_of(deployment), state.current(deployment.id)
+            if current and (not current.missing or not current.missing.isdisjoint(self._absent)):
+                self._charges[deployment.id] = charge_for(*releases, current)
+            else:
+                self._charges[deployment.id] = charge_for(*releases)
+        self._total = others_of(self._charges, None)
+        self._at_rest: dict[tuple[int, _Hosts], Routing] = {}
+        self._is_roomy: dict[int, bool] = {}
+
+    def roll_out(self, deployment: Deployment, coming: Release) -> Obstacle | None:
+        """Load the early copies, flip, and load the late ones."""
+        serving = self._state.release(deployment.serving)
+        held = self._held(coming) | (self._held(serving) if serving else set())
+        if serving is not coming:
+            obstacle = self._load(deployment.id, serving, coming, held)
+            obstacle = obstacle or self._flip(deployment.id, serving, coming, held)
+            if obstacle:
+                return obstacle
+        return self._load(deployment.id, coming, coming, held)
+
+    def _held(self, release: Release) -> _Copies:
+        """Return those of a release's copies that their switches have been ordered to load."""
+        held = set()
+        for segment, copy in release.copies():
+            if any(each.id == segment.id for each in self._state.node(copy.switch).pipeline.segments):
+                held.add((copy.switch, segment.id))
+        return held
+
+    def _load(
+        self, deployment: str, serving: Release | None, coming: Release, held: _Copies
+    ) -> Obstacle | None:
+        """Drain and load the switches that lack a copy, in any order that works, and add those to `held`."""
+        wanted = {(switch, segment.id) for switch, segment in wanted_by(serving, coming)}
+        new = {(copy.switch, segment.id) for segment, copy in coming.copies()} & wanted
+        waiting = sorted({switch for switch, _ in new - held} - self._absent - self._maintained)
+        while waiting:
+            blocked = {}
+            for switch in waiting:
+                if reasons := self._drain(switch, deployment, serving, held):
+                    blocked[switch] = reasons
+                else:
+                    held -= {copy for copy in held if copy[0] == switch}
+                    held |= {copy for copy in wanted if copy[0] == switch}
+            if len(blocked) == len(waiting):
+                reasons = tuple(_undrainable(switch, why[0]) for switch, why in blocked.items())
+                return Obstacle(reasons, frozenset(blocked))
+            waiting = list(blocked)
+        return None
+
+    def _drain(self, switch: str, subject: str, serving: Release | None, held: _Copies) -> tuple[Reason, ...]:
+        """Route everyone around a switch, in the planner's order, and say what harm that does."""
+        running = {name: release for name, release in self._running.items() if name != subject}
+        if serving:
+            running[subject] = serving
+        charges = dict(self._charges)
+        for name, release in sorted(running.items()):
+            if not self._may_cross(name, release, switch):
+                continue
+            hosts = self._hosts(release, held if name == subject else None)
+            if self._has_ample_backups(name, release, hosts, switch):
+                continue
+            old = self._routes_at_rest(name, release, hosts)
+            if switch not in old.lasting:
+                continue
+            others = tuple(tuple(host for host in row if host != switch) for row in hosts)
+            outage = Outage(self._absent, draining=frozenset([switch]))
+            job = RouteJob(name, release.chain, others, release.placement.routes, outage, old.holders)
+            new = job.run(self._situation.network, charges)
+            if reasons := harm(old, new):
+                return reasons
+            charges[name] = largest_charge([charges[name], old, new], charges[name].route_entries)
+        return ()
+
+    def _flip(
+        self, deployment: str, serving: Release | None, coming: Release, held: _Copies
+    ) -> Obstacle | None:
+        hosts = self._hosts(coming, held)
+        is_as_placed = hosts == _all_hosts(coming) and self._absent.isdisjoint(coming.placement.route_entries)
+        if is_as_placed and self._has_room_to_spare(coming.placement):
+            return None
+        old = self._routes_at_rest(deployment, serving, self._hosts(serving, held)) if serving else NO_ROUTES
+        job = RouteJob(
+            deployment, coming.chain, hosts, coming.placement.routes, Outage(self._absent), old.holders
+        )
+        reasons = harm(old, job.run(self._situation.network, self._charges))
+        if not reasons and not all(hosts):
+            reasons = (
+                Reason("copies", "All copies of one of its segments are on switches under maintenance."),
+            )
+        if not reasons:
+            return None
+        lacking = {copy.switch for segment, copy in coming.copies() if (copy.switch, segment.id) not in held}
+        message = f"Traffic could not flip to the new version. {reasons[0].message}"
+        return Obstacle((replace(reasons[0], message=message, proven=False),), frozenset(lacking))
+
+    def _hosts(self, release: Release, held: _Copies | None) -> _Hosts:
+        """Return each segment's usable copies: those that are `held`, or else all that can be loaded."""
+        rows = []
+        for segment, switches in zip(release.chain.segments, _all_hosts(release), strict=True):
+            present = (switch for switch in switches if switch not in self._absent)
+            rows.append(tuple(switch for switch in present if held is None or (switch, segment.id) in held))
+        return tuple(rows)
+
+    def _may_cross(self, deployment: str, release: Release, switch: str) -> bool:
+        if switch in release.placement.route_entries or switch in release.switches:
+            return True
+        if self._absent.isdisjoint(release.placement.route_entries) and self._has_room_to_spare(
+            release.placement
+        ):
+            return False
+        current = self._state.current(deployment)
+        return current is None or current.release != release.serial or switch in current.routing.lasting
+
+    def _has_ample_backups(self, deployment: str, release: Release, hosts: _Hosts, switch: str) -> bool:
+        """Say whether a deployment can plainly do without a switch, so that it need not be routed."""
+        current = self._state.current(deployment)
+        routes: Placement | Routing
+        if hosts == _all_hosts(release) and self._absent.isdisjoint(release.placement.route_entries):
+            routes = release.placement
+        elif current and current.release == release.serial and current.hosts == hosts:
+            routes = current.routing
+        else:
+            return False
+        if routes.warnings or release.chain.service.copies < 2 or (switch,) in hosts:
+            return False
+        for port in release.chain.service.ports:
+            if set(self._situation.fabric.neighbours.get(port.endpoint, ())) - self._absent == {switch}:
+                return False
+        return self._has_room_to_spare(routes)
+
+    def _has_room_to_spare(self, routes: Placement | Routing) -> bool:
+        if id(routes) not in self._is_roomy:
+            capacity_mbps, total = self._situation.fabric.capacity_mbps, self._total
+            self._is_roomy[id(routes)] = all(
+                total.load.get(link, 0.0) + total.spare_load.get(link, 0.0)
+                <= _ROOMY_SHARE * capacity_mbps.get(link, 0.0)
+                for link in (*routes.load, *routes.spare_load)
+            )
+        return self._is_roomy[id(routes)]
+
+    def _routes_at_rest(self, deployment: str, release: Release, hosts: _Hosts) -> Routing:
+        current = self._state.current(deployment)
+        if current and (current.release, current.hosts) == (release.serial, hosts):
+            is_at_rest = current.missing <= self._absent and current.routing.lasting.isdisjoint(self._absent)
+            if is_at_rest:
+                return current.routing
+        if (release.serial, hosts) not in self._at_rest:
+            job = RouteJob(
+                deployment, release.chain, hosts, release.placement.routes, Outage(self._absent), {}
+            )
+            self._at_rest[release.serial, hosts] = job.run(self._situation.network, self._charges)
+        return self._at_rest[release.serial, hosts]
+
+
+def _all_hosts(release: Release) -> _Hosts:
+    return tuple(tuple(copy.switch for copy in copies) for copies in release.placement.copies)
+
+
+def _undrainable(switch: str, why: Reason) -> Reason:
+    """Explain a drain that would do harm, without naming whom it would harm: that may be another tenant."""
+    if why.code == "link_capacity":
+        message = f"{switch} would have to be reprogrammed, and its traffic has no detour. {why.message}"
+        return replace(why, message=message, subjects=(switch, *why.subjects))
+    message = f"{switch} would have to be reprogrammed, and some of its traffic has no other path."
+    return Reason("no_path", message, subjects=(switch,), remedy="Add a link or a switch beside it.")

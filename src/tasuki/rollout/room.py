@@ -1,0 +1,252 @@
+"""Who has reserved which stages, links and route entries, and so what each switch should hold.
+
+These are sums over every deployment, and are asked for at each step. Releases and generations never change,
+so each one's share is worked out once.
+"""
+
+import weakref
+from collections import Counter, defaultdict
+from collections.abc import Callable, ItemsView, Iterator, Mapping, Sequence
+from functools import lru_cache
+from typing import Any, TypeVar, TypeVarTuple
+
+from tasuki.fabric import StageUse, stage_use, sum_stage_use
+from tasuki.forwarding import LoadedSegment
+from tasuki.place import Load, Occupancy, Placement, Routing
+from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Generation, Release, Stage, State
+
+Subjects = TypeVarTuple("Subjects")
+Result = TypeVar("Result")
+Key = TypeVar("Key")
+Amount = TypeVar("Amount", int, float)
+
+Charges = Mapping[str, Occupancy]
+"""The links and route entries that each deployment holds."""
+
+Wanted = Mapping[str, Mapping[str, LoadedSegment]]
+"""The segments that each switch should hold, by their ids."""
+
+
+def cached_while_alive(function: Callable[[*Subjects], Result]) -> Callable[[*Subjects], Result]:
+    """Cache by the identity of the arguments. The result must not refer to them, or they would never go."""
+    results: dict[tuple[int, ...], tuple[Result, object]] = {}
+
+    def cached(*subjects: *Subjects) -> Result:
+        key = tuple(map(id, subjects))
+        if key not in results:
+            watches = [weakref.ref(s, lambda _: results.pop(key, None)) for s in subjects if s is not None]
+            results[key] = function(*subjects), watches
+        return results[key][0]
+
+    return cached
+
+
+# Segments
+
+
+def wanted_segments(state: State) -> Wanted:
+    """Say what each switch would be loaded with now. A retired segment stays until that happens anyway."""
+    wanted: dict[str, dict[str, LoadedSegment]] = defaultdict(dict)
+    for deployment in state.deployments.values():
+        for switch, segment in wanted_by(state.release(deployment.serving), state.next_release(deployment)):
+            wanted[switch][segment.id] = segment
+    return dict(wanted)
+
+
+@cached_while_alive
+def wanted_by(serving: Release | None, coming: Release | None) -> list[tuple[str, LoadedSegment]]:
+    """List one deployment's copies, with their switches, for as long as `serving` has the traffic.
+
+    Those are the coming release's, but for its late ones, and the serving release's that they do not evict.
+    """
+    is_before_flip = serving is not None and serving is not coming
+    arriving = []
+    evicted: set[tuple[str, str]] = set()
+    if coming:
+        programs = _programs(coming)
+        for segment, copy in coming.copies():
+            if not (copy.late and is_before_flip):
+                arriving.append((copy.switch, LoadedSegment(segment.id, programs[segment.id], copy.layout)))
+                evicted.update((copy.switch, victim) for victim in copy.evicts)
+    staying = []
+    if serving:
+        programs = _programs(serving)
+        for segment, copy in serving.copies():
+            if (copy.switch, segment.id) not in evicted:
+                staying.append((copy.switch, LoadedSegment(segment.id, programs[segment.id], copy.layout)))
+    return staying + arriving
+
+
+def _programs(release: Release) -> dict[str, str]:
+    ids = [segment.id for segment in release.chain.segments]
+    return dict(zip(ids, release.build.programs, strict=True))
+
+
+def stale_switches(state: State) -> frozenset[str]:
+    """Return the switches that hold retired segments and no others."""
+    stale = {name for name, node in state.nodes.items() if node.pipeline.segments}
+    for release in state.releases.values():
+        stale -= release.switches
+    return frozenset(stale)
+
+
+# Links and route entries
+
+
+def charges_of(state: State) -> dict[str, Occupancy]:
+    """Charge each deployment, on each link, the largest of its reserved and its running loads."""
+    running: dict[str, list[Generation]] = defaultdict(list)
+    for generation in state.generations.values():
+        if generation.stage is not Stage.CLOSED:
+            running[generation.deployment].append(generation)
+    return {d.id: charge_for(*state.releases_of(d), *running[d.id]) for d in state.deployments.values()}
+
+
+@cached_while_alive
+def charge_for(*parts: Release | Generation) -> Occupancy:
+    placements = [part.placement for part in parts if isinstance(part, Release)]
+    routings = [part.routing for part in parts if isinstance(part, Generation)]
+    return largest_charge([*placements, *routings], placements[-1].route_entries if placements else {})
+
+
+def largest_charge(
+    parts: Sequence[Placement | Routing | Occupancy], route_entries: Mapping[str, int]
+) -> Occupancy:
+    return Occupancy(
+        load=_largest([part.load for part in parts]),
+        spare_load=_largest([part.spare_load for part in parts]),
+        route_entries=route_entries,
+    )
+
+
+def _largest(loads: list[Load]) -> Load:
+    largest = dict(loads[0]) if loads else {}
+    for load in loads[1:]:
+        for link, mbps in load.items():
+            if mbps > largest.get(link, 0):
+                largest[link] = mbps
+    return largest
+
+
+def others_of(charges: Charges, deployment: str | None) -> Occupancy:
+    """Add up the charges of all but one deployment."""
+    others = [charge for name, charge in charges.items() if name != deployment]
+    return Occupancy(
+        load=Sum([charge.load for charge in others]),
+        spare_load=Sum([charge.spare_load for charge in others]),
+        route_entries=Sum([charge.route_entries for charge in others]),
+    )
+
+
+class Sum(Mapping[Key, Amount]):
+    """Mappings added up key by key, but only where someone looks.
+
+    A detour asks about a few hundred of the tens of thousands of links that other deployments load.
+    """
+
+    def __init__(self, parts: Sequence[Mapping[Key, Amount]]) -> None:
+        self._parts: Sequence[Mapping[Key, Amount]] = parts
+        self._asked: dict[Key, Amount | None] = {}
+
+    def get(self, key: Key, default: Any = None) -> Any:
+        if key not in self._asked:
+            amounts = [part[key] for part in self._parts if key in part]
+            self._asked[key] = sum(amounts) if amounts else None
+        total = self._asked[key]
+        return default if total is None else total
+
+    def __getitem__(self, key: Key) -> Amount:
+        total: Amount | None = self.get(key)
+        if total is None:
+            raise KeyError(key)
+        return total
+
+    def items(self) -> ItemsView[Key, Amount]:
+        totals: dict[Key, Amount] = {}
+        for part in self._parts:
+            shared = {key: totals[key] + part[key] for key in totals.keys() & part.keys()}
+            totals.update(part)
+            totals.update(shared)
+        return totals.items()
+
+    def __iter__(self) -> Iterator[Key]:
+        return (key for key, _ in self.items())
+
+    def __len__(self) -> int:
+        return len(self.items())
+
+
+# All of it together
+
+
+def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
+    """Add up all that a new placement of one deployment must leave to the others."""
+    state, switches = situation.state, situation.fabric.switches
+    uses: dict[str, list[tuple[StageUse, ...]]] = defaultdict(list)
+    crossings: Counter[str] = Counter()
+    for switch in situation.switches_in(AdminState.REPROGRAMMING):
+        # A copy would have to wait for a switch that is being emptied, so that counts as crossed.
+        if not state.node(switch).pipeline.segments:
+            crossings[switch] += 1
+    for deployment in state.deployments.values():
+        releases = state.releases_of(deployment)
+        if deployment.id != besides and releases:
+            for switch, use in _stage_uses(*releases):
+                uses[switch].append(use)
+            crossings.update(_primary_switches(releases[-1]))
+    links = others_of(charges_of(state), besides)
+    return Occupancy(
+        stages={switch: _stages_of(*parts) for switch, parts in uses.items() if switch in switches},
+        load=links.load,
+        spare_load=links.spare_load,
+        route_entries=links.route_entries,
+        crossings={switch: count for switch, count in crossings.items() if switch in switches},
+        pinned=frozenset(_pinned(situation) & switches.keys()),
+        littered=frozenset(stale_switches(state) & switches.keys()),
+    )
+
+
+@cached_while_alive
+def _stage_uses(*releases: Release) -> list[tuple[str, tuple[StageUse, ...]]]:
+    """List what each copy takes of its switch. One that several releases share counts once."""
+    distinct = {}
+    for release in releases:
+        for segment, copy in release.copies():
+            distinct[copy.switch, segment.id] = copy.layout, segment.needs
+    return [(switch, stage_use([part])) for (switch, _), part in distinct.items()]
+
+
+@lru_cache(maxsize=4096)
+def _stages_of(*uses: tuple[StageUse, ...]) -> tuple[StageUse, ...]:
+    return sum_stage_use(uses)
+
+
+@cached_while_alive
+def _primary_switches(release: Release) -> frozenset[str]:
+    """Return the switches that hold its copies, or carry its traffic while nothing fails."""
+    switches = set(release.switches)
+    for route in release.placement.routes:
+        if route.share:
+            switches.update(route.path)
+    return frozenset(switches)
+
+
+def _pinned(situation: Situation) -> set[str]:
+    """Return the switches that could not be reprogrammed without dropping traffic, or at all."""
+    state, fabric = situation.state, situation.fabric
+    away = state.under_maintenance().union(situation.observed.down)
+    pinned = set(away)
+    for name, node in state.nodes.items():
+        if node.blocked and node.admin_state is AdminState.IN_SERVICE:
+            pinned.add(name)
+    for deployment in state.deployments.values():
+        for release in state.releases_of(deployment):
+            pinned |= _primary_switches(release) & fabric.cut_switches
+            pinned.update(copies[0].switch for copies in release.placement.copies if len(copies) == 1)
+            for port in release.chain.service.ports:
+                uplinks = set(fabric.neighbours.get(port.endpoint, ())) - away
+                if len(uplinks) == 1:
+                    pinned |= uplinks
+    return pinned

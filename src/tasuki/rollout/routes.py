@@ -1,0 +1,461 @@
+"""Decides whether a deployment needs new routes, and lays them as its next generation.
+
+An edit, a drain, a repair, a deletion and an undo all come down to this. `need_for_routes` says whether,
+`Router.propose` works out the routes, and `harm` says what they would cost.
+"""
+
+import enum
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+
+from tasuki.fabric import TAG_BYTES, Reason, Refusal
+from tasuki.forwarding import Phase
+from tasuki.place import TOLERANCE_MBPS, Routing
+from tasuki.rollout import buffering
+from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
+from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.losses import is_hit
+from tasuki.rollout.room import Charges, charges_of, others_of
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, link_ends
+
+TAGS = 1 << 8 * TAG_BYTES
+BANKS = 2
+FEWEST_SIDE_BY_SIDE = 3
+"""Fewer deployments are routed sooner than they could be sent to workers."""
+
+NO_ROUTES = Routing(
+    entries={}, lasting=frozenset(), carrying=frozenset(), holders={}, routes=(), load={}, spare_load={}
+)
+
+
+# Whether
+
+
+class Need(enum.Enum):
+    """Why a deployment needs new routes."""
+
+    REPAIR = "packets are being lost or buffered, or are on backups"
+    CHANGE = "its routes are not those that it would get now"
+    FLIP = "its routes are fine, and another release is ready to take over"
+
+
+def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None:
+    """Say why a deployment needs a new generation, if it does and has none on its way."""
+    state = situation.state
+    if state.pending(deployment.id):
+        return None
+    current = state.current(deployment.id)
+    release = state.release(current.release) if current else None
+    can_flip = release_to_run(situation, deployment) != deployment.serving
+    if current is None or release is None:
+        return Need.FLIP if can_flip else None
+
+    if is_hit(situation, current) or buffering.needs_pickup(situation, deployment.id):
+        return Need.REPAIR
+    has_changed = (
+        _has_lost_a_part(situation, current)
+        or situation.hosts(release) != current.hosts
+        or _gains_from_what_is_back(situation, current, release)
+    )
+    if has_changed:
+        # Flows that are stranded lose packets for as long as they wait.
+        return Need.REPAIR if current.routing.stranded else Need.CHANGE
+    return Need.FLIP if can_flip else None
+
+
+def _has_lost_a_part(situation: Situation, current: Generation) -> bool:
+    """Say whether any node or link of its paths, backups or registers is gone, or is to go."""
+    for node in current.routing.lasting:
+        progress = situation.progress(node, current) if situation.in_service(node) else None
+        if progress is None or progress.cut or progress.took_over or progress.incomplete:
+            return True
+    # A switch that only passes on resumed packets cannot empty while it waits for a lost neighbour.
+    for node in current.routing.entries.keys() - current.routing.lasting:
+        progress = situation.heard(node, current)
+        if progress and progress.down and progress.phase < Phase.CLOSED:
+            return True
+    return False
+
+
+def _gains_from_what_is_back(situation: Situation, current: Generation, release: Release) -> bool:
+    """Say whether something that it had to do without has returned, and is worth new routes yet."""
+    back = set()
+    for name in current.missing:
+        is_node = name in situation.fabric.neighbours
+        if situation.in_service(name) if is_node else name not in situation.state.hold_downs:
+            back.add(name)
+    if not back:
+        return False
+    if _is_flawed(current.routing, release):
+        return True
+    for endpoint in situation.endpoints_of(current):
+        uplinks = situation.fabric.endpoints[endpoint].switches
+        lacks_backup = len(current.routing.lasting.intersection(uplinks)) < 2
+        if lacks_backup and not back.isdisjoint(uplinks):
+            return True
+    return situation.now_s > current.created_s + situation.policy.detour_lasts_s
+
+
+def _is_flawed(routing: Routing, release: Release) -> bool:
+    """Say whether routes have a kind of flaw that the release's primary paths do not."""
+    expected = {warning.code for warning in release.placement.warnings}
+    return bool(routing.stranded) or any(warning.code not in expected for warning in routing.warnings)
+
+
+# For which release
+
+
+def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
+    """Return the serial of the next release once that can take over, and else of the serving one."""
+    coming = situation.state.next_release(deployment)
+    if coming is None:
+        return None
+    is_ready = coming.serial == deployment.serving or (
+        all(situation.hosts(coming))
+        and _has_a_free_bank(situation.state, deployment)
+        and not _awaits_a_copy(situation, deployment, coming)
+        and not would_abandon_packets(situation, deployment, coming)
+    )
+    return coming.serial if is_ready else deployment.serving
+
+
+def would_abandon_packets(situation: Situation, deployment: Deployment, coming: Release | None) -> bool:
+    """Say whether a flip must wait for a repair, since only the build that began a packet can resume it."""
+    serving = situation.state.release(deployment.serving)
+    differs = serving is not None and coming is not None and serving.build != coming.build
+    return differs and buffering.may_be_buffering(situation, deployment.id)
+
+
+def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release) -> bool:
+    """Say whether a release that could run on the copies that it has should wait for the others.
+
+    It is safer on all of them, so it waits a little for a switch that is being loaded. It waits for one that
+    has yet to be drained too, because its own traffic could make that impossible after the flip.
+    """
+    state = situation.state
+    current = state.current(deployment.id)
+    can_wait = not (deployment.is_stuck_on(coming) or (current and current.routing.stranded))
+    for segment, copy in coming.copies():
+        switch = copy.switch
+        if not situation.up(switch) or segment.id in situation.loaded(switch):
+            continue
+        if situation.admin_state(switch) in (AdminState.DRAINING, AdminState.REPROGRAMMING):
+            wave_s = 1 + situation.fabric.switches[switch].model.reprogram_ms / 1000
+            if situation.now_s < coming.created_s + situation.policy.waves_to_wait_for_a_copy * wave_s:
+                return True
+        elif can_wait and not copy.late and switch not in state.under_maintenance():
+            return True
+    return False
+
+
+def _has_a_free_bank(state: State, deployment: Deployment) -> bool:
+    """Say whether only the serving entries are left. The next were sized to fit beside those alone."""
+    in_use = set()
+    for generation in state.generations_of(deployment.id):
+        if generation.stage is Stage.COMMITTED and (release := state.release(generation.release)):
+            in_use.add(release.build.banks)
+    return len(in_use) < BANKS
+
+
+# At what cost
+
+
+def harm(old: Routing, new: Routing, *, allow_drops: bool = False) -> tuple[Reason, ...]:
+    """List what the new routes would cost that the old ones do not: flows, links or registers."""
+    if not allow_drops and (stranded := newly_stranded(old, new)):
+        return stranded
+    if overloads := worsened_links(old, new):
+        return overloads
+    # Leave to drop packets is no leave to lose registers, so their reasons must not look like drops.
+    if unrouted := _unrouted_hand_overs(new):
+        return tuple(replace(reason, code="registers") for reason in unrouted) if allow_drops else unrouted
+    if allow_drops and (gone := sorted(old.holders.keys() - new.holders.keys())):
+        message = f"It holds the last copy of the registers {', '.join(gone)}."
+        return (Reason("registers", message, subjects=tuple(gone), remedy="Make room for another copy."),)
+    return ()
+
+
+def newly_stranded(old: Routing, new: Routing) -> tuple[Reason, ...]:
+    """List the pairs of ports that have a path on the old routes, and none on the new."""
+    already = {reason.subjects for reason in old.stranded}
+    return tuple(reason for reason in new.stranded if reason.subjects not in already)
+
+
+def worsened_links(old: Routing, new: Routing) -> tuple[Reason, ...]:
+    """List the links that the new routes overload, and on which they put more than the old ones do."""
+    worsened = []
+    for warning in new.warnings:
+        if warning.code == "link_capacity":
+            link = warning.subjects[0], warning.subjects[1]
+            if new.load[link] > old.load.get(link, 0.0) + TOLERANCE_MBPS:
+                worsened.append(warning)
+    return tuple(worsened)
+
+
+def _unrouted_hand_overs(routing: Routing) -> tuple[Reason, ...]:
+    return tuple(warning for warning in routing.warnings if warning.code == "no_path")
+
+
+def needless_harm(situation: Situation, current: Generation, proposal: Generation) -> tuple[Reason, ...]:
+    """List what a proposal would cost although the present routes are working.
+
+    New routes cannot include a node that is out of reach, and that may be forwarding as well as ever.
+    """
+    if proposal.release is None:
+        return ()
+    old, new = current.routing, proposal.routing
+    reasons = newly_stranded(old, new)
+    for register, holders in old.holders.items():
+        if not any(map(situation.up, holders)):
+            message = f"The switches that hold the register {register} are out of reach."
+            reasons += (Reason("no_path", message, subjects=holders),)
+    if not buffering.may_be_buffering(situation, current.deployment):
+        # Reprogrammings alone can divide a small fabric, and the cells must then wait for a way across.
+        reasons += _unrouted_hand_overs(new) + worsened_links(old, new)
+    return reasons if reasons and not buffering.is_dropping(situation, current) else ()
+
+
+# Laying them
+
+
+def renew(situation: Situation, needs: Mapping[str, Need]) -> Procedure[None]:
+    """Start a generation for each of these deployments, unless that would make things worse."""
+    deployments = [situation.state.deployments[name] for name in needs]
+    router = yield from Router.prepared(situation, deployments)
+    for deployment in deployments:
+        with situation.containing_faults(deployment.id):
+            _renew(situation, router, deployment, needs[deployment.id])
+
+
+def is_worth_trying(situation: Situation, deployment: Deployment) -> bool:
+    """Say whether anything has changed since routes were last sought for a deployment in vain."""
+    earlier = situation.memory.routes.get(deployment.id)
+    return earlier is None or earlier.facts != _facts(situation, deployment)
+
+
+def _facts(situation: Situation, deployment: Deployment) -> tuple[object, int | None]:
+    return situation.facts(), release_to_run(situation, deployment)
+
+
+def _renew(situation: Situation, router: "Router", deployment: Deployment, need: Need) -> None:
+    proposal, obstacles = router.propose(situation, deployment)
+    current = situation.state.current(deployment.id)
+    if current and need is not Need.FLIP and _recall_switches(situation, router, current, proposal):
+        proposal, obstacles = router.propose(situation, deployment)
+
+    if isinstance(proposal, Refusal):
+        obstacles = proposal.reasons
+    elif current and (reasons := needless_harm(situation, current, proposal)):
+        obstacles = reasons
+    elif need is not Need.FLIP or not obstacles:
+        install(situation.state, proposal)
+
+    setbacks = situation.memory.routes
+    earlier = setbacks.pop(deployment.id, None)
+    if obstacles:
+        setbacks[deployment.id] = situation.setback(earlier, _facts(situation, deployment), obstacles)
+
+
+def _recall_switches(
+    situation: Situation, router: "Router", current: Generation, proposal: Generation | Refusal
+) -> bool:
+    """Keep draining switches in service after all, if the deployment can no longer do without them."""
+    draining = situation.recallable()
+    if not draining or isinstance(proposal, Refusal):
+        return False
+    if not (proposal.routing.stranded or worsened_links(current.routing, proposal.routing)):
+        return False
+    trial = situation.draft()
+    for switch in draining:
+        trial.transition(switch, Cause.NEEDED)
+    better, _ = router.propose(trial, situation.state.deployments[current.deployment])
+    if isinstance(better, Refusal):
+        return False
+    if not (
+        newly_stranded(better.routing, proposal.routing) or worsened_links(better.routing, proposal.routing)
+    ):
+        return False
+    for switch in sorted(better.routing.lasting & draining):
+        situation.transition(switch, Cause.NEEDED)
+    return True
+
+
+def install(state: State, generation: Generation) -> None:
+    """Make a generation the pending one of its deployment."""
+    if pending := state.pending(generation.deployment):
+        del state.generations[pending.number]
+    state.generations[generation.number] = generation
+
+
+class Router:
+    """Proposes generations. It uses routes that workers have made ahead, for as long as those still fit."""
+
+    def __init__(self, batch: RouteBatch, answers: Mapping[str, Routing]) -> None:
+        self._batch = batch
+        self._answers = answers
+
+    @staticmethod
+    def prepared(situation: Situation, deployments: Sequence[Deployment]) -> Procedure["Router"]:
+        """Have these deployments routed side by side, if they are enough."""
+        if len(deployments) < FEWEST_SIDE_BY_SIDE:
+            return Router(RouteBatch({}, ()), {})
+        jobs = []
+        for deployment in deployments:
+            with situation.containing_faults(deployment.id):
+                if release := situation.state.release(release_to_run(situation, deployment)):
+                    jobs.append(_job(situation, deployment, release))
+        batch = RouteBatch(charges_of(situation.state), tuple(jobs))
+        return Router(batch, (yield ForJob(batch)))
+
+    def propose(
+        self, situation: Situation, deployment: Deployment
+    ) -> tuple[Generation | Refusal, tuple[Reason, ...]]:
+        """Work out a generation for the present outage, to replace any that is pending.
+
+        It is of the next release if that is ready, unless the flip would do harm. It is then of the serving
+        release, and comes with the reasons.
+        """
+        serial = release_to_run(situation, deployment)
+        best = self._generation(situation, deployment, serial)
+        if serial == deployment.serving:
+            return best, ()
+        if not isinstance(best, Refusal) and not harm(NO_ROUTES, best.routing):
+            return best, ()
+        staying = self._generation(situation, deployment, deployment.serving)
+        if isinstance(best, Refusal):
+            return staying, best.reasons
+        if isinstance(staying, Refusal):
+            return staying, staying.reasons
+        obstacles = harm(staying.routing, best.routing)
+        return (staying, obstacles) if obstacles else (best, ())
+
+    def _generation(
+        self, situation: Situation, deployment: Deployment, serial: int | None
+    ) -> Generation | Refusal:
+        state, now_s = situation.state, situation.now_s
+        release = state.release(serial)
+        if release is None:
+            return Generation(state.next_serial(), deployment.id, None, NO_ROUTES, {}, (), frozenset(), now_s)
+        job = _job(situation, deployment, release)
+        routing = self._route(situation, job)
+        first_tags = _allocate_tags(situation, deployment, routing)
+        if isinstance(first_tags, Refusal):
+            return first_tags
+        return Generation(
+            number=state.next_serial(),
+            deployment=deployment.id,
+            release=release.serial,
+            routing=routing,
+            first_tags=first_tags,
+            hosts=job.hosts,
+            missing=_missing(situation, release, routing, job),
+            created_s=now_s,
+            waits=buffering.find_waits(situation, release, routing, job.pickups),
+        )
+
+    def _route(self, situation: Situation, job: RouteJob) -> Routing:
+        charges, ahead = charges_of(situation.state), self._answers.get(job.deployment)
+        if ahead and job in self._batch.jobs:
+            capacity_mbps = situation.fabric.capacity_mbps
+            if still_fits(ahead, job.deployment, capacity_mbps, before=self._batch.charges, now=charges):
+                return ahead
+        return job.run(situation.network, charges)
+
+
+def still_fits(
+    routing: Routing,
+    deployment: str,
+    capacity_mbps: Mapping[tuple[str, str], float],
+    *,
+    before: Charges,
+    now: Charges,
+) -> bool:
+    """Say whether each link of a routing that others have taken since has room for all loads and backups."""
+    own = routing.load.keys() | routing.spare_load.keys()
+    contested: set[tuple[str, str]] = set()
+    for name, charge in now.items():
+        if name != deployment and charge is not before.get(name):
+            contested |= own.intersection(charge.load) | own.intersection(charge.spare_load)
+    earlier, others = others_of(before, deployment), others_of(now, deployment)
+    for link in contested:
+        load, spare = others.load.get(link, 0.0), others.spare_load.get(link, 0.0)
+        has_grown = load > earlier.load.get(link, 0.0) or spare > earlier.spare_load.get(link, 0.0)
+        mine = routing.load.get(link, 0.0) + routing.spare_load.get(link, 0.0)
+        if has_grown and load + spare + mine > capacity_mbps[link]:
+            return False
+    return True
+
+
+def _job(situation: Situation, deployment: Deployment, release: Release) -> RouteJob:
+    return RouteJob(
+        deployment=deployment.id,
+        chain=release.chain,
+        hosts=situation.hosts(release),
+        primary=release.placement.routes,
+        outage=situation.outage(),
+        holders=_holders(situation, deployment),
+        pickups=buffering.pickups(situation, deployment.id, release),
+    )
+
+
+def _holders(situation: Situation, deployment: Deployment) -> dict[str, tuple[str, ...]]:
+    """Find the live nodes that have each register's cells, the one with the latest writes first."""
+    current = situation.state.current(deployment.id)
+    if current is None:
+        return {}
+    holders = {}
+    for register, nodes in current.routing.holders.items():
+        took_over, others = list[str](), list[str]()
+        for node in nodes:
+            if progress := situation.heard(node, current):
+                (took_over if register in progress.took_over else others).append(node)
+        holders[register] = (*took_over, *others)
+    return holders
+
+
+def _missing(situation: Situation, release: Release, routing: Routing, job: RouteJob) -> frozenset[str]:
+    """Return the nodes and links that the routes would have used, had they been there."""
+    away, hold_downs = job.outage.nodes | job.outage.draining, situation.state.hold_downs
+    ports = release.chain.service.ports
+    ports_up = sum(port.endpoint not in job.outage.nodes for port in ports)
+    lacks_only_endpoints = ports_up < len(ports) and len(routing.stranded) == len(ports) ** 2 - ports_up**2
+    # Flawed routes might gain from anything that returns. But no switch can make up for an endpoint, and in
+    # a large outage every wave would have them all routed anew.
+    if _is_flawed(routing, release) and not lacks_only_endpoints:
+        return away.union(hold_downs)
+    usual: set[str] = set()
+    for route in release.placement.routes:
+        usual.update(route.path)
+    for port in ports:
+        usual.update((port.endpoint, *situation.fabric.endpoints[port.endpoint].switches))
+    return (away & usual).union(link for link in hold_downs if link_ends(link) <= usual)
+
+
+def _allocate_tags(
+    situation: Situation, deployment: Deployment, routing: Routing
+) -> Mapping[str, int] | Refusal:
+    """Find each node a block of free tags for its entries, and return the first tag of each block."""
+    taken: dict[str, list[tuple[int, int]]] = {node: [] for node in routing.entries}
+    for other in situation.state.generations.values():
+        is_replaced = other.stage is Stage.PENDING and other.deployment == deployment.id
+        for node in () if is_replaced else taken.keys() & other.first_tags.keys():
+            taken[node].append((other.first_tags[node], len(other.routing.entries[node])))
+    first_tags, reasons = {}, []
+    for node, blocks in taken.items():
+        count, switch = len(routing.entries[node]), situation.fabric.switches.get(node)
+        free = (switch.model.route_entries if switch else TAGS) - sum(size for _, size in blocks)
+        first_tags[node] = _first_gap(blocks, count)
+        if count > free or first_tags[node] + count > TAGS:
+            message = f"{deployment.name} needs {count} route entries on {node}, which has {free} free."
+            reasons.append(Reason("route_entries", message, count, free, subjects=(node,)))
+    return Refusal(tuple(reasons)) if reasons else first_tags
+
+
+def _first_gap(blocks: list[tuple[int, int]], count: int) -> int:
+    start = 0
+    for first, size in sorted(blocks):
+        if first - start >= count:
+            break
+        start = first + size
+    return start

@@ -1,0 +1,298 @@
+"""All that a decision may depend on: the stored state, what the nodes report, and what has been tried.
+
+Only the state is stored. A new leader listens to the nodes afresh, and tries everything once more.
+"""
+
+import contextlib
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from typing import Any
+
+from tasuki.fabric import Fabric, Reason
+from tasuki.forwarding import NodeReport, Phase, Progress
+from tasuki.place import Network, Outage
+from tasuki.rollout.lifecycle import AdminState, Cause, next_state
+from tasuki.rollout.policy import DEFAULT_POLICY, Policy
+from tasuki.rollout.state import Deployment, Event, Generation, Release, State, link_ends
+
+
+@dataclass(frozen=True)
+class Observed:
+    """What one leader has heard from the nodes, at one instant.
+
+    A report may be stale, and a node that is down may be alive. Neither may cost a right answer.
+    """
+
+    reports: Mapping[str, NodeReport] = field(default_factory=dict)
+    """The latest from each node."""
+    down: Mapping[str, float] = field(default_factory=dict)
+    """Since when each of these nodes has been out of reach."""
+    back: Mapping[str, float] = field(default_factory=dict)
+    """For how long each of these nodes was out of reach, the last time."""
+    before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
+    """The last report of each node's previous boot, which the planner may not have seen."""
+    is_complete: bool = False
+    """Until every node is heard of, a silent one cannot be told from an empty one, so nothing is planned."""
+    news: int = 0
+    """Rises with every change but one of counts."""
+    is_outranked: bool = False
+    """A node or a controller has seen a later leader: this one is deposed, or the store has gone back."""
+
+    @cached_property
+    def troubled(self) -> frozenset[int]:
+        """The generations with a cut link or buffered packets on any node. Most often there are none."""
+        numbers = set()
+        for report in self.reports.values():
+            for number, progress in report.generations.items():
+                if progress.cut or progress.buffered:
+                    numbers.add(number)
+        return frozenset(numbers)
+
+    def is_amid_failures(self, now_s: float, policy: Policy) -> bool:
+        """Say whether many nodes have just gone out of reach, so that news of more may be on its way."""
+        ages_s = [now_s - since_s for since_s in self.down.values() if now_s - since_s < policy.burst_s]
+        return len(ages_s) >= policy.fewest_in_a_burst and 0 <= min(ages_s) < policy.lull_s
+
+
+class Observer:
+    """Folds reports, as they come, into what is `Observed`."""
+
+    def __init__(self, nodes: Iterable[str]) -> None:
+        self._unheard = set(nodes)
+        self._reports: dict[str, NodeReport] = {}
+        self._down: dict[str, float] = {}
+        self._back: dict[str, float] = {}
+        self._before_restart: dict[str, NodeReport] = {}
+        self._news = 0
+        self._is_outranked = False
+        self._snapshot: Observed | None = None
+
+    def observed(self) -> Observed:
+        if self._snapshot is None:
+            self._snapshot = Observed(
+                reports=dict(self._reports),
+                down=dict(self._down),
+                back=dict(self._back),
+                before_restart=dict(self._before_restart),
+                is_complete=not self._unheard,
+                news=self._news,
+                is_outranked=self._is_outranked,
+            )
+        return self._snapshot
+
+    def hear(self, node: str, report: NodeReport | None, now_s: float) -> bool:
+        """Take in a report, or None for a node out of reach. Say whether the planner should look at once."""
+        self._snapshot = None
+        self._unheard.discard(node)
+        if report is None:
+            is_news = node not in self._down
+            self._down.setdefault(node, now_s)
+        else:
+            earlier = self._reports.get(node)
+            self._reports[node] = report
+            if earlier and earlier.boot != report.boot:
+                self._before_restart[node] = earlier
+            is_news = node in self._down or earlier is None or _standing(earlier) != _standing(report)
+            if node in self._down:
+                self._back[node] = now_s - self._down.pop(node)
+        if is_news:
+            self._news += 1
+        return is_news
+
+    def hear_of_later_leader(self) -> None:
+        self._snapshot, self._is_outranked = None, True
+
+
+def _standing(report: NodeReport) -> object:
+    """Return all of a report but its counts."""
+    progress = {}
+    for number, each in report.generations.items():
+        progress[number] = each.phase, each.cut, each.down, each.took_over, each.incomplete, each.buffered
+    return report.boot, report.pipeline, report.reprogramming, report.rejected, progress
+
+
+@dataclass(frozen=True, slots=True)
+class Setback:
+    """An attempt that failed: against which facts, why, and when it did so first and last."""
+
+    facts: Hashable
+    reasons: tuple[Reason, ...]
+    first_s: float
+    last_s: float
+
+
+@dataclass(slots=True)
+class Memory:
+    """What one leader has tried in vain, so that nothing is tried twice against the same facts.
+
+    Forgetting any of it costs only another attempt.
+    """
+
+    drains: dict[str, Setback] = field(default_factory=dict)
+    """By switch."""
+    routes: dict[str, Setback] = field(default_factory=dict)
+    moves: dict[str, Setback] = field(default_factory=dict)
+    """Both by deployment."""
+    faults: list[tuple[str | None, Exception]] = field(default_factory=list)
+    """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
+
+
+@dataclass(frozen=True, slots=True)
+class Situation:
+    """The questions that every decision asks. Only a `draft` may be changed."""
+
+    network: Network
+    state: State
+    observed: Observed
+    now_s: float
+    policy: Policy = DEFAULT_POLICY
+    memory: Memory = field(default_factory=Memory)
+
+    @property
+    def fabric(self) -> Fabric:
+        return self.network.fabric
+
+    def draft(self) -> "Situation":
+        return replace(self, state=self.state.draft())
+
+    # Nodes
+
+    def up(self, node: str) -> bool:
+        return node in self.observed.reports and node not in self.observed.down
+
+    def admin_state(self, node: str) -> AdminState:
+        return self.state.node(node).admin_state
+
+    def in_service(self, node: str) -> bool:
+        return self.up(node) and self.state.node(node).admin_state is AdminState.IN_SERVICE
+
+    def switches_in(self, *states: AdminState) -> list[str]:
+        return sorted(name for name, node in self.state.nodes.items() if node.admin_state in states)
+
+    def loaded(self, switch: str) -> frozenset[str]:
+        """Return the segments that a switch was ordered to load, once it has reported that pipeline."""
+        pipeline, report = self.state.node(switch).pipeline, self.observed.reports.get(switch)
+        if report is None or report.pipeline != pipeline.number:
+            return frozenset()
+        return frozenset(segment.id for segment in pipeline.segments)
+
+    def reprogramming(self) -> frozenset[str]:
+        """Return the switches that are out of service only for the moment."""
+        away = set(self.switches_in(AdminState.DRAINING, AdminState.REPROGRAMMING))
+        return frozenset(filter(self.up, away - self.state.under_maintenance()))
+
+    def recallable(self) -> frozenset[str]:
+        """Return the draining switches that stay after all, if a failure makes flows need them."""
+        return frozenset(self.switches_in(AdminState.DRAINING)) - self.state.may_drop()
+
+    def switches_to_avoid(self) -> frozenset[str]:
+        """Return the switches that no copy should be on: those under maintenance, and those long dead."""
+        avoid = set(self.state.under_maintenance())
+        for name, since_s in self.observed.down.items():
+            if name in self.fabric.switches and self.now_s >= since_s + self.policy.rebuild_after_s:
+                avoid.add(name)
+        return frozenset(avoid)
+
+    def outage(self) -> Outage:
+        """Return what new routes must do without."""
+        touched = self.switches_in(AdminState.REPROGRAMMING, AdminState.DRAINED)
+        gone = frozenset(self.observed.down).union(touched)
+        return Outage(
+            nodes=gone,
+            links=frozenset(map(link_ends, self.state.hold_downs)),
+            draining=frozenset(self.switches_in(AdminState.DRAINING)) - gone,
+        )
+
+    # Generations and releases
+
+    def progress(self, node: str, generation: Generation) -> Progress | None:
+        """Return a node's last word on a generation. All report one before its commit, so None is a loss."""
+        report = self.observed.reports.get(node)
+        return report.generations.get(generation.number) if report else None
+
+    def heard(self, node: str, generation: Generation) -> Progress | None:
+        """Return its progress, unless the node is out of reach and its last report may be stale."""
+        return self.progress(node, generation) if self.up(node) else None
+
+    def holds(self, node: str, generation: Generation) -> bool:
+        return self.heard(node, generation) is not None
+
+    def reached(self, node: str, generation: Generation, phase: Phase) -> bool:
+        """Say whether a live node has come so far with a committed generation, or no longer holds it."""
+        progress = self.progress(node, generation)
+        return self.up(node) and (progress is None or progress.phase >= phase)
+
+    def endpoints_of(self, generation: Generation) -> list[str]:
+        return [node for node in generation.routing.entries if node in self.fabric.endpoints]
+
+    def hosts(self, release: Release) -> tuple[tuple[str, ...], ...]:
+        """Return the copies of each segment that could take traffic now, preferred first."""
+        rows = []
+        for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True):
+            switches = (copy.switch for copy in copies if self.in_service(copy.switch))
+            rows.append(tuple(switch for switch in switches if segment.id in self.loaded(switch)))
+        return tuple(rows)
+
+    # What has been tried
+
+    def facts(self) -> Hashable:
+        """Sum up all that the outcome of a drain, of routing or of a move can depend on, but the time."""
+        state = self.state
+        return (
+            self.observed.news,
+            tuple((number, generation.stage) for number, generation in state.generations.items()),
+            tuple(
+                (d.serving, d.interim, d.target, d.paused, d.stuck_release)
+                for d in state.deployments.values()
+            ),
+            self.outage(),
+            state.under_maintenance(),
+            state.may_drop(),
+            self.switches_to_avoid(),
+        )
+
+    def setback(self, earlier: Setback | None, facts: Hashable, reasons: tuple[Reason, ...]) -> Setback:
+        return Setback(facts, reasons, earlier.first_s if earlier else self.now_s, self.now_s)
+
+    def may_retry(self, earlier: Setback | None, facts: Hashable, *, after_s: float) -> bool:
+        if earlier is None:
+            return True
+        is_too_soon = earlier.last_s <= self.now_s < earlier.last_s + after_s
+        return facts != earlier.facts and not is_too_soon
+
+    @contextlib.contextmanager
+    def containing_faults(self, deployment: str) -> Iterator[None]:
+        """Let a bug that one deployment runs into stop the work for that one, and for no other."""
+        try:
+            yield
+        except Exception as error:
+            self.memory.faults.append((deployment, error))
+
+    # Changing a draft
+
+    def transition(self, switch: str, cause: Cause) -> None:
+        """Change a switch's admin state. Nothing else may."""
+        node = self.state.node(switch)
+        self.state.nodes[switch] = replace(node, admin_state=next_state(node.admin_state, cause))
+
+    def update_node(self, name: str, **changes: Any) -> None:
+        node = self.state.node(name)
+        # Naming the admin state here makes it an error to pass another.
+        self.state.nodes[name] = replace(node, admin_state=node.admin_state, **changes)
+
+    def update_deployment(self, deployment: Deployment, **changes: Any) -> None:
+        self.state.deployments[deployment.id] = replace(self.state.deployments[deployment.id], **changes)
+
+    def update_generation(self, generation: Generation, **changes: Any) -> Generation:
+        updated = replace(self.state.generations[generation.number], **changes)
+        self.state.generations[generation.number] = updated
+        return updated
+
+    def record(self, kind: str, message: str, **details: Any) -> None:
+        self.state.record(Event(self.now_s, kind, message, **details))
+
+
+def in_words(switches: Collection[str]) -> str:
+    """Name one or two switches for an event's message, and give the number of more."""
+    return " and ".join(sorted(switches)) if 0 < len(switches) <= 2 else f"{len(switches)} switches"

@@ -1,0 +1,373 @@
+"""Everything that the control plane stores. A new leader needs this and the nodes' reports, no more."""
+
+import enum
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field, fields, replace
+from functools import cached_property
+
+from tasuki.errors import NotFoundError
+from tasuki.fabric import Reason
+from tasuki.forwarding import Deliver, Pipeline, Run
+from tasuki.place import Chain, ChainSegment, Copy, Placed, Placement, Routing
+from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.retention import name_prefix, to_forget
+
+KEPT_EVENTS = 4096
+
+Cells = Mapping[int, tuple[int, int]]
+
+
+@dataclass(frozen=True, slots=True)
+class Version:
+    """One acknowledged deployment. `document` is the digest of the request as it was sent."""
+
+    deployment: str
+    number: int
+    document: str
+    author: str
+    metadata_bytes: int
+    acknowledged_s: float
+    live_s: float | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt:
+    """What a request with an idempotency key was answered, for whoever asks again.
+
+    `restores` is the number of the version that it asked for, if it did not bring its own document.
+    """
+
+    document: str
+    version: int
+    metadata_bytes: int
+    serial: int
+    restores: int | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Build:
+    """A version compiled into segments. `source` is the hash of its program, and the rest name blobs."""
+
+    chain: Chain
+    source: str
+    split: str
+    programs: tuple[str, ...]
+    banks: tuple[str, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class Release:
+    """A build and its placement. A repair or a better split is a new release of the same version."""
+
+    serial: int
+    version: int
+    build: Build
+    placement: Placement
+    created_s: float
+
+    @property
+    def chain(self) -> Chain:
+        return self.build.chain
+
+    @property
+    def placed(self) -> Placed:
+        return self.chain, self.placement
+
+    def copies(self) -> Iterator[tuple[ChainSegment, Copy]]:
+        """Yield every copy, with the segment that it is a copy of."""
+        for segment, copies in zip(self.chain.segments, self.placement.copies, strict=True):
+            for copy in copies:
+                yield segment, copy
+
+    @cached_property
+    def switches(self) -> frozenset[str]:
+        """The switches that are to hold a copy."""
+        return frozenset(copy.switch for _, copy in self.copies())
+
+
+@dataclass(frozen=True, slots=True)
+class Deployment:
+    """A tenant's program, and the releases of it that matter now. Those are given by their serials.
+
+    `serving` has the traffic and `target` is to get it. A deleted deployment has no target. While a pause
+    holds the target back, the serving version may have to move, and `interim` is where it moves to.
+
+    `id` differs between two deployments that had the same name. `stuck` says why `stuck_release`, which
+    ought to move to other switches, could not.
+    """
+
+    id: str
+    name: str
+    tenant: str
+    version: int
+    target: int | None
+    serving: int | None = None
+    live_version: int | None = None
+    paused: bool = False
+    stuck: tuple[Reason, ...] = ()
+    stuck_release: int | None = None
+    interim: int | None = None
+
+    def is_stuck_on(self, release: Release | None) -> bool:
+        return bool(self.stuck and release and release.serial == self.stuck_release)
+
+
+class Stage(enum.Enum):
+    PENDING = "pending"
+    COMMITTED = "committed"
+    CLOSED = "closed"
+
+
+@dataclass(frozen=True, slots=True)
+class Wait:
+    """A next-hop group with no hops that buffers its packets, and what is to happen to them next."""
+
+    node: str
+    entry: int
+    group: int
+    goal: Run | Deliver
+
+
+@dataclass(frozen=True, eq=False)
+class Generation:
+    """One release on one set of routes. With no release it has no routes, and ends a deployment.
+
+    `hosts` are the copies that it could choose from. It is worth replacing once one of the nodes or
+    links in `missing` is back. `lost` is the packets that it is known so far to have lost to failures, and
+    `doubtful` the registers that may have lost writes. At most `unseen` packets entered it unreported.
+    `waits` are the next-hop groups that lack a route only while a switch is being reprogrammed.
+    """
+
+    number: int
+    deployment: str
+    release: int | None
+    routing: Routing
+    first_tags: Mapping[str, int]
+    hosts: tuple[tuple[str, ...], ...]
+    missing: frozenset[str]
+    created_s: float
+    stage: Stage = Stage.PENDING
+    lost: int = 0
+    doubtful: frozenset[str] = frozenset()
+    unseen: int = 0
+    waits: tuple[Wait, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Node:
+    """A switch or an endpoint, in one boot. `pipeline` is the last one that it was ordered to load.
+
+    `blocked` says why it cannot be drained, and `blocked_s` since when. A switch that is `recalled` is not
+    under maintenance for the time being, although a request names it, and those are the reasons.
+    """
+
+    boot: str = ""
+    admin_state: AdminState = AdminState.IN_SERVICE
+    pipeline: Pipeline = field(default_factory=Pipeline)
+    blocked: tuple[Reason, ...] = ()
+    blocked_s: float = 0.0
+    recalled: tuple[Reason, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Maintenance:
+    switches: tuple[str, ...]
+    allow_drops: bool
+    created_s: float
+
+
+@dataclass(frozen=True, slots=True)
+class Elsewhere:
+    """What the other nodes of a generation had reported before an endpoint's last report.
+
+    `exits` are the packets that left it there, and `received` those that the switches had from the endpoint.
+    """
+
+    exits: int = 0
+    received: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Tally:
+    """The last counts heard from a node, kept because the node may die.
+
+    `deleted` are the deployments that no longer exist, and of which the node still reports counts.
+    """
+
+    boot: str = ""
+    sequence: int = 0
+    pipeline: int = 0
+    counts: Mapping[str, Mapping[str, int]] = field(default_factory=dict)
+    balances: Mapping[int, int] = field(default_factory=dict)
+    counters: Mapping[str, Mapping[str, Cells]] = field(default_factory=dict)
+    admitted: Mapping[int, Mapping[str, int]] = field(default_factory=dict)
+    deleted: tuple[str, ...] = ()
+    elsewhere: Mapping[int, Elsewhere] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class Totals:
+    """A deployment's counts from boots, pipelines and generations that are gone."""
+
+    counts: Mapping[str, int] = field(default_factory=dict)
+    counters: Mapping[str, Cells] = field(default_factory=dict)
+    register_losses: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    """A line of the timeline. With an `author` it is also a line of the audit trail."""
+
+    at_s: float
+    kind: str
+    message: str
+    deployment: str | None = None
+    version: int | None = None
+    switches: tuple[str, ...] = ()
+    author: str | None = None
+
+    @property
+    def owner(self) -> tuple[str | None, str]:
+        """Whose share of the stored events it takes: its author's, or else its deployment's tenant's."""
+        return self.author, "" if self.author else name_prefix(self.deployment or "")
+
+
+@dataclass(frozen=True, slots=True)
+class Tenant:
+    """Who may do what. Only the hash of the token is kept.
+
+    Without `senders`, whoever reaches an endpoint may send. Without `receivers`, the cluster's list holds.
+    """
+
+    token_sha256: str
+    endpoints: frozenset[str] | None
+    vni_ranges: tuple[tuple[int, int], ...]
+    most_deployments: int
+    created_s: float
+    senders: tuple[str, ...] | None = None
+    receivers: tuple[str, ...] | None = None
+
+
+@dataclass
+class State:
+    """Tables of immutable records. A published state never changes: a decision edits a `draft`.
+
+    `serial` is the last number given to anything, and the revision of every node's config.
+    `hold_downs` has the links that broke between two live nodes, by `link_name`, and when they did.
+    """
+
+    serial: int = 0
+    deployments: dict[str, Deployment] = field(default_factory=dict)
+    versions: dict[str, Version] = field(default_factory=dict)
+    receipts: dict[str, Receipt] = field(default_factory=dict)
+    releases: dict[int, Release] = field(default_factory=dict)
+    generations: dict[int, Generation] = field(default_factory=dict)
+    nodes: dict[str, Node] = field(default_factory=dict)
+    hold_downs: dict[str, float] = field(default_factory=dict)
+    maintenance: dict[str, Maintenance] = field(default_factory=dict)
+    tenants: dict[str, Tenant] = field(default_factory=dict)
+    tallies: dict[str, Tally] = field(default_factory=dict)
+    totals: dict[str, Totals] = field(default_factory=dict)
+    events: dict[int, Event] = field(default_factory=dict)
+
+    def draft(self) -> "State":
+        return replace(self, **{name: getattr(self, name).copy() for name in TABLES})
+
+    def changed_tables(self, other: "State") -> set[str]:
+        return {table for table in TABLES if getattr(self, table) != getattr(other, table)}
+
+    def next_serial(self) -> int:
+        self.serial += 1
+        return self.serial
+
+    def record(self, event: Event) -> None:
+        self.events[self.next_serial()] = event
+        if len(self.events) > KEPT_EVENTS:
+            for serial in to_forget((serial, kept.owner) for serial, kept in self.events.items()):
+                del self.events[serial]
+
+    def node(self, name: str) -> Node:
+        return self.nodes.get(name, _NEVER_SEEN)
+
+    def named(self, name: str) -> Deployment | None:
+        """Find the deployment that has this name now. Deleted ones keep theirs until they have gone."""
+        for deployment in self.deployments.values():
+            if deployment.name == name and deployment.target is not None:
+                return deployment
+        return None
+
+    def release(self, serial: int | None) -> Release | None:
+        return None if serial is None else self.releases[serial]
+
+    def target(self, deployment: Deployment) -> Release:
+        """Return the latest release of a deployment that is not deleted."""
+        if deployment.target is None:
+            raise NotFoundError(f"{deployment.name} is deleted.")
+        return self.releases[deployment.target]
+
+    def is_held(self, deployment: Deployment) -> bool:
+        """Say whether a pause holds the target back. It holds back no move of the version that serves."""
+        if not deployment.paused:
+            return False
+        serving = self.release(deployment.serving)
+        return serving is None or serving.version != self.target(deployment).version
+
+    def next_release(self, deployment: Deployment) -> Release | None:
+        """Return the release that is to serve next, or to go on serving."""
+        held = self.is_held(deployment)
+        return self.release((deployment.interim or deployment.serving) if held else deployment.target)
+
+    def releases_of(self, deployment: Deployment) -> list[Release]:
+        """List the releases that hold room: the one that serves first, and the target last."""
+        serials = dict.fromkeys((deployment.serving, deployment.interim, deployment.target))
+        return [self.releases[serial] for serial in serials if serial is not None]
+
+    def generations_of(self, deployment: str) -> list[Generation]:
+        """List a deployment's generations, oldest first."""
+        return [each for each in self.generations.values() if each.deployment == deployment]
+
+    def current(self, deployment: str) -> Generation | None:
+        """Return the generation that was committed last, and that packets which enter now get."""
+        for generation in reversed(self.generations.values()):
+            if generation.deployment == deployment and generation.stage is not Stage.PENDING:
+                return generation
+        return None
+
+    def pending(self, deployment: str) -> Generation | None:
+        """Return the generation that is being installed. A deployment has one at most."""
+        for generation in self.generations.values():
+            if generation.deployment == deployment and generation.stage is Stage.PENDING:
+                return generation
+        return None
+
+    def requested(self) -> frozenset[str]:
+        """Return the switches that any request for maintenance names."""
+        return frozenset(switch for request in self.maintenance.values() for switch in request.switches)
+
+    def under_maintenance(self) -> frozenset[str]:
+        """Return the switches that are to be drained, or to stay so."""
+        return frozenset(switch for switch in self.requested() if not self.node(switch).recalled)
+
+    def may_drop(self) -> frozenset[str]:
+        """Return the switches that the operator wants drained even if that cuts flows off."""
+        switches: set[str] = set()
+        for request in self.maintenance.values():
+            if request.allow_drops:
+                switches.update(request.switches)
+        return frozenset(switches)
+
+
+TABLES = tuple(f.name for f in fields(State) if f.name != "serial")
+_NEVER_SEEN = Node()
+
+
+def link_name(a: str, b: str) -> str:
+    return "\t".join(sorted((a, b)))
+
+
+def link_ends(name: str) -> frozenset[str]:
+    return frozenset(name.split("\t"))
+
+
+def version_key(deployment: str, number: int) -> str:
+    return f"{deployment}/{number}"

@@ -1,1 +1,0 @@
-"""The parts of one step of the planner. Each edits a draft of the state."""

@@ -1,0 +1,387 @@
+"""Takes switches out of service, to reprogram them or for maintenance, and brings them back.
+
+A switch begins to drain only together with new routes for all that cross it, and only if those do no harm.
+It is touched only once it has reported that every entry on it is closed. `lifecycle.py` has the legal moves.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from tasuki.fabric import Reason, Refusal
+from tasuki.forwarding import LoadedSegment, Phase, Pipeline
+from tasuki.rollout import rehearsal
+from tasuki.rollout.jobs import Procedure
+from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.room import Wanted, stale_switches, wanted_segments
+from tasuki.rollout.routes import Router, harm, install, needless_harm
+from tasuki.rollout.situation import Situation, in_words
+from tasuki.rollout.state import Deployment, Generation, Stage, State
+
+# Switches that are out of service, or on their way
+
+
+def advance(situation: Situation) -> None:
+    """Move on the switches that have already begun to drain."""
+    state = situation.state
+    wanted, maintained = wanted_segments(state), state.under_maintenance()
+    maybe_needed = situation.recallable() if _are_flows_waiting(situation) else frozenset()
+    for switch in situation.switches_in(AdminState.REPROGRAMMING):
+        _finish_loading(situation, switch)
+    for switch in situation.switches_in(AdminState.DRAINED):
+        if switch not in maintained:
+            situation.transition(switch, Cause.RELEASED)
+    to_collect = _being_collected(situation)
+    for switch in situation.switches_in(AdminState.DRAINING):
+        if switch in maintained:
+            if switch not in maybe_needed and _is_empty(situation, switch):
+                situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
+                situation.record("drained", f"{switch} is drained.", switches=(switch,))
+            continue
+        is_to_be_loaded = switch in to_collect or _lacks_a_segment(situation, switch, wanted)
+        if state.node(switch).blocked or not is_to_be_loaded:
+            situation.transition(switch, Cause.RELEASED)
+        elif _is_empty(situation, switch):
+            _start_loading(situation, switch, wanted.get(switch, {}))
+
+
+def _lacks_a_segment(situation: Situation, switch: str, wanted: Wanted) -> bool:
+    return situation.up(switch) and not wanted.get(switch, {}).keys() <= situation.loaded(switch)
+
+
+def _is_empty(situation: Situation, switch: str) -> bool:
+    """Say whether no packet and no register write can be on a switch, or come to it."""
+    for generation in situation.state.generations.values():
+        if generation.stage is Stage.CLOSED or switch not in generation.routing.entries:
+            continue
+        if generation.stage is Stage.PENDING:
+            return False
+        has_closed = situation.reached(switch, generation, Phase.CLOSED)
+        if switch in generation.routing.lasting:
+            if not has_closed or generation is situation.state.current(generation.deployment):
+                return False
+        elif situation.up(switch) and not has_closed:
+            return False
+    return True
+
+
+def _start_loading(situation: Situation, switch: str, segments: Mapping[str, LoadedSegment]) -> None:
+    state, added = situation.state, segments.keys() - situation.loaded(switch)
+    pipeline = Pipeline(state.next_serial(), tuple(segments[name] for name in sorted(segments)))
+    situation.transition(switch, Cause.EMPTY_FOR_LOADING)
+    situation.update_node(switch, pipeline=pipeline)
+    if not segments:
+        message = f"{switch} holds only retired segments, and is being emptied."
+        situation.record("reprogramming", message, switches=(switch,))
+    for deployment in state.deployments.values():
+        coming = state.next_release(deployment)
+        if coming and any(segment.id in added for segment in coming.chain.segments):
+            details = {"deployment": deployment.id, "version": coming.version, "switches": (switch,)}
+            situation.record("reprogramming", f"{switch} is empty, and is being reprogrammed.", **details)
+
+
+def _finish_loading(situation: Situation, switch: str) -> None:
+    if not situation.up(switch):
+        # It stays out of service, since its order may yet be carried out.
+        if switch in situation.state.under_maintenance():
+            situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
+        return
+    report, ordered = situation.observed.reports[switch], situation.state.node(switch).pipeline
+    if report.reprogramming:
+        return
+    if report.pipeline == ordered.number:
+        situation.transition(switch, Cause.LOADING_ENDED)
+        situation.record("reprogrammed", f"{switch} is reprogrammed.", switches=(switch,))
+        # If it lacks yet another segment it must be claimed anew: buffered packets cannot wait for ever.
+        if switch in situation.reprogramming() and _are_flows_waiting(situation):
+            situation.transition(switch, Cause.NEEDED)
+    elif report.rejected and report.rejected_revision >= ordered.number:
+        situation.transition(switch, Cause.LOADING_ENDED)
+        _block(situation, switch, (Reason("rejected", report.rejected, subjects=(switch,)),))
+        situation.record("rejected", f"{switch} rejected its pipeline: {report.rejected}", switches=(switch,))
+
+
+def _are_flows_waiting(situation: Situation) -> bool:
+    """Say whether packets are buffered until a switch that is being reprogrammed returns."""
+    generations = situation.state.generations.values()
+    return any(g.waits and g.routing.stranded for g in generations) and bool(situation.reprogramming())
+
+
+# Claiming more of them
+
+
+def claim(situation: Situation) -> Procedure[Situation]:
+    """Begin to drain as many more switches as can safely go together. Maintenance goes first.
+
+    Returns the draft to go on with, which may be another than the one that it was given.
+    """
+    state, wanted = situation.state, wanted_segments(situation.state)
+    _end_recalls(situation, wanted)
+    maintained = state.under_maintenance()
+    lacking = [s for s in wanted if s not in maintained and _lacks_a_segment(situation, s, wanted)]
+    for switch in [name for name, node in state.nodes.items() if node.blocked]:
+        if switch not in maintained and switch not in lacking:
+            situation.update_node(switch, blocked=())
+
+    to_drain = _due(situation, sorted(maintained - _awaiting_moves(state)))
+    situation = yield from _claim_harmless(situation, to_drain)
+    if not situation.reprogramming():
+        refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]
+        to_force = [switch for switch in refused if switch in state.may_drop()]
+        situation = yield from _claim_or_halve(situation, to_force, allow_drops=True)
+
+    to_load = _due(situation, lacking) or _due(situation, _to_collect(situation))
+    return (yield from _claim_harmless(situation, to_load))
+
+
+def _end_recalls(situation: Situation, wanted: Wanted) -> None:
+    """Put recalled switches under maintenance again, once they have done for stranded flows what they can."""
+    state = situation.state
+    recalled = [name for name, node in state.nodes.items() if node.recalled]
+    are_back = all(situation.in_service(s) and not _lacks_a_segment(situation, s, wanted) for s in recalled)
+    is_dropping = any(each.routing.stranded for each in _newest_generations(state))
+    for switch in recalled:
+        if are_back or not is_dropping or switch in state.may_drop() or switch not in state.requested():
+            situation.update_node(switch, recalled=())
+
+
+def _newest_generations(state: State) -> list[Generation]:
+    return list({generation.deployment: generation for generation in state.generations.values()}.values())
+
+
+def _awaiting_moves(state: State) -> set[str]:
+    """Return the switches that stay in service until the copies that replace theirs have taken over."""
+    switches: set[str] = set()
+    for deployment in state.deployments.values() if state.maintenance else ():
+        coming = state.next_release(deployment)
+        if not deployment.is_stuck_on(coming):
+            for release in filter(None, (state.release(deployment.serving), coming)):
+                switches |= release.switches
+    return switches
+
+
+def _due(situation: Situation, switches: list[str]) -> list[str]:
+    """Keep the switches that are in service, and have not been tried in vain against the present facts."""
+    in_service = [switch for switch in switches if situation.admin_state(switch) is AdminState.IN_SERVICE]
+    setbacks, after_s = situation.memory.drains, situation.policy.retry_drain_s
+    if setbacks.keys().isdisjoint(in_service):
+        return in_service
+    facts = situation.facts()
+    return [s for s in in_service if situation.may_retry(setbacks.get(s), facts, after_s=after_s)]
+
+
+def _claim_harmless(situation: Situation, switches: list[str]) -> Procedure[Situation]:
+    """Pick by cheap checks those that might go together, and give routing the last word on them."""
+    if not switches:
+        return situation
+    outage = situation.outage()
+    away, chosen = {*outage.nodes, *outage.draining}, []
+    returning = set(situation.reprogramming())
+    needs, maintained = needs_by_switch(situation), situation.state.under_maintenance()
+    for switch in switches:
+        unmet = [need for need in needs.get(switch, ()) if need.one_of - away == {switch}]
+        if not unmet:
+            chosen.append(switch)
+            away.add(switch)
+            if situation.up(switch) and switch not in maintained:
+                returning.add(switch)
+        elif any(returning.isdisjoint(need.one_of) for need in unmet):
+            _block(situation, switch, tuple(need.reason for need in unmet))
+    return (yield from _claim_or_halve(situation, chosen, allow_drops=False))
+
+
+class Necessity(NamedTuple):
+    """Traffic needs one of these switches, and `reason` says so to whoever asks for the last."""
+
+    one_of: frozenset[str]
+    reason: Reason
+
+
+def needs_by_switch(situation: Situation) -> Mapping[str, list[Necessity]]:
+    """List for each switch the segments of which it runs a copy, and the endpoints that it serves."""
+    needs = defaultdict(list)
+    for deployment in situation.state.deployments.values():
+        for need in _necessities(situation, deployment):
+            for switch in need.one_of:
+                needs[switch].append(need)
+    return needs
+
+
+def _necessities(situation: Situation, deployment: Deployment) -> list[Necessity]:
+    serving, name = situation.state.release(deployment.serving), deployment.name
+    if serving is None:
+        return []
+    needs = []
+    for number, segment in enumerate(serving.chain.segments):
+        hosts = set()
+        for copy in serving.placement.copies[number]:
+            is_loading = situation.admin_state(copy.switch) is AdminState.REPROGRAMMING
+            if is_loading or segment.id in situation.loaded(copy.switch):
+                hosts.add(copy.switch)
+        message = f"It runs the last copy of segment {number} of {name}, which all its flows need."
+        reason = Reason("copies", message, subjects=(name,), remedy="Make room for another copy.")
+        needs.append(Necessity(frozenset(hosts), reason))
+    for port in serving.chain.service.ports:
+        endpoint = port.endpoint
+        message = f"It is the last switch of {endpoint}: all flows of {name} at port {port.port} need it."
+        reason = Reason(
+            "no_path", message, subjects=(name, endpoint), remedy="Allow drops, or move the port."
+        )
+        needs.append(Necessity(frozenset(situation.fabric.neighbours.get(endpoint, ())), reason))
+    return needs
+
+
+def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: bool) -> Procedure[Situation]:
+    """Claim all these switches at once, or else each half of them, down to single ones that are blocked."""
+    if not switches:
+        return situation
+    trial = situation.draft()
+    for switch in switches:
+        trial.transition(switch, Cause.CLAIMED)
+        trial.update_node(switch, blocked=())
+    reasons = yield from _route_around(trial, frozenset(switches), allow_drops=allow_drops)
+    if not reasons and switches[0] in situation.state.under_maintenance():
+        reasons = rehearsal.spoiled_rollouts(situation, trial)
+    if not reasons:
+        trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
+        for switch in switches:
+            situation.memory.drains.pop(switch, None)
+        return trial
+    if len(switches) == 1:
+        _block(situation, switches[0], reasons)
+        return situation
+    middle = len(switches) // 2
+    situation = yield from _claim_or_halve(situation, switches[:middle], allow_drops=allow_drops)
+    return (yield from _claim_or_halve(situation, switches[middle:], allow_drops=allow_drops))
+
+
+def _route_around(
+    trial: Situation, switches: frozenset[str], *, allow_drops: bool
+) -> Procedure[tuple[Reason, ...]]:
+    """Give each deployment that crosses these switches its next generation, or say who cannot do without."""
+    state = trial.state
+    crossing = []
+    for newest in _newest_generations(state):
+        if state.current(newest.deployment) and not newest.routing.lasting.isdisjoint(switches):
+            crossing.append(state.deployments[newest.deployment])
+    crossing.sort(key=lambda deployment: deployment.id)
+    router = yield from Router.prepared(trial, crossing)
+    for deployment in crossing:
+        message = f"{deployment.name} cannot be routed, by a fault of the leader's. Its log has the details."
+        reasons: tuple[Reason, ...] = (Reason("internal", message, subjects=(deployment.name,)),)
+        with trial.containing_faults(deployment.id):
+            reasons = _detour(trial, router, deployment, switches, allow_drops=allow_drops)
+        if reasons:
+            return reasons
+    return ()
+
+
+def _detour(
+    trial: Situation, router: Router, deployment: Deployment, switches: frozenset[str], *, allow_drops: bool
+) -> tuple[Reason, ...]:
+    """Install one deployment's routes around the switches, unless there are reasons not to."""
+    state = trial.state
+    current, before = state.current(deployment.id), state.generations_of(deployment.id)[-1]
+    after, _ = router.propose(trial, deployment)
+    if isinstance(after, Refusal):
+        return after.reasons
+    if after.release is not None and (
+        reasons := harm(before.routing, after.routing, allow_drops=allow_drops)
+    ):
+        return reasons
+    if current and not allow_drops and (reasons := needless_harm(trial, current, after)):
+        return reasons
+    install(state, after)
+    release, crossed = state.release(after.release), sorted(before.routing.carrying & switches)
+    if release and crossed:
+        details = {"deployment": deployment.id, "version": release.version, "switches": tuple(crossed)}
+        trial.record("detoured", f"Traffic detours around {in_words(crossed)}.", **details)
+    return ()
+
+
+def _block(situation: Situation, switch: str, reasons: tuple[Reason, ...]) -> None:
+    node, setbacks = situation.state.node(switch), situation.memory.drains
+    since_s = node.blocked_s if node.blocked else situation.now_s
+    situation.update_node(switch, blocked=reasons, blocked_s=since_s)
+    setbacks[switch] = situation.setback(setbacks.get(switch), situation.facts(), reasons)
+
+
+# Garbage collection
+#
+# A stale switch holds only retired segments. It is drained and emptied as any other, but only along with a
+# wave that somebody asked for. So a fabric at rest, an edit of entries and a refusal reprogram nothing.
+
+
+def _to_collect(situation: Situation) -> list[str]:
+    """Choose stale switches to join a wave: first those that disturb the fewest, then the oldest."""
+    state, switches, policy = situation.state, situation.fabric.switches, situation.policy
+    wave = _wave_to_join(situation)
+    if not wave or not _is_calm(situation):
+        return []
+    stale = sorted(filter(situation.in_service, stale_switches(state)))
+    stale.sort(key=lambda switch: state.node(switch).pipeline.number)
+    in_use = sum(bool(node.pipeline.segments) for node in state.nodes.values())
+    excess = len(stale) - int(policy.stale_tolerated_share * in_use)
+    carried, crossed = _crossings(state)
+    needed = _on_detours(state) if excess > 0 else crossed.keys()
+    wave_ms = max(switches[switch].model.reprogram_ms for switch in wave)
+    candidates = []
+    for switch in stale[: -policy.stale_kept_for_undo]:
+        if switch not in needed and switches[switch].model.reprogram_ms <= wave_ms:
+            candidates.append(switch)
+    candidates.sort(key=lambda switch: (switch in situation.memory.drains, carried[switch], crossed[switch]))
+    catching_up = min(excess // 2, int(policy.stale_catch_up_share * len(switches)))
+    return candidates[: max(policy.stale_in_a_wave, catching_up)]
+
+
+def _being_collected(situation: Situation) -> frozenset[str]:
+    """Return the stale switches that are draining. They stay after all if the calm ends first."""
+    away = situation.reprogramming()
+    return stale_switches(situation.state) & away if away and _is_calm(situation) else frozenset()
+
+
+def _wave_to_join(situation: Situation) -> set[str]:
+    """Return the switches that report loading a new release, whose orders no collection can delay.
+
+    There are none while others are still being emptied. Nobody asked for the reloading of a restarted switch.
+    """
+    state, away = situation.state, situation.reprogramming()
+    loading = {switch for switch in away if situation.observed.reports[switch].reprogramming}
+    if not loading or away & stale_switches(state):
+        return set()
+    if not all(state.node(s).pipeline.segments for s in situation.switches_in(AdminState.REPROGRAMMING)):
+        return set()
+    wave: set[str] = set()
+    for deployment in state.deployments.values():
+        if deployment.target not in (None, deployment.serving):
+            wave |= loading & state.target(deployment).switches
+    return wave
+
+
+def _is_calm(situation: Situation) -> bool:
+    """Say whether few drains and repairs are under way, since those may need any switch."""
+    recently_s = situation.now_s - situation.policy.calm_after_failure_s
+    failed = {name for name, since_s in situation.observed.down.items() if since_s > recently_s}
+    drained = situation.switches_in(AdminState.DRAINED)
+    troubled = failed.union(situation.state.under_maintenance()).difference(drained)
+    return len(troubled) <= situation.policy.troubled_share * len(situation.fabric.switches)
+
+
+def _on_detours(state: State) -> set[str]:
+    """Return the switches of deployments that already do without a node or a link."""
+    switches: set[str] = set()
+    for generation in state.generations.values():
+        if generation.missing:
+            switches.update(generation.routing.entries)
+    return switches
+
+
+def _crossings(state: State) -> tuple[Counter[str], Counter[str]]:
+    """Count the generations that send traffic through each switch, and those with any route there."""
+    carried, crossed = Counter[str](), Counter[str]()
+    for generation in state.generations.values():
+        carried.update(generation.routing.carrying)
+        crossed.update(generation.routing.entries.keys())
+    for release in state.releases.values():
+        crossed.update(release.placement.route_entries.keys())
+    return carried, crossed

@@ -1,0 +1,364 @@
+"""Work that nobody asked for: copies moved off absent switches, better splits, and shorter routes.
+
+Each is a new release of the version that is there, and is placed and rehearsed just as an edit is.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Collection, Hashable, Iterator
+from dataclasses import dataclass, replace
+from functools import partial
+from statistics import fmean
+
+from tasuki.errors import ConflictError, UnavailableError
+from tasuki.fabric import Reason, Refusal
+from tasuki.place import Chain, Occupancy, Placement, split_limits
+from tasuki.rollout import intent
+from tasuki.rollout.admission import Admission, Move, Subject, place_job
+from tasuki.rollout.jobs import Compiled, ForBlobs, ForJob, Procedure, commit
+from tasuki.rollout.policy import Policy
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, Release, State, version_key
+
+_SPLITTERS_FOR_A_SEARCH = 16
+"""The search for better splits takes one splitter in so many."""
+
+
+class Upkeep:
+    """One leader's memory of this work. A deployment has one move and one search under way at most."""
+
+    def __init__(
+        self, now: Callable[[], Situation], admission: Admission, splitters: int, epoch: int
+    ) -> None:
+        self._now = now
+        self._admission = admission
+        self._most_searches = max(1, splitters // _SPLITTERS_FOR_A_SEARCH)
+        self._moving: set[str] = set()
+        self._improving: set[str] = set()
+        self._demands: Hashable = None
+        self._moves_made: Counter[str] = Counter()
+        self._searches = Searches(now().now_s, now().policy)
+        self._last_shortened_s = now().now_s
+        # A new leader would otherwise begin with the same deployments as the last one did.
+        self._turn_to_shorten = epoch
+
+    def due(self) -> Iterator[Procedure[None]]:
+        """Yield the work that should begin now."""
+        situation = self._now()
+        for name, move in wanted_moves(situation).items():
+            if name not in self._moving and _may_try_moving(situation, name, move):
+                self._moving.add(name)
+                yield _marked(self._moving, name, self._move(situation.state.deployments[name], move))
+        if found := self._next_to_improve(situation):
+            deployment, release = found
+            self._improving.add(deployment.id)
+            yield _marked(self._improving, deployment.id, self._improve(deployment, release))
+        if name_in_turn := self._next_to_shorten(situation):
+            self._moving.add(name_in_turn)
+            yield _marked(self._moving, name_in_turn, self._shorten(name_in_turn))
+
+    # Moves
+
+    def _move(self, deployment: Deployment, move: Move) -> Procedure[None]:
+        """Place a release again. If it fits nowhere else it is split again too, but not on every retry."""
+        situation, old = self._now(), move.old
+        setbacks = situation.memory.moves
+        earlier = setbacks.get(deployment.id)
+        # It counts as failed until it has succeeded, so that an error is not repeated at once.
+        setbacks[deployment.id] = situation.setback(earlier, _facts(situation, move), ())
+
+        why = "Copies move off switches that are dead, blocked or under maintenance."
+        fit = partial(self._rearrange, deployment, move, why)
+        outcome: State | Refusal
+        if self._has_moved_enough(situation, deployment):
+            message = "It has been placed again several times, and each rollout was obstructed."
+            outcome = Refusal((Reason("rollout", message),))
+        else:
+            outcome = yield from fit(Compiled(old.build, {}), is_best=True)
+            if isinstance(outcome, Refusal) and not (deployment.is_stuck_on(old) or move.successor):
+                outcome = yield from self._admission.first_split_that_fits(
+                    self._subject(deployment, old), lambda compiled, is_best: fit(compiled, is_best=False)
+                )
+        if isinstance(outcome, Refusal):
+            yield from commit(partial(intent.note_stuck, old=old, refusal=outcome))
+        else:
+            setbacks.pop(deployment.id, None)
+            self._moves_made[deployment.id] += 1
+
+    def _has_moved_enough(self, situation: Situation, deployment: Deployment) -> bool:
+        """Bound the moves between two requests or failures, since each changes the facts for the next."""
+        state = situation.state
+        versions = tuple((each.id, each.version, each.paused) for each in state.deployments.values())
+        demands = versions, tuple(state.maintenance.values()), frozenset(situation.observed.down)
+        if demands != self._demands:
+            self._demands = demands
+            self._moves_made.clear()
+        return self._moves_made[deployment.id] >= situation.policy.most_moves
+
+    def _rearrange(
+        self, deployment: Deployment, move: Move, why: str, new: Compiled, *, is_best: bool
+    ) -> Procedure[State | Refusal]:
+        def decide(situation: Situation, placement: Placement) -> State | Refusal:
+            return intent.rearrange(situation, move.old, new.build, placement, why)
+
+        if new.blobs:
+            yield ForBlobs(new.blobs)
+        chain = new.build.chain
+        return (yield from self._admission.place(deployment.id, chain, decide, move=move, may_wait=is_best))
+
+    def _subject(self, deployment: Deployment, release: Release) -> Subject:
+        version = self._now().state.versions.get(version_key(deployment.id, release.version))
+        if version is None:
+            raise ConflictError(f"{deployment.name} has changed meanwhile.")
+        return Subject(
+            deployment.id, deployment.name, release.version, version.document, release.chain.service
+        )
+
+    # Better splits
+
+    def _next_to_improve(self, situation: Situation) -> tuple[Deployment, Release] | None:
+        are_edits_splitting = self._admission.compiling > len(self._improving)
+        if len(self._improving) >= self._most_searches or are_edits_splitting or situation.state.maintenance:
+            return None
+        return self._searches.next_due(situation.state, situation.now_s, under_way=self._improving)
+
+    def _improve(self, deployment: Deployment, old: Release) -> Procedure[None]:
+        situation = self._now()
+        seed = self._searches.begin(deployment.id, old.build.split, situation.now_s)
+        limits = next(split_limits(situation.network, old.chain.service, Occupancy(), frozenset()))
+        subject = self._subject(deployment, old)
+        job = self._admission.compile_job(subject, limits, situation.policy.improve_search_s)
+        compiled = yield from self._admission.compile(replace(job, improve=True, seed=seed), None)
+        if isinstance(compiled, Compiled) and (
+            why := gain(old.chain, compiled.build.chain, situation.policy)
+        ):
+            move = Move(old, self._now().switches_to_avoid())
+            try:
+                yield from self._rearrange(deployment, move, why, compiled, is_best=False)
+            except ConflictError:
+                self._searches.take_back(deployment.id)
+
+    # Shorter routes
+
+    def _next_to_shorten(self, situation: Situation) -> str | None:
+        is_too_soon = 0 <= situation.now_s - self._last_shortened_s < situation.policy.shorten_every_s
+        if is_too_soon or not situation.state.deployments:
+            return None
+        self._last_shortened_s = situation.now_s
+        self._turn_to_shorten += 1
+        names = sorted(situation.state.deployments)
+        name = names[self._turn_to_shorten % len(names)]
+        return name if not self._moving and release_at_rest(situation, name) else None
+
+    def _shorten(self, name: str) -> Procedure[None]:
+        """Try once. If the gate turns the placement back, others are busy and come first."""
+        situation = self._now()
+        old = release_at_rest(situation, name)
+        if old is None:
+            return
+        move = Move(old, situation.switches_to_avoid(), loosely=True)
+        new = yield ForJob(place_job(situation, name, old.chain, move))
+        if isinstance(new, Placement) and (why := shortening(old, new, situation.policy)):
+            yield from commit(partial(intent.rearrange, old=old, build=old.build, placement=new, why=why))
+
+
+def _marked(marks: set[str], deployment: str, work: Procedure[None]) -> Procedure[None]:
+    """Run work and then unmark it. Work that loses a race is dropped, and begun again if still wanted."""
+    try:
+        yield from work
+    except (ConflictError, UnavailableError):
+        pass
+    finally:
+        marks.discard(deployment)
+
+
+# Which releases must move
+
+
+def wanted_moves(situation: Situation) -> dict[str, Move]:
+    """Give the move of each deployment that ought to be placed again, even if that has failed before.
+
+    Those that are dropping packets come first.
+    """
+    state = situation.state
+    avoid = situation.switches_to_avoid()
+    if not (avoid or situation.memory.routes or any(node.blocked for node in state.nodes.values())):
+        return {}
+    moves = {}
+    for deployment in sorted(state.deployments.values(), key=partial(_is_whole, state)):
+        if move := next(_moves_of(situation, deployment, avoid), None):
+            moves[deployment.id] = move
+    return moves
+
+
+def forget_what_is_unstuck(situation: Situation) -> None:
+    """Withdraw the report that a release cannot move, once it no longer has to."""
+    for deployment in list(situation.state.deployments.values()):
+        if deployment.stuck:
+            moves = _moves_of(situation, deployment, situation.switches_to_avoid())
+            if not any(deployment.is_stuck_on(move.old) for move in moves):
+                situation.update_deployment(deployment, stuck=(), stuck_release=None)
+
+
+def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str]) -> Iterator[Move]:
+    """Yield its moves, the most urgent first. A target that a pause holds back moves last."""
+    state = situation.state
+    coming, target = state.next_release(deployment), state.release(deployment.target)
+    movable: list[tuple[Release, Release | None]] = []
+    if coming and coming is not target:
+        movable.append((coming, target))
+    if target and deployment.interim in (None, deployment.serving):
+        movable.append((target, None))
+    for old, successor in movable:
+        unusable = (old.switches & avoid) | _long_blocked(situation, old)
+        cannot_flip = old is coming and _cannot_flip(situation, deployment, old)
+        if unusable or cannot_flip:
+            # One that moves anyway leaves every switch that is down: news of a failure takes seconds.
+            down = situation.observed.down.keys() & situation.fabric.switches.keys()
+            yield Move(old, avoid | unusable | down, successor, afresh=cannot_flip)
+
+
+def _long_blocked(situation: Situation, release: Release) -> set[str]:
+    """Return the switches that lack one of its copies, and have long been impossible to drain."""
+    switches = set()
+    for segment, copy in release.copies():
+        node = situation.state.node(copy.switch)
+        is_overdue = node.blocked and situation.now_s > node.blocked_s + situation.policy.move_after_s
+        if is_overdue and segment.id not in situation.loaded(copy.switch):
+            switches.add(copy.switch)
+    return switches
+
+
+def _cannot_flip(situation: Situation, deployment: Deployment, coming: Release) -> bool:
+    """Say whether its copies have long been ready, and the routes to them would do harm."""
+    setback = situation.memory.routes.get(deployment.id)
+    if setback is None or coming.serial == deployment.serving:
+        return False
+    has_its_endpoints = all(situation.up(port.endpoint) for port in coming.chain.service.ports)
+    since_s = max(setback.first_s, coming.created_s)
+    return has_its_endpoints and situation.now_s > since_s + situation.policy.move_after_s
+
+
+def _is_whole(state: State, deployment: Deployment) -> bool:
+    current = state.current(deployment.id)
+    return current is None or not current.routing.stranded
+
+
+def _may_try_moving(situation: Situation, deployment: str, move: Move) -> bool:
+    earlier = situation.memory.moves.get(deployment)
+    if earlier is None:
+        return True
+    is_stuck = situation.state.deployments[deployment].is_stuck_on(move.old)
+    policy = situation.policy
+    if not is_stuck:
+        # The last attempt lost a race, or was for another release or request.
+        return not earlier.last_s <= situation.now_s < earlier.last_s + policy.tick_s
+    return situation.may_retry(earlier, _facts(situation, move), after_s=policy.retry_move_s)
+
+
+def _facts(situation: Situation, move: Move) -> Hashable:
+    return situation.facts(), move.avoid
+
+
+# Which splits are searched again
+
+
+@dataclass(frozen=True, slots=True)
+class _Record:
+    """A deployment's last search began at `began_s`. It was one of `of_split` that started from `split`."""
+
+    began_s: float
+    split: str = ""
+    of_split: int = 0
+    in_all: int = 0
+
+
+class Searches:
+    """Whose split the background search looks at next. A new leader searches everything again."""
+
+    def __init__(self, now_s: float, policy: Policy) -> None:
+        self._policy = policy
+        self._never = _Record(now_s)
+        self._records: dict[str, _Record] = {}
+
+    def next_due(
+        self, state: State, now_s: float, *, under_way: Collection[str]
+    ) -> tuple[Deployment, Release] | None:
+        """Choose new splits first, by bytes times waiting, so that a stream of edits starves no deployment.
+
+        A second look gains less, and is taken only while no other search runs.
+        """
+        self._records = {name: record for name, record in self._records.items() if name in state.deployments}
+        most_searches = 1 if under_way else self._policy.searches_of_a_split
+        best, best_urgency = None, (0, 0.0)
+        for deployment in state.deployments.values():
+            release = state.release(deployment.target)
+            if release is None or deployment.serving != deployment.target or deployment.paused:
+                continue
+            if now_s <= release.created_s + self._policy.improve_after_s or len(release.chain.segments) == 1:
+                continue
+            searches = self._count(deployment.id, release.build.split)
+            if deployment.id in under_way or searches >= most_searches:
+                continue
+            waited_s = now_s - self._records.get(deployment.id, self._never).began_s
+            urgency = -searches, release.chain.metadata_bytes * waited_s
+            if best is None or urgency > best_urgency:
+                best, best_urgency = (deployment, release), urgency
+        return best
+
+    def begin(self, deployment: str, split: str, now_s: float) -> int:
+        """Note a search, and return a seed that this deployment has not had. Edits have 0."""
+        seed = self._records.get(deployment, self._never).in_all + 1
+        self._records[deployment] = _Record(now_s, split, self._count(deployment, split) + 1, seed)
+        return seed
+
+    def take_back(self, deployment: str) -> None:
+        """Have a search repeated that had gained, and that an edit overtook."""
+        if record := self._records.get(deployment):
+            self._records[deployment] = replace(record, of_split=0, in_all=record.in_all - 1)
+
+    def _count(self, deployment: str, split: str) -> int:
+        record = self._records.get(deployment, self._never)
+        return record.of_split if record.split == split else 0
+
+
+def gain(old: Chain, new: Chain, policy: Policy) -> str | None:
+    """Say why a new chain is worth a rollout, if it is."""
+    if new.metadata_bytes <= old.metadata_bytes * (1 - policy.worthwhile_bytes_share):
+        return f"A better split adds {new.metadata_bytes} bytes instead of {old.metadata_bytes}."
+    is_shorter = len(new.segments) < len(old.segments) * (1 - policy.worthwhile_segments_share)
+    if is_shorter and new.metadata_bytes <= old.metadata_bytes:
+        return f"A better split has {len(new.segments)} segments instead of {len(old.segments)}."
+    return None
+
+
+# Which routes are shortened. Edits and repairs lengthen them, a segment at a time.
+
+
+def release_at_rest(situation: Situation, name: str) -> Release | None:
+    """Return a deployment's release, if its tenant has left it alone and no switch is coming or going."""
+    state = situation.state
+    deployment = state.deployments.get(name)
+    if deployment is None or deployment.paused or deployment.serving != deployment.target:
+        return None
+    release = state.release(deployment.target)
+    if release is None or state.maintenance or situation.reprogramming():
+        return None
+    return release if situation.now_s > release.created_s + situation.policy.shorten_after_s else None
+
+
+def mean_hops(chain: Chain, placement: Placement) -> float:
+    """Return the number of switches that a packet visits, on average over the deployment's traffic."""
+    pps = {(demand.from_port, demand.to_port): demand.pps for demand in chain.service.demand}
+    weights = [route.share * pps.get((route.from_port, route.to_port), 0) for route in placement.routes]
+    return fmean([len(route.path) for route in placement.routes], weights) if any(weights) else 0.0
+
+
+def shortening(old: Release, new: Placement, policy: Policy) -> str | None:
+    """Say why a new placement is worth a rollout, if it is. It may cost no backup, and no copy meanwhile."""
+    evicts = any(copy.evicts or copy.late for copies in new.copies for copy in copies)
+    has_new_flaws = {w.code for w in new.warnings} - {w.code for w in old.placement.warnings}
+    before, after = mean_hops(old.chain, old.placement), mean_hops(old.chain, new)
+    worthwhile_hops = max(policy.worthwhile_hops, policy.worthwhile_hops_share * before)
+    if evicts or has_new_flaws or before - after < worthwhile_hops:
+        return None
+    return f"Copies move, so that routes take {after:.1f} hops instead of {before:.1f}."

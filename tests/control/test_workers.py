@@ -1,0 +1,71 @@
+"""Routes made side by side are those that the planner would have made, or are made again."""
+
+import asyncio
+import contextlib
+import multiprocessing
+import os
+import time
+from functools import partial
+
+import pytest
+
+from tasuki.control.workers import Workers
+from tasuki.errors import UnavailableError
+from tasuki.place import Network, Occupancy, Outage, Route
+from tasuki.rollout import RouteBatch, RouteJob
+from tasuki.rollout.routes import still_fits
+from tests.place.chains import chain_of, graph_fabric, segment
+from tests.support.waiting import until
+
+
+def detours(mbps):
+    """Two deployments whose home through x is dead. The short way round takes 100 Mbit/s."""
+    fabric = graph_fabric("a-x x-b a-y y-b a-p p-q q-b", {"west": "a", "east": "b"})
+    home, outage = (Route(1, 2, 1.0, ("a", "x", "b"), (0,)),), Outage(frozenset("x"))
+    chains = (chain_of([segment("s")], ["west", "east"], name=n, mbps=mbps, pairs=[(1, 2)]) for n in "12")
+    return Network(fabric), [RouteJob(c.name, c, (("a",),), home, outage, {}, ()) for c in chains]
+
+
+def second_in_its_turn(mbps):
+    network, jobs = detours(mbps)
+    first, second = RouteBatch({}, tuple(jobs)).run(network).values()
+    charges = {"1": Occupancy(load=first.load, spare_load=first.spare_load)}
+    fits = still_fits(second, "2", network.fabric.capacity_mbps, before={}, now=charges)
+    return fits, jobs[1].run(network, charges)
+
+
+def test_two_detours_share_a_link_that_has_room_for_both():
+    fits, _ = second_in_its_turn(30)
+    assert fits
+
+
+def test_a_detour_is_made_again_if_another_took_its_room():
+    fits, again = second_in_its_turn(70)
+    assert not fits
+    assert ("p", "q") in again.load
+    assert not [warning for warning in again.warnings if warning.code == "link_capacity"]
+
+
+async def test_routers_give_the_planners_own_routes_and_return_when_they_are_killed():
+    network, jobs = detours(30)
+    batch = RouteBatch({"3": Occupancy(load={("a", "y"): 90.0})}, tuple(jobs))
+    expected, others = batch.run(network), set(multiprocessing.active_children())
+    with contextlib.closing(Workers(network.fabric, preload=[], splitters=2, routers=2)) as workers:
+        assert await workers.route(batch) == {}, "the planner does not wait for them to start"
+        await until(lambda: workers.idle_routers == 2)
+        assert await workers.route(batch) == expected
+        for worker in set(multiprocessing.active_children()) - others:
+            worker.kill()
+        assert await workers.route(batch) == {}
+        workers.start_routers()
+        await until(lambda: workers.idle_routers == 2)
+        assert await workers.route(batch) == expected
+
+
+async def test_a_job_that_kills_its_worker_fails_no_other():
+    with contextlib.closing(Workers(detours(30)[0].fabric, preload=[], splitters=2)) as workers:
+        bystander = asyncio.create_task(workers.run(partial(time.sleep, 1), "a"))
+        with pytest.raises(UnavailableError):
+            await workers.run(partial(os._exit, 1), "b")
+        await bystander
+        assert await workers.run(os.getpid, "b")

@@ -1,0 +1,41 @@
+"""Routes that have been lengthened are shortened again, once all is quiet."""
+
+from tasuki.place import place
+from tasuki.rollout import DEFAULT_POLICY, Release, intent, occupancy
+from tasuki.rollout.upkeep import mean_hops, release_at_rest, shortening
+from tests.rollout.scenario import Scenario, small_clos
+
+
+def loosely(cluster: Scenario, release: Release):
+    old, others = intent.placed(release), occupancy(cluster.situation, besides="a")
+    return place(cluster.network, release.chain, others, previous=old, serving=old, loosely=True)
+
+
+def test_copies_that_were_sent_far_away_come_back_and_then_stay():
+    cluster = Scenario(small_clos(racks=4))
+    build = cluster.build("a", "X", blocks=8, racks=(0, 0))
+    uplinks = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches
+    pod = cluster.fabric.switches[uplinks[0]].domain
+    near = tuple(name for name, switch in cluster.fabric.switches.items() if switch.domain == pod)
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(near)))
+    cluster.settle()
+    assert release_at_rest(cluster.situation, "a") is None
+
+    cluster.now_s += DEFAULT_POLICY.shorten_after_s
+    old = release_at_rest(cluster.situation, "a")
+    cluster.until(lambda: cluster.deployment("a").serving != old.serial)
+    cluster.expect_nothing_lost()
+
+    moved = cluster.leader.state.target(cluster.deployment("a"))
+    assert mean_hops(moved.chain, moved.placement) <= mean_hops(old.chain, old.placement) - 2
+    assert shortening(moved, loosely(cluster, moved), DEFAULT_POLICY) is None
+
+
+def test_nothing_moves_while_a_switch_is_reprogrammed_for_another():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    cluster.now_s += DEFAULT_POLICY.shorten_after_s
+    assert release_at_rest(cluster.situation, "a")
+    cluster.submit("b", "x")
+    cluster.until(lambda: cluster.situation.reprogramming())
+    assert release_at_rest(cluster.situation, "a") is None
