@@ -15,6 +15,7 @@ from tasuki.p4.access import (
 from tasuki.p4.bmv2.dump import dump_program
 from tasuki.p4.bmv2.load import load_program
 from tasuki.p4.bmv2.pipelines import in_program_order
+from tasuki.p4.bmv2.profiles import ActionProfile, load_profiles
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence
 from tasuki.p4.expressions import (
     COMPARISONS,
@@ -82,7 +83,16 @@ from tasuki.p4.program import (
     Table,
     Verify,
 )
-from tasuki.p4.runtime import dump_entries, fit_together, load_entries
+from tasuki.p4.runtime import (
+    RowReader,
+    WrittenRow,
+    dump_default,
+    dump_entries,
+    dump_entry,
+    fit_together,
+    load_entries,
+)
+from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
 from tasuki.p4.statements import (
     Assign,
     Calculation,
@@ -129,6 +139,7 @@ __all__ = [
     "STANDARD_METADATA",
     "VALID",
     "Action",
+    "ActionProfile",
     "Advance",
     "Array",
     "ArrayKind",
@@ -160,6 +171,7 @@ __all__ = [
     "If",
     "Interpreter",
     "Key",
+    "KeySignature",
     "LastField",
     "Literal",
     "Lookahead",
@@ -182,6 +194,7 @@ __all__ = [
     "Random",
     "Range",
     "ReadRegister",
+    "RowReader",
     "SelectKey",
     "SetInvalid",
     "SetValid",
@@ -191,14 +204,18 @@ __all__ = [
     "Step",
     "Table",
     "TableEntries",
+    "TableSignature",
     "Truncate",
     "Verify",
     "WriteRegister",
+    "WrittenRow",
     "apply_operator",
     "arrays",
     "by_precedence",
     "calculation_reads",
+    "dump_default",
     "dump_entries",
+    "dump_entry",
     "dump_program",
     "fields_in",
     "fit_together",
@@ -209,12 +226,14 @@ __all__ = [
     "is_boolean",
     "is_glue",
     "load_entries",
+    "load_profiles",
     "load_program",
     "op",
     "operands",
     "reads",
     "rewrite",
     "rewrite_statement",
+    "signature_of",
     "statements_in",
     "stored",
     "valid",

@@ -3,7 +3,7 @@
 import ipaddress
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Annotated, Any
 
 import msgspec
@@ -12,7 +12,8 @@ from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence
 from tasuki.p4.faults import Document, Place, by_name, decode, find, shown, unknown
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE, words
-from tasuki.p4.program import Key, Program, Table
+from tasuki.p4.program import Program, Table
+from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
 
 _Value = int | bool | str
 _MAC = re.compile(r"[0-9a-fA-F]{1,2}(:[0-9a-fA-F]{1,2}){5}")
@@ -23,7 +24,9 @@ class _Member(msgspec.Struct, forbid_unknown_fields=True):
     action_params: dict[str, _Value] = {}
 
 
-class _Row(msgspec.Struct, forbid_unknown_fields=True):
+class WrittenRow(msgspec.Struct, forbid_unknown_fields=True, gc=False):
+    """One of a file's `table_entries`."""
+
     table: str
     match: dict[str, _Value | list[_Value]] = {}
     action_name: str | None = None
@@ -36,7 +39,7 @@ class _Row(msgspec.Struct, forbid_unknown_fields=True):
 class _File(msgspec.Struct, forbid_unknown_fields=True):
     """The tutorials' files also say which program they are for. Here the deployment says that."""
 
-    table_entries: list[_Row] = []
+    table_entries: list[WrittenRow] = []
     multicast_group_entries: list[Any] = []
     clone_session_entries: list[Any] = []
     target: Any = None
@@ -51,7 +54,7 @@ def load_entries(document: Document | None, program: Program) -> Entries:
         if file.multicast_group_entries or file.clone_session_entries:
             raise UnsupportedError("multicast groups and clone sessions are not supported")
         tables = program.tables()
-        grouped: dict[str, list[tuple[int, _Row]]] = defaultdict(list)
+        grouped: dict[str, list[tuple[int, WrittenRow]]] = defaultdict(list)
         for number, row in enumerate(file.table_entries):
             if row.table not in tables:
                 raise InputError(f"entry {number}: {unknown('table', row.table, tables)}")
@@ -66,7 +69,7 @@ def load_entries(document: Document | None, program: Program) -> Entries:
         loaded = {}
         for name, rows in sorted(grouped.items()):
             with Place("table", name):
-                loaded[name] = _TableReader(tables[name], program).read(rows)
+                loaded[name] = _read_table(tables[name], program, rows)
         return Entries(loaded)
 
 
@@ -75,16 +78,22 @@ def dump_entries(entries: Entries, program: Program) -> bytes:
     tables = program.tables()
     rows: list[dict[str, Any]] = []
     for name, held in sorted(entries.restrict(tables).tables.items()):
-        table = tables[name]
-        names = {action.name: [p.name for p in action.parameters] for action in table.actions}
+        table = signature_of(tables[name], program)
         if held.default:
-            rows.append({"table": name, "default_action": True, **_written_call(held.default, names)})
-        for entry in held.rows:
-            match = {key.name: _written_match(m, key) for key, m in zip(table.keys, entry.match, strict=True)}
-            calls = [_written_call(call, names) for call in entry.calls]
-            row = {"table": name, "match": match, **(calls[0] if len(calls) == 1 else {"actions": calls})}
-            rows.append(row | {"priority": entry.priority} if table.has_priorities else row)
+            rows.append(dump_default(held.default, table))
+        rows.extend(dump_entry(entry, table) for entry in held.rows)
     return msgspec.json.encode({"table_entries": rows})
+
+
+def dump_default(call: Call, table: TableSignature) -> dict[str, Any]:
+    return {"table": table.name, "default_action": True, **_written_call(call, table)}
+
+
+def dump_entry(entry: Entry, table: TableSignature) -> dict[str, Any]:
+    match = {key.name: _written_match(m, key) for key, m in zip(table.keys, entry.match, strict=True)}
+    calls = [_written_call(call, table) for call in entry.calls]
+    row = {"table": table.name, "match": match, **(calls[0] if len(calls) == 1 else {"actions": calls})}
+    return row | {"priority": entry.priority} if table.has_priorities else row
 
 
 def fit_together(program: Program, a: Entries, b: Entries) -> bool:
@@ -95,80 +104,95 @@ def fit_together(program: Program, a: Entries, b: Entries) -> bool:
     )
 
 
-class _TableReader:
-    def __init__(self, table: Table, program: Program) -> None:
+def _read_table(table: Table, program: Program, rows: Iterable[tuple[int, WrittenRow]]) -> TableEntries:
+    reader, default = RowReader(signature_of(table, program)), None
+    entries: dict[tuple[tuple[Match, ...], int], Entry] = {}
+    priorities = table.has_priorities
+    for number, row in rows:
+        with Place("entry", number):
+            if row.default_action:
+                default = reader.default(row)
+                if table.const_default and default != table.default:
+                    raise InputError("the table's default action is const")
+                continue
+            entry = Entry(reader.match(row), reader.calls(row), reader.priority(row))
+            # With priorities the earlier of two equals wins, so the later one is merely idle.
+            if entries.setdefault((entry.match, entry.priority), entry) is not entry and not priorities:
+                raise InputError("an earlier entry has the same match")
+    if len(entries) > table.max_size:
+        raise InputError(f"it has {len(entries)} entries, and its max_size is {table.max_size}")
+    return TableEntries(by_precedence(entries.values(), priorities=priorities), default)
+
+
+class RowReader:
+    """Reads the parts of one table's rows, and checks every name and width."""
+
+    def __init__(self, table: TableSignature) -> None:
         self._table = table
-        self._actions = {action.name: action for action in table.actions}
-        self._keys = [(key, program.bits(key.field)) for key in table.keys]
         self._key_names = {key.name for key in table.keys}
 
-    def read(self, rows: Iterable[tuple[int, _Row]]) -> TableEntries:
-        table, default = self._table, None
-        priorities = table.has_priorities
-        entries: dict[tuple[tuple[Match, ...], int], Entry] = {}
-        for number, row in rows:
-            with Place("entry", number):
-                if row.default_action:
-                    default = self._default(row)
-                    continue
-                entry = Entry(self._match(row), self._calls(row), row.priority if priorities else 0)
-                # With priorities the earlier of two equals wins, so the later one is merely idle.
-                if entries.setdefault((entry.match, entry.priority), entry) is not entry and not priorities:
-                    raise InputError("an earlier entry has the same match")
-        if len(entries) > table.max_size:
-            raise InputError(f"it has {len(entries)} entries, and its max_size is {table.max_size}")
-        return TableEntries(by_precedence(entries.values(), priorities=priorities), default)
-
-    def _default(self, row: _Row) -> Call:
-        call, *others = self._calls(row)
+    def default(self, row: WrittenRow) -> Call:
+        call, *others = self.calls(row)
         if others or row.match:
             raise InputError("a default action is one action, and has no match")
-        if self._table.const_default and call != self._table.default:
-            raise InputError("the table's default action is const")
         return call
 
-    def _match(self, row: _Row) -> tuple[Match, ...]:
-        if self._table.const_entries:
+    def priority(self, row: WrittenRow) -> int:
+        return row.priority if self._table.has_priorities else 0
+
+    def match(self, row: WrittenRow) -> tuple[Match, ...]:
+        keys = self._table.keys
+        if self._table.has_const_entries:
             raise InputError("the table has const entries")
-        if not self._keys:
+        if not keys:
             raise InputError("the table has no key, so only its default action can be set")
-        if len(self._key_names) < len(self._keys):
-            by_name(self._table.keys, "key")
+        if len(self._key_names) < len(keys):
+            by_name(keys, "key")
         for name in row.match:
             if name not in self._key_names:
                 raise unknown("key", name, sorted(self._key_names))
         match = []
-        for key, bits in self._keys:
-            with Place("key", key.name):
-                match.append(_read_match(row.match.get(key.name), key, bits))
+        for key in keys:
+            try:
+                match.append(_read_match(row.match.get(key.name), key))
+            except InputError as error:
+                raise InputError(f"key {shown(key.name)}: {error}") from None
         return tuple(match)
 
-    def _calls(self, row: _Row) -> tuple[Call, ...]:
+    def calls(self, row: WrittenRow) -> tuple[Call, ...]:
         if (row.action_name is None) != bool(row.actions):
             raise InputError("it needs either action_name or actions")
-        if len(row.actions) > 1 and not self._table.selector:
+        if row.action_name is not None:
+            return (self._call(row.action_name, row.action_params),)
+        if len(row.actions) > 1 and not self._table.has_selector:
             raise InputError("it has several actions, and the table has no selector")
-        return tuple(map(self._call, row.actions or [_Member(row.action_name or "", row.action_params)]))
+        return tuple(self._call(each.action_name, each.action_params) for each in row.actions)
 
-    def _call(self, member: _Member) -> Call:
-        action = find(self._actions, member.action_name, "action")
-        given, names = member.action_params, [p.name for p in action.parameters]
-        with Place("action", action.name):
-            if len(given) != len(names) or not all(name in given for name in names):
+    def _call(self, action: str, given: Mapping[str, _Value]) -> Call:
+        parameters = find(self._table.actions, action, "action")
+        arguments = []
+        for parameter in parameters:
+            try:
+                arguments.append(_number(given[parameter.name], parameter.bits))
+            except KeyError:
+                break
+            except InputError as error:
+                place = f"action {shown(action)}: parameter {shown(parameter.name)}"
+                raise InputError(f"{place}: {error}") from None
+        if not len(given) == len(arguments) == len(parameters):
+            names = [parameter.name for parameter in parameters]
+            with Place("action", action):
                 for name in given.keys() - names:
                     raise unknown("parameter", name, names)
-                raise InputError(f"parameter {next(n for n in names if n not in given)!r} is missing")
-            arguments = []
-            for parameter in action.parameters:
-                with Place("parameter", parameter.name):
-                    arguments.append(_number(given[parameter.name], parameter.bits))
-        return Call(action.name, tuple(arguments))
+                by_name(parameters, "parameter")
+                raise InputError(f"parameter {names[len(arguments)]!r} is missing")
+        return Call(action, tuple(arguments))
 
 
-def _read_match(given: _Value | list[_Value] | None, key: Key, bits: int) -> Match:
+def _read_match(given: _Value | list[_Value] | None, key: KeySignature) -> Match:
     """Like simple_switch, ignores the bits of a value that the key's own mask hides."""
+    bits, visible = key.bits, key.visible_bits
     ones = (1 << bits) - 1
-    visible = ones if key.mask is None else key.mask
     values = given if isinstance(given, list) else [] if given is None else [given]
     if key.kind == "exact":
         if len(values) != 1:
@@ -208,15 +232,13 @@ def _number(given: _Value, bits: int) -> int:
     return value
 
 
-def _written_call(call: Call, names: dict[str, list[str]]) -> dict[str, Any]:
-    arguments = map(_written_number, call.arguments)
-    return {
-        "action_name": call.action,
-        "action_params": dict(zip(names[call.action], arguments, strict=True)),
-    }
+def _written_call(call: Call, table: TableSignature) -> dict[str, Any]:
+    named = zip(table.actions[call.action], call.arguments, strict=True)
+    arguments = {parameter.name: _written_number(argument) for parameter, argument in named}
+    return {"action_name": call.action, "action_params": arguments}
 
 
-def _written_match(match: Match, key: Key) -> object:
+def _written_match(match: Match, key: KeySignature) -> object:
     if isinstance(match, Range):
         return [_written_number(match.low), _written_number(match.high)]
     value = _written_number(match.value)

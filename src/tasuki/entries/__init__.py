@@ -1,0 +1,55 @@
+"""A deployment's entries, as one switch would hold them, and writes to them. No I/O.
+
+```
+updates      what a controller writes, and why that may be rejected
+schema       what one version allows
+items        the packed form in which all of it is kept, logged and sent
+contents     the present entries, and what an update does to them
+catalog      a version's schema with the entries that it starts from
+documents    the same in JSON
+```
+"""
+
+from tasuki.entries.catalog import Catalog
+from tasuki.entries.contents import Contents, Transaction, View, misfits
+from tasuki.entries.documents import MOST_UPDATES, describe, dump_row, read_write
+from tasuki.entries.items import Change, Changes, Kind, Space
+from tasuki.entries.schema import CheckedUpdate, Schema
+from tasuki.entries.updates import (
+    Code,
+    DefaultAction,
+    Entity,
+    Group,
+    Member,
+    Rejection,
+    TableEntry,
+    Update,
+    Verb,
+)
+
+__all__ = [
+    "MOST_UPDATES",
+    "Catalog",
+    "Change",
+    "Changes",
+    "CheckedUpdate",
+    "Code",
+    "Contents",
+    "DefaultAction",
+    "Entity",
+    "Group",
+    "Kind",
+    "Member",
+    "Rejection",
+    "Schema",
+    "Space",
+    "TableEntry",
+    "Transaction",
+    "Update",
+    "Verb",
+    "View",
+    "describe",
+    "dump_row",
+    "misfits",
+    "read_write",
+]

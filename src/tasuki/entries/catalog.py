@@ -1,0 +1,44 @@
+"""What a version brings to its deployment's entries: a schema, and the entries to start from."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import msgspec
+
+from tasuki import p4
+from tasuki.entries import items
+from tasuki.entries.items import Body, Kind, Space
+from tasuki.entries.schema import Schema
+
+
+@dataclass(frozen=True, slots=True)
+class Catalog:
+    """`base` has the items that are in the version's banks, before any write. It has const entries too."""
+
+    schema: Schema
+    base: Mapping[Space, Mapping[bytes, bytes]]
+
+    @classmethod
+    def of(cls, program: p4.Program, schema: Schema, entries: p4.Entries) -> "Catalog":
+        base: dict[Space, dict[bytes, bytes]] = {}
+        for name, table in program.tables().items():
+            held = entries.of(name)
+            if held.default and not table.const_default:
+                base[Space(Kind.DEFAULT, name)] = {b"": _value(0, (held.default,))}
+            rows: dict[bytes, bytes] = {}
+            for order, row in enumerate(table.const_entries or held.rows):
+                rows.setdefault(items.row_key(row.match, row.priority), _value(order, row.calls))
+            if rows:
+                base[Space(Kind.ROW, name)] = rows
+        return cls(schema, base)
+
+    def encode(self) -> bytes:
+        return items.encode(self)
+
+    @classmethod
+    def decode(cls, blob: bytes) -> "Catalog":
+        return msgspec.msgpack.decode(blob, type=cls)
+
+
+def _value(order: int, calls: tuple[p4.Call, ...]) -> bytes:
+    return items.value_of(order, items.encode(Body((), items.pack_calls(calls))))

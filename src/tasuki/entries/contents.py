@@ -1,0 +1,175 @@
+"""A deployment's present entries, and what each update does to them."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+
+from tasuki.entries import items
+from tasuki.entries.documents import describe
+from tasuki.entries.items import Body, Change, Changes, Kind, Space
+from tasuki.entries.schema import CheckedUpdate, Schema
+from tasuki.entries.updates import Code, DefaultAction, Entity, Rejection, Verb
+
+MOST_BYTES = 256 << 20
+"""Of one deployment's items. Tables' sizes alone would not bound them, since they do not count groups."""
+
+_Address = tuple[Space, bytes]
+_NOUNS = {Kind.ROW: "entry", Kind.DEFAULT: "default action", Kind.MEMBER: "member", Kind.GROUP: "group"}
+
+
+class Contents:
+    """Items by space and key. It keeps track of which of them take their calls from which others."""
+
+    def __init__(self, spaces: Mapping[Space, Mapping[bytes, bytes]] | None = None) -> None:
+        """The first items have no sources."""
+        self.spaces: defaultdict[Space, dict[bytes, bytes]] = defaultdict(dict)
+        self.size_bytes = 0
+        self._users: dict[_Address, dict[_Address, None]] = {}
+        for space, held in (spaces or {}).items():
+            self.fill(space, held)
+
+    def fill(self, space: Space, held: Mapping[bytes, bytes]) -> None:
+        """Add many items, none with sources, to an empty space."""
+        self.spaces[space].update(held)
+        self.size_bytes += sum(map(len, held)) + sum(map(len, held.values()))
+
+    def get(self, space: Space, key: bytes) -> bytes | None:
+        return self.spaces[space].get(key)
+
+    def put(self, space: Space, key: bytes, value: bytes | None) -> bytes | None:
+        """Set or delete an item, unchecked. Return the value that it had."""
+        held = self.spaces[space]
+        old = held.pop(key, None) if value is None else held.get(key)
+        if old is not None:
+            self.size_bytes -= len(key) + len(old)
+            for source in items.sources_in(items.body_in(old)):
+                users = self._users[source.space, source.key]
+                del users[space, key]
+                if not users:
+                    del self._users[source.space, source.key]
+        if value is not None:
+            held[key] = value
+            self.size_bytes += len(key) + len(value)
+            for source in items.sources_in(items.body_in(value)):
+                self._users.setdefault((source.space, source.key), {})[space, key] = None
+        return old
+
+    def users_of(self, space: Space, key: bytes) -> list[_Address]:
+        return list(self._users.get((space, key), ()))
+
+
+class View:
+    """Reads entities out of contents. Each result is fixed at the call, though it is decoded only later."""
+
+    def __init__(self, schema: Schema, contents: Contents) -> None:
+        self.schema = schema
+        self._contents = contents
+
+    def all_in(self, space: Space) -> Iterator[Entity]:
+        """Give the rows of a table, const ones included, or the members or the groups of a profile."""
+        held = self._contents.spaces.get(space, {})
+        return self._decoded(space, list(held), list(held.values()))
+
+    def find(self, like: Entity) -> Entity | None:
+        """Look up the entity that has the same key."""
+        space, key = items.address_of(like)
+        value = self._contents.spaces.get(space, {}).get(key)
+        return None if value is None else items.unpack(space, key, items.body_in(value), self.schema.tables)
+
+    def default_of(self, table: str) -> Entity:
+        """Return a table's default action, which is the program's own unless one has been set."""
+        return self.find(DefaultAction(table)) or DefaultAction(table, self.schema.program_default(table))
+
+    def _decoded(self, space: Space, keys: list[bytes], values: list[bytes]) -> Iterator[Entity]:
+        for key, value in zip(keys, values, strict=True):
+            yield items.unpack(space, key, items.body_in(value), self.schema.tables)
+
+
+class Transaction:
+    """Changes to contents that can be taken back, to any earlier point."""
+
+    def __init__(self, contents: Contents) -> None:
+        self.contents = contents
+        self.steps: list[tuple[Space, bytes, bytes | None, bytes | None]] = []
+        """Each has a space, a key, the value before and the value after."""
+
+    def put(self, space: Space, key: bytes, value: bytes | None) -> None:
+        old = self.contents.put(space, key, value)
+        if old != value:
+            self.steps.append((space, key, old, value))
+
+    def roll_back(self, kept_steps: int = 0) -> None:
+        while len(self.steps) > kept_steps:
+            space, key, old, _ = self.steps.pop()
+            self.contents.put(space, key, old)
+
+    def changes(self) -> Changes:
+        changes: dict[Space, list[Change]] = defaultdict(list)
+        for space, key, old, value in self.steps:
+            changes[space].append(Change(key, value, old is None))
+        return changes
+
+    def apply(self, update: CheckedUpdate, schema: Schema, order: int) -> Rejection | None:
+        """Carry out an update. `order` is for a new item. A rejection may leave steps to roll back."""
+        space, key, body = update.space, update.key, update.body
+        old = self.contents.get(space, key)
+        if update.verb is Verb.INSERT:
+            if old is not None:
+                return Rejection(Code.ALREADY_EXISTS, f"{space} already has that {_NOUNS[space.kind]}")
+            if len(self.contents.spaces[space]) >= schema.capacity(space):
+                return Rejection(Code.RESOURCE_EXHAUSTED, f"{space} is full, at {schema.capacity(space)}")
+        elif old is None and space.kind is not Kind.DEFAULT:
+            return Rejection(Code.NOT_FOUND, f"{space} has no such {_NOUNS[space.kind]}")
+        if body is None:
+            if self.contents.users_of(space, key):
+                return Rejection(Code.FAILED_PRECONDITION, f"that {_NOUNS[space.kind]} of {space} is in use")
+            self.put(space, key, None)
+            return None
+        return self._set(space, key, order if old is None else items.order_in(old), body)
+
+    def _set(self, space: Space, key: bytes, order: int, body: bytes) -> Rejection | None:
+        """Set an item, with the calls of its sources. Then do the same for each that takes its calls."""
+        if items.sources_in(body):
+            resolved = self._with_calls_of_sources(items.decode_body(body))
+            if isinstance(resolved, Rejection):
+                return resolved
+            body = resolved
+        size_before = self.contents.size_bytes
+        self.put(space, key, items.value_of(order, body))
+        if self.contents.size_bytes > max(MOST_BYTES, size_before):
+            return Rejection(
+                Code.RESOURCE_EXHAUSTED, f"a deployment's entries may take {MOST_BYTES >> 20} MiB"
+            )
+        if space.kind not in (Kind.MEMBER, Kind.GROUP):
+            return None
+        for user_space, user_key in self.contents.users_of(space, key):
+            value = self.contents.spaces[user_space][user_key]
+            if rejection := self._set(user_space, user_key, items.order_in(value), items.body_in(value)):
+                return rejection
+        return None
+
+    def _with_calls_of_sources(self, body: Body) -> bytes | Rejection:
+        calls: list[items.PackedCall] = []
+        for source in body.sources:
+            value = self.contents.get(source.space, source.key)
+            if value is None:
+                return Rejection(Code.NOT_FOUND, f"{source.space} has no such {_NOUNS[source.space.kind]}")
+            calls += items.decode_body(items.body_in(value)).calls * source.weight
+        return items.encode(Body(body.sources, tuple(calls), body.metadata))
+
+
+def misfits(contents: Contents, origin: Schema, schema: Schema, *, most: int) -> Sequence[str]:
+    """Describe some of the items, written for `origin`, that a version with another schema cannot keep."""
+    found: list[str] = []
+    for space, held in contents.spaces.items():
+        if not held or (space.kind is Kind.ROW and origin.tables[space.name].has_const_entries):
+            continue
+        if 0 < schema.capacity(space) < len(held):
+            found.append(f"{space} holds {len(held)}, and would have room for {schema.capacity(space)}")
+        elif not schema.is_same_as(origin, space):
+            for key, value in held.items():
+                if why := schema.why_unfit(origin, space, key, items.body_in(value)):
+                    entity = items.unpack(space, key, items.body_in(value), origin.tables)
+                    found.append(f"{describe(entity, origin)}: {why}")
+                if len(found) >= most:
+                    return found
+    return found[:most]

@@ -1,0 +1,75 @@
+"""Updates and entities as JSON, with rows as in the P4 tutorials' runtime files."""
+
+from typing import Any
+
+import msgspec
+
+from tasuki import p4
+from tasuki.entries.schema import CheckedUpdate, Schema
+from tasuki.entries.updates import DefaultAction, Entity, Member, Rejection, TableEntry, Update, Verb
+from tasuki.errors import InputError
+from tasuki.p4.faults import decode, find
+
+MOST_UPDATES = 100_000
+"""Of one write."""
+
+
+class _Write(msgspec.Struct, forbid_unknown_fields=True):
+    """Its updates are carried out in this order, so that a delete makes room for an insert."""
+
+    delete: list[p4.WrittenRow] = []
+    insert: list[p4.WrittenRow] = []
+    modify: list[p4.WrittenRow] = []
+
+
+def read_write(document: bytes, schema: Schema) -> list[CheckedUpdate]:
+    """Read and check the body of a write. Raises `InputError` for the first row that is unsound."""
+    write = decode(document, _Write)
+    sections = {Verb.DELETE: write.delete, Verb.INSERT: write.insert, Verb.MODIFY: write.modify}
+    if sum(map(len, sections.values())) > MOST_UPDATES:
+        raise InputError(f"A write may have {MOST_UPDATES} rows.")
+    readers: dict[str, p4.RowReader] = {}
+    updates = []
+    for verb, rows in sections.items():
+        for number, row in enumerate(rows):
+            try:
+                if row.table not in readers:
+                    readers[row.table] = p4.RowReader(find(schema.tables, row.table, "table"))
+                checked = schema.check(_read_update(verb, row, readers[row.table]))
+                if isinstance(checked, Rejection):
+                    raise InputError(checked.message)
+            except InputError as error:
+                raise InputError(f"{verb.value} {number}: {error}.") from None
+            updates.append(checked)
+    return updates
+
+
+def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader) -> Update:
+    """A default action always exists, so to insert one sets it, and to delete one resets it."""
+    if row.default_action:
+        call = None if verb is Verb.DELETE else reader.default(row)
+        return Update(Verb.MODIFY, DefaultAction(row.table, call))
+    match, calls = reader.match(row), () if verb is Verb.DELETE else reader.calls(row)
+    return Update(verb, TableEntry(row.table, match, reader.priority(row), calls))
+
+
+def dump_row(entity: TableEntry | DefaultAction, schema: Schema) -> dict[str, Any]:
+    """Write a row or a default action. One that names a member or a group is given with their actions."""
+    table = schema.tables[entity.table]
+    if isinstance(entity, TableEntry):
+        return p4.dump_entry(p4.Entry(entity.match, entity.calls, entity.priority), table)
+    if entity.call is None:
+        return {"table": entity.table, "default_action": True}
+    return p4.dump_default(entity.call, table)
+
+
+def describe(entity: Entity, schema: Schema) -> str:
+    """Name an entity in a message."""
+    if isinstance(entity, DefaultAction):
+        return f"the default action of table {entity.table!r}"
+    if isinstance(entity, TableEntry):
+        match = msgspec.json.encode(dump_row(entity, schema)["match"]).decode()
+        priority = f" at priority {entity.priority}" if entity.priority else ""
+        return f"the entry {match[:200]}{priority} of table {entity.table!r}"
+    noun = "member" if isinstance(entity, Member) else "group"
+    return f"{noun} {entity.id} of action profile {entity.profile!r}"

@@ -1,0 +1,190 @@
+"""The one form in which entries are kept, logged and sent to switches: keys and values, both bytes.
+
+Whatever can be written is an *item* in a *space*, such as the rows of one table. So the log, its compaction
+and the way to the switches know nothing of tables, and a million rows give Python's collector nothing to
+walk. A new kind of thing to write needs a `Kind`, a case in `pack` and `unpack`, and a check in `Schema`.
+"""
+
+import enum
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from tasuki.entries.updates import DefaultAction, Entity, Group, Member, TableEntry
+from tasuki.p4 import Call, Masked, Match, Range, TableSignature
+
+_ORDER_BYTES = 8
+_LARGEST_PLAIN_NUMBER = (1 << 64) - 1
+
+_Number = int | bytes
+PackedCall = tuple[str, tuple[_Number, ...]]
+
+
+class Kind(enum.IntEnum):
+    """These numbers are stored."""
+
+    ROW = 0
+    DEFAULT = 1
+    MEMBER = 2
+    GROUP = 3
+
+
+class Space(NamedTuple):
+    """`name` is that of a table or of an action profile."""
+
+    kind: Kind
+    name: str
+
+    def __str__(self) -> str:
+        noun = "table" if self.kind in (Kind.ROW, Kind.DEFAULT) else "action profile"
+        return f"{noun} {self.name!r}"
+
+
+class Source(NamedTuple):
+    """A member or a group whose calls an item takes, `weight` times over."""
+
+    space: Space
+    key: bytes
+    weight: int = 1
+
+
+class Body(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What an item holds. With `sources`, its `calls` are a copy of theirs, so a switch needs no lookup."""
+
+    sources: tuple[Source, ...]
+    calls: tuple[PackedCall, ...]
+    metadata: bytes = b""
+
+
+class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Gives a key a value, or with None deletes it. `is_new` says that the key had none before."""
+
+    key: bytes
+    value: bytes | None
+    is_new: bool = False
+
+
+Changes = Mapping[Space, list[Change]]
+
+encode = msgspec.msgpack.Encoder().encode
+decode_body = msgspec.msgpack.Decoder(Body).decode
+decode_changes = msgspec.msgpack.Decoder(list[Change]).decode
+_decode_numbers = msgspec.msgpack.Decoder(list[_Number]).decode
+_decode_id = msgspec.msgpack.Decoder(int).decode
+_WITHOUT_SOURCES = encode(Body((), ()))[:2]
+
+
+# Values
+
+
+def value_of(order: int, body: bytes) -> bytes:
+    """Join an encoded body to its order. Of two rows with one priority, that of lower order wins."""
+    return order.to_bytes(_ORDER_BYTES) + body
+
+
+def order_in(value: bytes) -> int:
+    return int.from_bytes(value[:_ORDER_BYTES])
+
+
+def body_in(value: bytes) -> bytes:
+    return value[_ORDER_BYTES:]
+
+
+def sources_in(body: bytes) -> tuple[Source, ...]:
+    """Return a body's sources. Most have none, and those are not decoded."""
+    return () if body.startswith(_WITHOUT_SOURCES) else decode_body(body).sources
+
+
+# Entities
+
+
+def address_of(entity: Entity) -> tuple[Space, bytes]:
+    """Return the space and the key by which an entity is known."""
+    match entity:
+        case TableEntry():
+            return Space(Kind.ROW, entity.table), row_key(entity.match, entity.priority)
+        case DefaultAction():
+            return Space(Kind.DEFAULT, entity.table), b""
+        case Member():
+            return Space(Kind.MEMBER, entity.profile), encode(entity.id)
+        case Group():
+            return Space(Kind.GROUP, entity.profile), encode(entity.id)
+
+
+def pack(entity: Entity, profile: str = "") -> bytes:
+    """Encode what an entity holds. `profile` is that of its table, if it names a member or a group."""
+    match entity:
+        case TableEntry(member=int(member)):
+            body = Body((Source(Space(Kind.MEMBER, profile), encode(member)),), (), entity.metadata)
+        case TableEntry(group=int(group)):
+            body = Body((Source(Space(Kind.GROUP, profile), encode(group)),), (), entity.metadata)
+        case TableEntry():
+            body = Body((), pack_calls(entity.calls), entity.metadata)
+        case DefaultAction():
+            body = Body((), pack_calls([entity.call] if entity.call else []), entity.metadata)
+        case Member():
+            body = Body((), pack_calls([entity.call] if entity.call else []))
+        case Group():
+            members = Space(Kind.MEMBER, entity.profile)
+            sources = tuple(Source(members, encode(member), weight) for member, weight in entity.members)
+            body = Body(sources, (), entity.metadata)
+    return encode(body)
+
+
+def unpack(space: Space, key: bytes, body: bytes, tables: Mapping[str, TableSignature]) -> Entity:
+    """Decode an item. A row that names a member or a group also comes with the calls that it stands for."""
+    held = decode_body(body)
+    calls = unpack_calls(held.calls)
+    match space.kind:
+        case Kind.ROW:
+            match, priority = unpack_row_key(key, tables[space.name])
+            named = {source.space.kind: _decode_id(source.key) for source in held.sources}
+            member, group = named.get(Kind.MEMBER), named.get(Kind.GROUP)
+            return TableEntry(space.name, match, priority, calls, member, group, held.metadata)
+        case Kind.DEFAULT:
+            return DefaultAction(space.name, calls[0] if calls else None, held.metadata)
+        case Kind.MEMBER:
+            return Member(space.name, _decode_id(key), calls[0] if calls else None)
+        case Kind.GROUP:
+            members = tuple((_decode_id(source.key), source.weight) for source in held.sources)
+            return Group(space.name, _decode_id(key), members, held.metadata)
+
+
+def row_key(match: Iterable[Match], priority: int) -> bytes:
+    """Encode the priority, and then for each key its mask and value, or its lower and upper bound."""
+    numbers: list[_Number] = [priority]
+    for part in match:
+        first, second = (part.mask, part.value) if isinstance(part, Masked) else (part.low, part.high)
+        numbers += (_packed(first), _packed(second))
+    return encode(numbers)
+
+
+def numbers_in(key: bytes) -> list[int]:
+    """Return what `row_key` encoded."""
+    return [number if isinstance(number, int) else int.from_bytes(number) for number in _decode_numbers(key)]
+
+
+def unpack_row_key(key: bytes, table: TableSignature) -> tuple[tuple[Match, ...], int]:
+    priority, *numbers = numbers_in(key)
+    match: list[Match] = []
+    for part, first, second in zip(table.keys, numbers[::2], numbers[1::2], strict=True):
+        match.append(Range(first, second) if part.kind == "range" else Masked(second, first))
+    return tuple(match), priority
+
+
+def pack_calls(calls: Iterable[Call]) -> tuple[PackedCall, ...]:
+    return tuple([(call.action, tuple(map(_packed, call.arguments))) for call in calls])
+
+
+def unpack_calls(calls: Iterable[PackedCall]) -> tuple[Call, ...]:
+    return tuple([Call(action, tuple(map(_unpacked, arguments))) for action, arguments in calls])
+
+
+def _packed(number: int) -> _Number:
+    """MessagePack's integers end at 64 bits."""
+    return number if number <= _LARGEST_PLAIN_NUMBER else number.to_bytes((number.bit_length() + 7) // 8)
+
+
+def _unpacked(number: _Number) -> int:
+    return number if isinstance(number, int) else int.from_bytes(number)

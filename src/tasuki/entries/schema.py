@@ -1,0 +1,231 @@
+"""What may be written to one version of a program, and the checks that need no look at its entries."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+
+import msgspec
+
+from tasuki import p4
+from tasuki.entries import items
+from tasuki.entries.items import Kind, PackedCall, Space
+from tasuki.entries.updates import Code, DefaultAction, Group, Member, Rejection, TableEntry, Update, Verb
+from tasuki.p4 import ActionProfile, Call, KeySignature, Masked, Match, Range, TableSignature
+from tasuki.p4.faults import shown, unknown
+from tasuki.p4.limits import MAX_SIZE
+
+MOST_CALLS = 4096
+"""Of one row or group, counting each member as often as its weight says."""
+MOST_METADATA_BYTES = 1 << 16
+_LARGEST_ID = (1 << 32) - 1
+
+
+class CheckedUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An update that is sound in itself, as an item. `body` is None where the item is to go."""
+
+    verb: Verb
+    space: Space
+    key: bytes
+    body: bytes | None
+
+
+@dataclass(frozen=True)
+class Schema:
+    """`defaults` are the default actions that the program itself gives."""
+
+    tables: Mapping[str, TableSignature]
+    profiles: Mapping[str, ActionProfile] = field(default_factory=dict)
+    defaults: Mapping[str, PackedCall] = field(default_factory=dict)
+
+    @classmethod
+    def of(cls, program: p4.Program, profiles: Iterable[ActionProfile] = ()) -> "Schema":
+        tables = program.tables()
+        defaults = {name: items.pack_calls([t.default])[0] for name, t in tables.items() if t.default}
+        return cls(
+            {name: p4.signature_of(table, program) for name, table in tables.items()},
+            {profile.name: profile for profile in profiles if tables.keys() >= set(profile.tables)},
+            defaults,
+        )
+
+    @cached_property
+    def profile_by_table(self) -> Mapping[str, ActionProfile]:
+        return {table: profile for profile in self.profiles.values() for table in profile.tables}
+
+    def program_default(self, table: str) -> Call | None:
+        return items.unpack_calls([self.defaults[table]])[0] if table in self.defaults else None
+
+    def capacity(self, space: Space) -> int:
+        """Say how many items a space may hold."""
+        if space.kind in (Kind.MEMBER, Kind.GROUP):
+            return self.profiles[space.name].max_size if space.name in self.profiles else 0
+        if space.name not in self.tables:
+            return 0
+        return self.tables[space.name].max_size if space.kind is Kind.ROW else 1
+
+    def check(self, update: Update) -> CheckedUpdate | Rejection:
+        """Check every name and width of an update, and pack it."""
+        entity, profile = update.entity, None
+        if rejection := self._why_unsound(update):
+            return rejection
+        if isinstance(entity, TableEntry):
+            profile = self.profile_by_table.get(entity.table)
+        is_reset = isinstance(entity, DefaultAction) and entity.call is None
+        goes = update.verb is Verb.DELETE or is_reset
+        body = None if goes else items.pack(entity, profile.name if profile else "")
+        return CheckedUpdate(update.verb, *items.address_of(entity), body)
+
+    def is_same_as(self, other: "Schema", space: Space) -> bool:
+        """Say whether whatever the one allows in a space the other does too, but for how much."""
+        if space.kind in (Kind.MEMBER, Kind.GROUP):
+            profile = self.profiles.get(space.name)
+            if profile is None or profile != other.profiles.get(space.name):
+                return False
+            return all(self.tables[table] == other.tables[table] for table in profile.tables)
+        has_same_profile = self.profile_by_table.get(space.name) == other.profile_by_table.get(space.name)
+        return has_same_profile and self.tables.get(space.name) == other.tables.get(space.name)
+
+    def why_unfit(self, origin: "Schema", space: Space, key: bytes, body: bytes) -> str | None:
+        """Say why an item that was written for another version means nothing in this one.
+
+        Items go by position, so a table's keys and an action's parameters must have kept their order.
+        """
+        entity = items.unpack(space, key, body, origin.tables)
+        if isinstance(entity, Member | Group):
+            calls = [entity.call] if isinstance(entity, Member) and entity.call else []
+            table = origin.profiles[space.name].tables[0]
+        else:
+            calls = list(items.unpack_calls(items.decode_body(body).calls))
+            table = space.name
+        if isinstance(entity, TableEntry) and table in self.tables:
+            if self.tables[table].keys != origin.tables[table].keys:
+                return "the table has other keys"
+            if entity.member is not None or entity.group is not None:
+                old, new = origin.profile_by_table[table], self.profile_by_table.get(table)
+                if new is None or new.name != old.name:
+                    return f"the table does not use action profile {old.name!r}"
+                entity = replace(entity, calls=())
+        if rejection := self._why_unsound(Update(Verb.MODIFY, entity)):
+            return rejection.message
+        new_table = self.profiles[space.name].tables[0] if isinstance(entity, Member | Group) else table
+        for call in calls:
+            old_names = [parameter.name for parameter in origin.tables[table].actions[call.action]]
+            new_parameters = self.tables[new_table].actions.get(call.action, ())
+            if old_names != [parameter.name for parameter in new_parameters]:
+                return f"action {call.action!r} has other parameters"
+        return None
+
+    def _why_unsound(self, update: Update) -> Rejection | None:
+        entity = update.entity
+        if not isinstance(entity, Member) and len(entity.metadata) > MOST_METADATA_BYTES:
+            return _invalid(f"its metadata has more than {MOST_METADATA_BYTES} bytes")
+        if isinstance(entity, TableEntry | DefaultAction):
+            table = self.tables.get(entity.table)
+            if table is None:
+                return Rejection(Code.NOT_FOUND, str(unknown("table", entity.table, self.tables)))
+            if isinstance(entity, DefaultAction):
+                return _check_default(update.verb, entity, table)
+            if rejection := _check_match(entity, table):
+                return rejection
+            return None if update.verb is Verb.DELETE else self._check_action(entity, table)
+        profile = self.profiles.get(entity.profile)
+        if profile is None:
+            return Rejection(Code.NOT_FOUND, str(unknown("action profile", entity.profile, self.profiles)))
+        if not 0 <= entity.id <= _LARGEST_ID:
+            return _invalid("an id has 32 bits")
+        if isinstance(entity, Group):
+            return _check_group(entity, profile)
+        return None if update.verb is Verb.DELETE else self._check_member(entity, profile)
+
+    def _check_action(self, entry: TableEntry, table: TableSignature) -> Rejection | None:
+        named = entry.group if entry.member is None else entry.member
+        if bool(entry.calls) + (entry.member is not None) + (entry.group is not None) != 1:
+            return _invalid("an entry needs one of an action, a member and a group")
+        if named is not None and table.name not in self.profile_by_table:
+            return _invalid("the table has no action profile")
+        if named is not None and not 0 <= named <= _LARGEST_ID:
+            return _invalid("an id has 32 bits")
+        if (len(entry.calls) > 1 or entry.group is not None) and not table.has_selector:
+            return _invalid("the table has no selector")
+        if len(entry.calls) > MOST_CALLS:
+            return Rejection(Code.RESOURCE_EXHAUSTED, f"an entry may have {MOST_CALLS} actions")
+        for call in entry.calls:
+            if rejection := _check_call(call, table):
+                return rejection
+        return None
+
+    def _check_member(self, member: Member, profile: ActionProfile) -> Rejection | None:
+        if member.call is None:
+            return _invalid("a member needs an action")
+        for table in profile.tables:
+            if rejection := _check_call(member.call, self.tables[table]):
+                return rejection
+        return None
+
+
+def _invalid(message: str) -> Rejection:
+    return Rejection(Code.INVALID_ARGUMENT, message)
+
+
+def _check_default(verb: Verb, default: DefaultAction, table: TableSignature) -> Rejection | None:
+    if verb is not Verb.MODIFY:
+        return _invalid("a default action can only be modified")
+    if table.has_const_default:
+        return Rejection(Code.PERMISSION_DENIED, "the table's default action is const")
+    return _check_call(default.call, table) if default.call else None
+
+
+def _check_group(group: Group, profile: ActionProfile) -> Rejection | None:
+    if not profile.has_selector:
+        return _invalid("the action profile has no selector, and so no groups")
+    if len(dict(group.members)) < len(group.members):
+        return Rejection(Code.ALREADY_EXISTS, "the group names a member twice")
+    for member, weight in group.members:
+        if weight < 1 or not 0 <= member <= _LARGEST_ID:
+            return _invalid("a member needs an id of 32 bits, and a weight of at least 1")
+    if sum(weight for _, weight in group.members) > MOST_CALLS:
+        return Rejection(Code.RESOURCE_EXHAUSTED, f"a group's weights may add up to {MOST_CALLS}")
+    return None
+
+
+def _check_match(entry: TableEntry, table: TableSignature) -> Rejection | None:
+    if table.has_const_entries:
+        return Rejection(Code.PERMISSION_DENIED, "the table has const entries")
+    if not table.keys:
+        return _invalid("the table has no key, so only its default action can be set")
+    if len(entry.match) != len(table.keys):
+        return _invalid(f"the table has {len(table.keys)} keys")
+    if not 0 <= entry.priority <= MAX_SIZE * table.has_priorities:
+        return _invalid(f"the table has no priority {shown(entry.priority)}")
+    for match, key in zip(entry.match, table.keys, strict=True):
+        if fault := _fault_in(match, key):
+            return _invalid(f"key {shown(key.name)}: {fault}")
+    return None
+
+
+def _fault_in(match: Match, key: KeySignature) -> str | None:
+    ones = (1 << key.bits) - 1
+    if isinstance(match, Range) != (key.kind == "range"):
+        return f"it is matched as {key.kind}"
+    if not isinstance(match, Masked):
+        return None if 0 <= match.low <= match.high <= ones else f"that is no range of {key.bits} bits"
+    if not 0 <= match.mask <= ones or match.value & ~match.mask:
+        return f"the value has bits outside its mask, or the mask outside {key.bits} bits"
+    ignored = ones ^ match.mask
+    if (key.kind == "exact" and ignored) or (key.kind == "lpm" and ignored & (ignored + 1)):
+        return f"an {key.kind} key cannot have that mask"
+    return None
+
+
+def _check_call(call: Call, table: TableSignature) -> Rejection | None:
+    parameters = table.actions.get(call.action)
+    if parameters is None:
+        return _invalid(str(unknown("action", call.action, table.actions)))
+    if len(call.arguments) != len(parameters):
+        return _invalid(f"action {shown(call.action)} has {len(parameters)} parameters")
+    for argument, parameter in zip(call.arguments, parameters, strict=True):
+        if argument < 0 or argument >> parameter.bits:
+            place = f"action {shown(call.action)}: parameter {shown(parameter.name)}"
+            return Rejection(
+                Code.OUT_OF_RANGE, f"{place}: {shown(argument)} does not fit in {parameter.bits} bits"
+            )
+    return None

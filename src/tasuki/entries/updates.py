@@ -1,0 +1,86 @@
+"""What a tenant's controller can write, in P4Runtime's terms, and why an update may be rejected."""
+
+import enum
+from dataclasses import dataclass
+
+from tasuki.p4 import Call, Match
+
+
+@dataclass(frozen=True, slots=True)
+class TableEntry:
+    """A row, known by its table, match and priority. The priority is 0 unless a key is ternary or a range.
+
+    It has exactly one of `calls`, `member` and `group`, unless it is being deleted. Several calls need a
+    selector. `metadata` is kept for the controller, and means nothing to a switch.
+    """
+
+    table: str
+    match: tuple[Match, ...]
+    priority: int = 0
+    calls: tuple[Call, ...] = ()
+    member: int | None = None
+    group: int | None = None
+    metadata: bytes = b""
+
+
+@dataclass(frozen=True, slots=True)
+class DefaultAction:
+    """It can only be modified. With no `call` it goes back to the program's own."""
+
+    table: str
+    call: Call | None = None
+    metadata: bytes = b""
+
+
+@dataclass(frozen=True, slots=True)
+class Member:
+    """A member of an action profile. To delete one needs no `call`."""
+
+    profile: str
+    id: int
+    call: Call | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Group:
+    """A group of an action selector: pairs of a member's id and its weight. An empty one never matches."""
+
+    profile: str
+    id: int
+    members: tuple[tuple[int, int], ...] = ()
+    metadata: bytes = b""
+
+
+Entity = TableEntry | DefaultAction | Member | Group
+
+
+class Verb(enum.Enum):
+    INSERT = "insert"
+    MODIFY = "modify"
+    DELETE = "delete"
+
+
+@dataclass(frozen=True, slots=True)
+class Update:
+    verb: Verb
+    entity: Entity
+
+
+class Code(enum.IntEnum):
+    """The status codes of gRPC that an update can end with."""
+
+    INVALID_ARGUMENT = 3
+    NOT_FOUND = 5
+    ALREADY_EXISTS = 6
+    PERMISSION_DENIED = 7
+    RESOURCE_EXHAUSTED = 8
+    FAILED_PRECONDITION = 9
+    OUT_OF_RANGE = 11
+
+
+@dataclass(frozen=True, slots=True)
+class Rejection:
+    """Why one update changed nothing."""
+
+    code: Code
+    message: str

@@ -1,0 +1,53 @@
+"""Reads a program's action profiles. No packet can tell them apart, so only controllers need them."""
+
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from tasuki.p4.bmv2.schema import Name
+from tasuki.p4.faults import Document, decode
+from tasuki.p4.limits import MAX_SIZE
+
+
+@dataclass(frozen=True, slots=True)
+class ActionProfile:
+    """`max_size` bounds its members. Only one with a selector has groups."""
+
+    name: str
+    tables: tuple[str, ...]
+    max_size: int
+    has_selector: bool
+
+
+class _Table(Struct):
+    name: Name
+    type: str | None = None
+    action_profile: Name | None = None
+
+
+class _Profile(Struct):
+    name: Name
+    max_size: int = 1024
+
+
+class _Pipeline(Struct):
+    tables: list[_Table] = []
+    action_profiles: list[_Profile] = []
+
+
+class _Program(Struct):
+    pipelines: list[_Pipeline] = []
+
+
+def load_profiles(document: Document) -> tuple[ActionProfile, ...]:
+    """Return the profiles that some table uses."""
+    profiles = []
+    for pipeline in decode(document, _Program).pipelines:
+        for profile in pipeline.action_profiles:
+            tables = [table for table in pipeline.tables if table.action_profile == profile.name]
+            if tables:
+                names = tuple(table.name for table in tables)
+                has_selector = all(table.type == "indirect_ws" for table in tables)
+                max_size = min(max(profile.max_size, 0), MAX_SIZE)
+                profiles.append(ActionProfile(profile.name, names, max_size, has_selector))
+    return tuple(profiles)
