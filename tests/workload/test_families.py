@@ -58,11 +58,13 @@ def test_most_tables_are_hit(family):
 
 @needs_simple_switch
 @each_family
-def test_a_program_means_the_same_on_simple_switch(family):
-    version = versions(family)[0]
+def test_a_program_means_the_same_on_a_stock_simple_switch(family):
+    """So no output depends on what an earlier packet left in a header that this one lacks."""
+    (version,) = versions(family, tables=200, count=1)
     packets = sorted(version.packets, key=lambda packet: packet.port)
     expected = interpret(version.program, version.entries, packets)
-    assert sorted(run_program(version.program, version.entries, packets, (1, 2, 3))) == sorted(expected)
+    found = run_program(version.program, version.entries, packets, (1, 2, 3), clear_headers=False)
+    assert sorted(found) == sorted(expected)
 
 
 @needs_p4c

@@ -27,13 +27,13 @@ def draw_packets(service: Service, random: Random) -> list[Packet]:
     return [flow.packet for flow in draw_flows(service, random)]
 
 
-def draw_flows(service: Service, random: Random) -> list[Flow]:
+def draw_flows(service: Service, random: Random, per_pair: int = _FLOWS_PER_PAIR) -> list[Flow]:
     """Some flows for each pair in the demand, and one more for a port that access lists block."""
     domains = headers.header_domains(tuple(port.port for port in service.ports))
     flows = [
         (demand.from_port, demand.to_port, random.choice(domains[headers.L4_DST]))
         for demand in service.demand
-        for _ in range(_FLOWS_PER_PAIR)
+        for _ in range(per_pair)
     ]
     flows.append((*flows[0][:2], headers.BLOCKED_PORT))
     numbers = random.sample(range(1 << headers.FLOW_BITS), len(flows))

@@ -9,6 +9,7 @@ from tasuki.workload.vectors import Packet
 
 _ADDRESSES_BYTES, _ETHERNET_BYTES, _UDP_BYTES = 12, 14, 8
 _TYPE_MPLS, _PORT_VXLAN = 0x8847, 4789
+_FLOWS = 60
 _FIRST_SOURCE_PORT = 0x8000
 _MPLS = {"label": 20, "tc": 3, "bottom": 1, "ttl": 8}
 _VXLAN = {"flags": 8, "reserved": 24, "vni": 24, "spare": 8}
@@ -16,7 +17,7 @@ _VXLAN = {"flags": 8, "reserved": 24, "vni": 24, "spare": 8}
 
 def draw_tunnelled_flows(service: Service, random: Random) -> list[Flow]:
     flows = []
-    for number, flow in enumerate(draw_flows(service, random)):
+    for number, flow in enumerate(draw_flows(service, random, _FLOWS // len(service.demand))):
         port, frame = flow.packet
         is_tagged = int.from_bytes(frame[_ADDRESSES_BYTES:_ETHERNET_BYTES]) == headers.TYPE_VLAN
         chance = random.random()

@@ -23,7 +23,11 @@ control Remark(PACKET)(SETTINGS) {
 
     table marks4 { key = { meta.queue: exact; meta.colour: exact; } actions = { mark4; } size = 256; }
     table marks6 { key = { meta.queue: exact; meta.colour: exact; } actions = { mark6; } size = 256; }
-    table windows { key = { std.egress_port: exact; meta.service_class: exact; } actions = { limit; } size = 256; }
+    table windows {
+        key = { std.egress_port: exact; meta.service_class: exact; }
+        actions = { limit; }
+        size = 256;
+    }
     apply {
         if (HAS(ipv4)) { marks4.apply(); }
         if (HAS(ipv6)) { marks6.apply(); }
@@ -44,7 +48,11 @@ control GuardPorts(PACKET)(SETTINGS) {
         actions = { permit; deny; }
         size = capacity;
     }
-    table accounts { key = { std.egress_port: exact; meta.domain: exact; meta.sampled: exact; } actions = { bill; } size = 4 * capacity; }
+    table accounts {
+        key = { std.egress_port: exact; meta.domain: exact; meta.sampled: exact; }
+        actions = { bill; }
+        size = 4 * capacity;
+    }
     apply {
         switch (rules.apply().action_run) {
             deny:    {}
@@ -118,8 +126,16 @@ control Release(PACKET)(SETTINGS) {
         hdr.ethernet.type = TYPE_MPLS;
     }
 
-    table addresses { key = { std.egress_port: exact; } actions = { from_port; drop; } default_action = drop; }
-    table framing { key = { std.egress_port: exact; meta.domain: exact; } actions = { tag; push_label; } size = 4 * capacity; }
+    table addresses {
+        key = { std.egress_port: exact; }
+        actions = { from_port; drop; }
+        default_action = drop;
+    }
+    table framing {
+        key = { std.egress_port: exact; meta.domain: exact; }
+        actions = { tag; push_label; }
+        size = 4 * capacity;
+    }
     apply {
         addresses.apply();
         if (!hdr.service.isValid()) {

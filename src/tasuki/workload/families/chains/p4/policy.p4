@@ -11,8 +11,16 @@ control Classify(PACKET)(SETTINGS) {
     action set_application(bit<10> application) { meta.rule = application; }
 
     table markings { key = { dscp: exact; } actions = { set_class; } size = 256; }
-    table applications { key = { meta.protocol: ternary; meta.dst_port: range; } actions = { set_application; } size = capacity; }
-    table classes { key = { meta.domain: ternary; meta.rule: ternary; } actions = { set_class; } size = capacity; }
+    table applications {
+        key = { meta.protocol: ternary; meta.dst_port: range; }
+        actions = { set_application; }
+        size = capacity;
+    }
+    table classes {
+        key = { meta.domain: ternary; meta.rule: ternary; }
+        actions = { set_class; }
+        size = capacity;
+    }
     apply {
         if (meta.trusted == 1) {
             dscp = hdr.ipv4.isValid() ? hdr.ipv4.dscp : hdr.ipv6.dscp;
@@ -49,7 +57,11 @@ control Filter(PACKET)(SETTINGS) {
         actions = { permit; inspect; deny; }
         size = 2 * capacity;
     }
-    table flags { key = { meta.rule: exact; hdr.tcp.flags: ternary; } actions = { sample; deny; } size = 512; }
+    table flags {
+        key = { meta.rule: exact; hdr.tcp.flags: ternary; }
+        actions = { sample; deny; }
+        size = 512;
+    }
     apply {
         meta.src_group = 0;
         meta.dst_group = 0;
@@ -113,10 +125,26 @@ control GuardSources(PACKET)(SETTINGS) {
     }
     action deny() { meta.denied = 1; }
 
-    table bindings4 { key = { meta.domain: exact; hdr.ethernet.src: exact; hdr.ipv4.src: exact; } actions = { bound; } size = 8 * capacity; }
-    table bindings6 { key = { meta.domain: exact; hdr.ethernet.src: exact; hdr.ipv6.src: exact; } actions = { bound; } size = 4 * capacity; }
-    table reverse4 { key = { meta.vrf: exact; hdr.ipv4.src: lpm; } actions = { reachable; deny; } size = 2 * capacity; }
-    table reverse6 { key = { meta.vrf: exact; hdr.ipv6.src: lpm; } actions = { reachable; deny; } size = capacity; }
+    table bindings4 {
+        key = { meta.domain: exact; hdr.ethernet.src: exact; hdr.ipv4.src: exact; }
+        actions = { bound; }
+        size = 8 * capacity;
+    }
+    table bindings6 {
+        key = { meta.domain: exact; hdr.ethernet.src: exact; hdr.ipv6.src: exact; }
+        actions = { bound; }
+        size = 4 * capacity;
+    }
+    table reverse4 {
+        key = { meta.vrf: exact; hdr.ipv4.src: lpm; }
+        actions = { reachable; deny; }
+        size = 2 * capacity;
+    }
+    table reverse6 {
+        key = { meta.vrf: exact; hdr.ipv6.src: lpm; }
+        actions = { reachable; deny; }
+        size = capacity;
+    }
     apply {
         if (hdr.ipv6.isValid()) {
             if (bindings6.apply().miss) { reverse6.apply(); }
@@ -138,8 +166,16 @@ control Police(PACKET)(SETTINGS) {
     action demote(bit<3> queue) { meta.queue = queue; }
     action deny() { meta.denied = 1; }
 
-    table policers { key = { meta.domain: exact; meta.service_class: exact; } actions = { measure; } size = capacity; }
-    table treatments { key = { meta.colour: exact; meta.queue: exact; } actions = { remark; demote; deny; } size = 256; }
+    table policers {
+        key = { meta.domain: exact; meta.service_class: exact; }
+        actions = { measure; }
+        size = capacity;
+    }
+    table treatments {
+        key = { meta.colour: exact; meta.queue: exact; }
+        actions = { remark; demote; deny; }
+        size = 256;
+    }
     apply {
         if (policers.apply().hit) {
             treatments.apply();
@@ -168,7 +204,11 @@ control Monitor(PACKET)(SETTINGS) {
         second_row.write(cell, second + 1);
     }
 
-    table watched { key = { meta.vrf: ternary; meta.zone: ternary; meta.sampled: ternary; } actions = { watch; } size = 256; }
+    table watched {
+        key = { meta.vrf: ternary; meta.zone: ternary; meta.sampled: ternary; }
+        actions = { watch; }
+        size = 256;
+    }
     apply {
         if (watched.apply().hit) {
             count_first();
@@ -186,10 +226,26 @@ control Route(PACKET)(SETTINGS) {
     action via_group(bit<12> pool) { meta.pool = pool; }
     action leak(bit<10> vrf) { meta.vrf = vrf; }
 
-    table hosts4 { key = { meta.vrf: exact; hdr.ipv4.dst: exact; } actions = { via; via_group; } size = 16 * capacity; }
-    table hosts6 { key = { meta.vrf: exact; hdr.ipv6.dst: exact; } actions = { via; via_group; } size = 8 * capacity; }
-    table prefixes4 { key = { meta.vrf: exact; hdr.ipv4.dst: lpm; } actions = { via; via_group; leak; } size = 4 * capacity; }
-    table prefixes6 { key = { meta.vrf: exact; hdr.ipv6.dst: lpm; } actions = { via; via_group; leak; } size = capacity; }
+    table hosts4 {
+        key = { meta.vrf: exact; hdr.ipv4.dst: exact; }
+        actions = { via; via_group; }
+        size = 16 * capacity;
+    }
+    table hosts6 {
+        key = { meta.vrf: exact; hdr.ipv6.dst: exact; }
+        actions = { via; via_group; }
+        size = 8 * capacity;
+    }
+    table prefixes4 {
+        key = { meta.vrf: exact; hdr.ipv4.dst: lpm; }
+        actions = { via; via_group; leak; }
+        size = 4 * capacity;
+    }
+    table prefixes6 {
+        key = { meta.vrf: exact; hdr.ipv6.dst: lpm; }
+        actions = { via; via_group; leak; }
+        size = capacity;
+    }
     table members {
         key = {
             meta.pool: exact;
@@ -220,9 +276,24 @@ control Forward(PACKET)(SETTINGS) {
     action send(bit<9> port) { std.egress_spec = port; }
     action drop() { mark_to_drop(std); exit; }
 
-    table routes4 { key = { hdr.ipv4.dst: lpm; } actions = { via; drop; } default_action = drop; size = 4 * capacity; }
-    table routes6 { key = { hdr.ipv6.dst: lpm; } actions = { via; drop; } default_action = drop; size = capacity; }
-    table next_hops { key = { meta.next_hop: exact; } actions = { send; drop; } default_action = drop; size = 4096; }
+    table routes4 {
+        key = { hdr.ipv4.dst: lpm; }
+        actions = { via; drop; }
+        default_action = drop;
+        size = 4 * capacity;
+    }
+    table routes6 {
+        key = { hdr.ipv6.dst: lpm; }
+        actions = { via; drop; }
+        default_action = drop;
+        size = capacity;
+    }
+    table next_hops {
+        key = { meta.next_hop: exact; }
+        actions = { send; drop; }
+        default_action = drop;
+        size = 4096;
+    }
     apply {
         if (meta.denied == 1) {
             drop();

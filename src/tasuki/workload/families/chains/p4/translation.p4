@@ -21,7 +21,11 @@ control TranslateSource(PACKET)(SETTINGS) {
         meta.src_port = meta.new_port;
     }
 
-    table exemptions { key = { meta.zone: ternary; hdr.ipv4.dst: ternary; meta.dst_port: ternary; } actions = { exempt; } size = 256; }
+    table exemptions {
+        key = { meta.zone: ternary; hdr.ipv4.dst: ternary; meta.dst_port: ternary; }
+        actions = { exempt; }
+        size = 256;
+    }
     table sessions {
         key = { meta.vrf: exact; hdr.ipv4.src: exact; meta.protocol: exact; meta.src_port: exact; }
         actions = { bind; }
@@ -56,7 +60,11 @@ control TranslateDestination(PACKET)(SETTINGS) {
         actions = { to_service; }
         size = 8 * capacity;
     }
-    table floating { key = { meta.vrf: exact; hdr.ipv4.dst: exact; } actions = { to_address; } size = 8 * capacity; }
+    table floating {
+        key = { meta.vrf: exact; hdr.ipv4.dst: exact; }
+        actions = { to_address; }
+        size = 8 * capacity;
+    }
     apply {
         if (HAS(ipv4) && meta.tunnel == NO_TUNNEL) {
             if (forwardings.apply().hit) {
@@ -98,7 +106,11 @@ control TranslateToIpv4(PACKET)(SETTINGS) {
         hdr.ethernet.type = TYPE_IPV4;
     }
 
-    table clients { key = { meta.vrf: exact; hdr.ipv6.src: exact; } actions = { set_client; } size = 8 * capacity; }
+    table clients {
+        key = { meta.vrf: exact; hdr.ipv6.src: exact; }
+        actions = { set_client; }
+        size = 8 * capacity;
+    }
     table servers { key = { hdr.ipv6.dst: exact; } actions = { translate; } size = 4 * capacity; }
     apply {
         if (HAS(ipv6) && !hdr.service.isValid()) {
@@ -122,10 +134,26 @@ control Balance(PACKET)(SETTINGS) {
     action to_ipv6(Ipv6 dst) { hdr.ipv6.dst = dst; }
     action directly(Mac mac) { hdr.ethernet.dst = mac; }
 
-    table services4 { key = { hdr.ipv4.dst: exact; meta.dst_port: exact; } actions = { set_pool; } size = 2 * capacity; }
-    table services6 { key = { hdr.ipv6.dst: exact; meta.dst_port: exact; } actions = { set_pool; } size = capacity; }
-    table connections { key = { meta.pool: exact; meta.flow_hash: exact; } actions = { set_backend; } size = 64 * capacity; }
-    table buckets { key = { meta.pool: exact; meta.flow_hash[5:0]: exact; } actions = { set_backend; } size = 16 * capacity; }
+    table services4 {
+        key = { hdr.ipv4.dst: exact; meta.dst_port: exact; }
+        actions = { set_pool; }
+        size = 2 * capacity;
+    }
+    table services6 {
+        key = { hdr.ipv6.dst: exact; meta.dst_port: exact; }
+        actions = { set_pool; }
+        size = capacity;
+    }
+    table connections {
+        key = { meta.pool: exact; meta.flow_hash: exact; }
+        actions = { set_backend; }
+        size = 64 * capacity;
+    }
+    table buckets {
+        key = { meta.pool: exact; meta.flow_hash[5:0]: exact; }
+        actions = { set_backend; }
+        size = 16 * capacity;
+    }
     table backends4 { key = { meta.backend: exact; } actions = { to_ipv4; directly; } size = 4096; }
     table backends6 { key = { meta.backend: exact; } actions = { to_ipv6; directly; } size = 4096; }
     apply {
@@ -137,8 +165,11 @@ control Balance(PACKET)(SETTINGS) {
             services4.apply();
         }
         if (meta.pool != 0) {
-            hash(meta.flow_hash, HashAlgorithm.crc16, 16w0,
-                 {hdr.ipv4.src, hdr.ipv6.src, meta.protocol, meta.src_port}, 32w65536);
+            if (hdr.ipv6.isValid()) {
+                hash(meta.flow_hash, HashAlgorithm.crc16, 16w0, {hdr.ipv6.src, meta.src_port}, 32w65536);
+            } else {
+                hash(meta.flow_hash, HashAlgorithm.crc16, 16w0, {hdr.ipv4.src, meta.src_port}, 32w65536);
+            }
             if (connections.apply().miss) {
                 buckets.apply();
             }

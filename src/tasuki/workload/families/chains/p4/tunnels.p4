@@ -158,7 +158,11 @@ control FollowServicePath(PACKET)(SETTINGS) {
 control ChooseTunnel(PACKET)(SETTINGS) {
     action by_tunnel(bit<10> tunnel) { meta.egress_tunnel = tunnel; }
 
-    table stations { key = { meta.domain: exact; hdr.ethernet.dst: exact; } actions = { by_tunnel; } size = 16 * capacity; }
+    table stations {
+        key = { meta.domain: exact; hdr.ethernet.dst: exact; }
+        actions = { by_tunnel; }
+        size = 16 * capacity;
+    }
     table overlay4 { key = { meta.vrf: exact; hdr.ipv4.dst: lpm; } actions = { by_tunnel; } size = capacity; }
     table overlay6 { key = { meta.vrf: exact; hdr.ipv6.dst: lpm; } actions = { by_tunnel; } size = capacity; }
     apply {
