@@ -6,8 +6,8 @@ that misses one of them carries at least three bytes more. Strands also read one
 the source order is shuffled, so that it gives nothing away.
 
 One strand, the *spine*, is as deep as a switch, or nearly, between any two cuts. The others are tied to its
-two ends, so that each crosses every cut. No header field is overwritten and the parser matches nothing, which
-leaves a compiler no room in the frame.
+two ends, so that each crosses every cut. The parser matches nothing and header fields are only toggled, which
+leaves a compiler no room in the frame. The answer carries those toggles in their own fields, for nothing.
 
 The answer is checked, not assumed: `_verify` writes its segments by hand, packs them, and runs the packets.
 """
@@ -93,6 +93,7 @@ class _Weave:
 
     def __init__(self, carried_bytes: int, depth: int, count: int, random: Random) -> None:
         self._depth, self._random = depth, random
+        self._share_rewriting = random.choice((0.0, 0.2))
         self._bits: dict[str, int] = {}
         # A waist has 8 bits or more, so that few flows merge in it.
         ends = [0, *sorted(random.sample(range(1, 8 * carried_bytes - 7 * _STRANDS), _STRANDS - 1))]
@@ -138,19 +139,28 @@ class _Weave:
                 if is_waist and strand == _SPINE and is_last:
                     tables += [_marking(before), records.routes()]
                 else:
-                    tables.append(self._link(strand, keys, is_waist=is_waist))
+                    addends = random.sample(before, 2) if random.random() < 0.2 else []
+                    tables.append(self._link(strand, keys, addends, is_waist=is_waist))
                     first_values.setdefault(strand, self._latest[strand])
         return tables
 
-    def _link(self, strand: int, keys: Sequence[Field], *, is_waist: bool) -> p4.Table:
+    def _link(
+        self, strand: int, keys: Sequence[Field], addends: Sequence[Field], *, is_waist: bool
+    ) -> p4.Table:
         """The strand's next table. Its name is drawn, so as not to tell its place."""
-        name = f"t{self._random.getrandbits(40):010x}"
-        self._bits[name] = self._waist_bits[strand] + (0 if is_waist else self._random.randint(*_EXTRA_BITS))
+        random = self._random
+        name = f"t{random.getrandbits(40):010x}"
+        self._bits[name] = self._waist_bits[strand] + (0 if is_waist else random.randint(*_EXTRA_BITS))
         self._latest[strand] = Field(headers.META, name)
-        hit = p4.Action(
-            "hit", (p4.Parameter("value", self._bits[name]),), (Assign(self._latest[strand], Param(0)),)
-        )
-        return records.table(name, dict.fromkeys(keys, "exact"), [hit, NOTHING], self._random.choice(_SIZES))
+        total: p4.Expression = Param(0)
+        for addend in addends:
+            total = op("+", total, addend)
+        body = [Assign(self._latest[strand], total)]
+        if random.random() < self._share_rewriting:
+            word = Field("record", f"word{strand}")
+            body.append(Assign(word, op("^", word, Param(0))))
+        hit = p4.Action("hit", (p4.Parameter("value", self._bits[name]),), tuple(body))
+        return records.table(name, dict.fromkeys(keys, "exact"), [hit, NOTHING], random.choice(_SIZES))
 
 
 def _marking(values: Sequence[Field]) -> p4.Table:
@@ -166,7 +176,11 @@ def _shuffled(tables: Sequence[p4.Table], random: Random) -> list[p4.Table]:
     random.shuffle(waiting)
 
     def is_ready(table: p4.Table) -> bool:
-        return all(key.field.header != headers.META or key.field.name in written for key in table.keys)
+        read = {key.field for key in table.keys}
+        for statement in table.actions[0].body:
+            if isinstance(statement, Assign):
+                read |= p4.fields_in(statement.value)
+        return all(field.header != headers.META or field.name in written for field in read)
 
     while waiting:
         order.append(next(filter(is_ready, waiting)))

@@ -25,8 +25,8 @@ from tasuki.workload.programs.draft import NOTHING
 
 _WIDTHS = (1, 1, 2, 3, 6, 8, 8, 10, 12, 16, 16, 16, 20, 24, 32, 32, 48)
 _TOPIC_TABLES = (6, 26)
-_SHARED_VALUES = 6
-_MOST_PENDING = 4
+_SHARED_VALUES = 9
+_MOST_PENDING = 5
 _HIT_RATE = 0.7
 _REWRITTEN = (Field("ipv4", "src"), Field("ipv4", "dscp"), Field("udp", "dst"), headers.DST_MAC)
 _MATCHED = (*_REWRITTEN, Field("ipv4", "dst"), Field("udp", "src"))
@@ -77,7 +77,8 @@ class _Author:
             steps.append(self._count_flow())
         while (left := tables - len(steps) - 2) > 0:
             topics: list[_Topic] = []
-            while left > 0 and len(topics) < random.randint(2, 6):
+            together = random.randint(2, 5)
+            while left > 0 and len(topics) < together:
                 topics.append(self._topic(min(left, random.randint(*_TOPIC_TABLES))))
                 left -= len(topics[-1].steps)
             steps += self._in_turns([topic.steps for topic in topics])
@@ -119,7 +120,7 @@ class _Author:
     def _topic(self, tables: int) -> _Topic:
         """Of so many tables. All that it computes shows in the packet."""
         random, steps = self._random, list[Apply | Branch]()
-        known = random.sample(self._shared, random.randint(1, 3))
+        known = random.sample(self._shared, random.randint(2, 5))
         own: list[Field] = []
         pending: list[Field] = []
         for _ in range(tables - 1):
