@@ -18,6 +18,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Packing stages, and proving optima](packing-stages.md)
 - [Starting an edit from the last split](edits-from-the-last-split.md)
 - [A second generator, as a guard against overfitting](a-second-generator.md)
+- [Families of programs, and a fuzzer that reshapes packets](families-of-programs.md)
 
 ## Placement
 
