@@ -10,14 +10,14 @@ from random import Random
 
 from tasuki.emulator.engine import NativeLoop, Segment, indexes
 from tasuki.forwarding.packets import Exit, Rule, record
+from tests.support.machine_code import machine_code_of
 from tests.support.programs.full_tables import KINDS, full_table
 
 NEVER = 1 << 40
 FORCED = {
     "chosen": {},
-    "scan": {"_ROWS_SCANNED_PER_PROBE": NEVER, "_MOST_ROWS_SCANNED": NEVER},
-    "hash": {"_ROWS_SCANNED_PER_PROBE": 0, "_FEW_PROBES": NEVER},
-    "vectors": {"_ROWS_SCANNED_PER_PROBE": NEVER, "_MOST_ROWS_SCANNED": 0},
+    "hash": {"_MOST_ROWS_SCANNED": 0, "_FEW_GROUPS": NEVER},
+    "vectors": {"_MOST_ROWS_SCANNED": 0, "_FEW_GROUPS": -NEVER},
 }
 MEASURED_S = 0.2
 
@@ -27,6 +27,7 @@ def measure(kind: str, size: int) -> str:
     segment, started = Segment(program), time.process_time()
     bank = segment.load_bank(entries)
     load_ms = (time.process_time() - started) * 1e3
+    segment.machine_code.install(machine_code_of(segment))
     loop = NativeLoop(48)
     loop.set_rule(0, Rule(frozenset({0}), {0: Exit(1, 0)}, segment.bind(bank)))
     batch = b"".join(record(0, frame) for frame in Random(2).choices(frames, k=4096))
@@ -41,7 +42,7 @@ def measure(kind: str, size: int) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--index", choices=FORCED, default="chosen")
-    parser.add_argument("--sizes", type=int, nargs="+", default=[1, 16, 10_000, 100_000])
+    parser.add_argument("--sizes", type=int, nargs="+", default=[1, 16, 1000, 10_000, 100_000])
     options = parser.parse_args()
     vars(indexes).update(FORCED[options.index])
     for kind in KINDS:

@@ -38,6 +38,7 @@ from tasuki.workload import RMT
 from tests.emulator.node.rig import directory_of
 from tests.support import simple_switch
 from tests.support.graphs import VNI, Graph, square
+from tests.support.machine_code import machine_code_of
 from tests.support.process_probes import process_probe_of
 
 ROUNDS = 3
@@ -133,6 +134,7 @@ class Line:
 
     async def _start(self, names: list[str], listening: Barrier) -> list[Node]:
         segment = Segment(self._case.program)
+        segment.machine_code.install(machine_code_of(segment))
         runner = segment.bind(segment.load_bank(self._case.entries))
         options = {"segments": lambda *_: runner, "on_change": lambda: None}
         nodes = [Node(name, self._fabric, self._directory, **options) for name in names]

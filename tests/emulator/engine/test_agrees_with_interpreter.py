@@ -3,6 +3,7 @@
 import os
 import pickle
 import time
+import warnings
 from dataclasses import replace
 from pathlib import Path
 from random import Random
@@ -11,10 +12,12 @@ import pytest
 
 from tasuki import p4
 from tasuki.emulator.engine import Cells, Compiler, NativeLoop, RunningSegment, Segment
+from tasuki.emulator.engine.jit.translate import TooLargeError
 from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.forwarding.packets import Exit, PacketLoop, Rule, record
 from tasuki.split import Limits, Split, segment_entries, split
 from tasuki.workload import RMT
+from tests.support.machine_code import machine_code_of
 from tests.support.programs import samples
 from tests.support.programs.drawing import draw, draw_entries
 from tests.support.programs.strange import strange_program
@@ -26,10 +29,26 @@ NOW_US = 0x1234_5678_9ABC_DE
 
 
 def check_agreement(program, entries, packets):
-    """Outputs, carried bytes, registers and counters. Returns what was sent."""
+    """Holds the bytecode, and then the machine code, against the interpreter. Returns what was sent."""
+    sent = check_one_by_one(program, entries, packets, machine_code=False)
+    try:
+        check_one_by_one(program, entries, packets, machine_code=True)
+    except TooLargeError:
+        warnings.warn(
+            "A program is too large for machine code, so only its bytecode was checked.", stacklevel=1
+        )
+    timeless = {name: field for name, field in program.aliases.items() if "timestamp" not in name}
+    check_side_by_side(replace(program, aliases=timeless), entries, packets)
+    return sent
+
+
+def check_one_by_one(program, entries, packets, *, machine_code):
+    """Outputs, carried bytes, registers and counters."""
     interpreter, compiler = p4.Interpreter(program, entries), Compiler(program)
     image, bank_image = pickle.loads(pickle.dumps((compiler.image, compiler.bank_image(entries))))
     segment = RunningSegment(image)
+    if machine_code:
+        segment.machine_code.install(machine_code_of(segment))
     cells = {a.name: Cells(a.bits, a.size) for a in program.arrays.values() if a.kind == "register"}
     runner, sent = segment.bind(segment.add_bank(bank_image), cells), []
     for port, frame in packets:
@@ -41,8 +60,6 @@ def check_agreement(program, entries, packets):
     for name, held in cells.items():
         assert held.nonzero() == {i: value for i, value in state.registers.get(name, {}).items() if value}
     assert segment.counters() == expected_counters(program, segment, state)
-    timeless = {name: field for name, field in program.aliases.items() if "timestamp" not in name}
-    check_side_by_side(replace(program, aliases=timeless), entries, packets)
     return sent
 
 
@@ -135,8 +152,11 @@ def test_a_parser_that_never_ends_times_out():
     assert check_agreement(program, p4.Entries(), [(1, samples.frame())])
 
 
-def test_a_draw_stays_in_its_range_and_covers_it():
+@pytest.mark.parametrize("machine_code", [False, True])
+def test_a_draw_stays_in_its_range_and_covers_it(machine_code):
     segment = Segment(samples.running(p4.Random(samples.OUT, p4.Const(5), p4.Const(9))))
+    if machine_code:
+        segment.machine_code.install(machine_code_of(segment))
     runner = segment.bind(segment.load_bank(p4.Entries()))
     assert {samples.out_of(runner.process(1, samples.frame())) for _ in range(999)} == {5, 6, 7, 8, 9}
 
@@ -145,6 +165,7 @@ def test_a_statement_with_more_operations_than_there_are_slots_runs():
     value = samples.A
     for depth in range(14):
         value = p4.op("+", p4.op("^", value, depth + 1), value)
-    assert check_agreement(
-        samples.running(p4.Assign(samples.OUT, value)), p4.Entries(), [(1, samples.frame(a=7))]
-    )
+    program = samples.running(p4.Assign(samples.OUT, value))
+    assert check_one_by_one(program, p4.Entries(), [(1, samples.frame(a=7))], machine_code=False)
+    with pytest.raises(TooLargeError):
+        machine_code_of(Segment(program))

@@ -8,14 +8,14 @@ import pytest
 
 from tasuki import p4
 from tasuki.emulator.engine import Cells, Segment
-from tasuki.errors import InputError, UnsupportedError
+from tasuki.errors import InputError
 from tests.support.programs import samples
 from tests.support.programs.full_tables import KINDS, full_table
 
 WIDE_BITS = 70
 
 
-@pytest.mark.parametrize("size", [1, 5, 33, 513, 1500, 6000])
+@pytest.mark.parametrize("size", [1, 5, 16, 32, 33, 511, 512, 513, 1500, 6000])
 @pytest.mark.parametrize("kind", KINDS)
 def test_every_index_finds_the_first_row_that_matches(kind, size):
     program, entries, frames = full_table(kind, size, Random(size))
@@ -85,12 +85,41 @@ def test_cells_of_another_shape_are_refused():
         run(Cells(WIDE_BITS, 8))
 
 
-def test_a_table_whose_ranges_would_take_millions_of_rows_is_refused_when_it_is_compiled():
-    wide = samples.header("wide", metadata=True, **{f"f{i}": 128 for i in range(16)})
-    keys = tuple(p4.Key(name, p4.Field("wide", name), "range") for name in wide.fields)
-    program = samples.program([replace(samples.step("ranges"), keys=keys)])
-    with pytest.raises(UnsupportedError, match="ranges"):
-        Segment(replace(program, headers={**program.headers, "wide": wide}))
+def ranges_across_words(bits, rows, random):
+    """Returns a program whose five range keys lie across words, its entries, and frames near their ends."""
+    widths = {"head": 60}
+    for number in range(5):
+        widths |= {f"k{number}": bits, f"gap{number}": 56}
+    widths["tail"] = 8 - sum(widths.values()) % 8
+    program, _, _ = full_table("range", rows, random)
+    keys = tuple(p4.Key(f"k{n}", p4.Field("flow", f"k{n}"), "range") for n in range(5))
+    program = replace(
+        program,
+        headers={**program.headers, "flow": samples.header("flow", **widths)},
+        ingress=samples.pipeline(replace(program.tables()["table"], keys=keys)),
+    )
+    entries, frames = [], []
+    for row in range(rows):
+        match = tuple(p4.Range(*sorted(random.getrandbits(bits) for _ in range(2))) for _ in keys)
+        entries.append(p4.Entry(match, (p4.Call("answer", (row + 1,)),)))
+        values = {key.name: random.choice([one.low, one.high]) for key, one in zip(keys, match, strict=True)}
+        values[random.choice(keys).name] += random.choice([-1, 0, 1])
+        header = 0
+        for name, size in widths.items():
+            header = header << size | values.get(name, 0) % (1 << size)
+        frames.append(samples.frame(rest=header.to_bytes(sum(widths.values()) // 8)))
+    return program, p4.Entries({"table": p4.TableEntries(tuple(entries))}), frames
+
+
+@pytest.mark.parametrize("bits", [8, 64, 65, 200])
+def test_an_entry_is_one_row_however_its_ranges_lie(bits):
+    program, entries, frames = ranges_across_words(bits, 200, Random(bits))
+    segment, interpreter = Segment(program), p4.Interpreter(program, entries)
+    bank = segment.load_bank(entries)
+    assert len(bank.words) <= 200 * 1024
+    runner = segment.bind(bank)
+    for frame in frames:
+        assert runner.process(1, frame).frame == interpreter.process(1, frame).frame
 
 
 def test_a_bank_that_is_gone_leaves_its_counts_and_nothing_else():

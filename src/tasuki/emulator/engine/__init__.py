@@ -1,11 +1,13 @@
-"""Runs segments fast: Python compiles them to bytecode, and a small native machine executes it.
+"""Runs segments fast: Python compiles them to bytecode, and LLVM compiles that to machine code.
 
-The tests fuzz the machine against its Python twin `tasuki.p4.Interpreter`, and the loop that feeds it
+A small native machine executes the bytecode until the machine code is ready, or where there is none.
+The tests fuzz both against their Python twin `tasuki.p4.Interpreter`, and the loop that feeds them
 against `tasuki.forwarding.packets.PacketLoop`.
 
 ```
 segment                  what a switch holds: start here
 codegen, bytecode        a program into instructions
+jit                      instructions into machine code
 tables, indexes, memory  entries, registers and counters, as words that the machine reads
 loop, datagrams          batches of packets, past the machine and through sockets
 native                   the C behind them
@@ -21,6 +23,7 @@ from tasuki.emulator.engine.datagrams import (
     record_starts,
     send_datagrams,
 )
+from tasuki.emulator.engine.jit import CodeCache
 from tasuki.emulator.engine.loop import NativeLoop
 from tasuki.emulator.engine.memory import Cells
 from tasuki.emulator.engine.segment import (
@@ -38,6 +41,7 @@ __all__ = [
     "Bank",
     "BankImage",
     "Cells",
+    "CodeCache",
     "Compiler",
     "NativeLoop",
     "Result",

@@ -3,7 +3,17 @@ from collections.abc import Callable
 from mmap import mmap
 
 LANES: int
+MAX_OUTPUT_BYTES: int
+TABLE_BYTES: int
 WORKSPACE_BYTES: int
+
+class MachineCode:
+    """Starts empty. Machines run their bytecode until it is installed, which may be while they run."""
+
+    @property
+    def installed(self) -> bool: ...
+    def install(self, text: bytes, /) -> None:
+        """`text` is trusted to be the translation of those machines' bytecode. Only the first counts."""
 
 class Machine:
     """The workspace starts with the slots, and `bank` has a power of two of words."""
@@ -15,9 +25,11 @@ class Machine:
         workspace: mmap,
         variable_count: int,
         bank: mmap,
+        shapes: tuple[tuple[int, int, int], ...],
         regions: tuple[mmap, ...],
         escapes: tuple[Callable[[bytes], int], ...],
         seed: int,
+        machine_code: MachineCode,
         /,
     ) -> None: ...
     def process(self, port: int, frame: bytes, now_us: int, /) -> tuple[int, bytes, int]:

@@ -9,9 +9,11 @@ code from the first use of an array to its last is a *zone*, which packets go th
 """
 
 import enum
+import struct
 from array import array
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from tasuki.emulator.engine._native import LANES
 from tasuki.emulator.engine.memory import WORD_BITS
@@ -52,8 +54,8 @@ class Opcode(enum.IntEnum):
     JUMP_EQUAL = enum.auto()  # these three compare a with b, and hold an address in place of d
     JUMP_UNEQUAL = enum.auto()
     JUMP_LESS = enum.auto()
-    JUMP_TO = enum.auto()  # to address a
-    LOOKUP = enum.auto()  # the slots from d on = the data of the winning row of table #b
+    SKIP = enum.auto()  # skips a instructions, or #b if that is fewer
+    LOOKUP = enum.auto()  # the key in the slots from d on becomes the data of the winning row of table #b
     FETCH = enum.auto()  # d = word a + #b of the bank
     LOAD = enum.auto()  # d = word a of region #b
     STORE = enum.auto()  # word a of region #b = d
@@ -74,6 +76,22 @@ class Opcode(enum.IntEnum):
 Escape = Callable[[bytes], int]
 
 
+class Instruction(NamedTuple):
+    """One word of code, taken apart. `address` means something only in a jump, and `bits` and `d` do not."""
+
+    opcode: Opcode
+    bits: int
+    d: int
+    a: int
+    b: int
+    address: int
+
+    @classmethod
+    def decode(cls, word: int) -> "Instruction":
+        opcode, spare_bits, d, a, b = struct.unpack("<BBHHH", word.to_bytes(8, "little"))
+        return cls(Opcode(opcode), WORD_BITS - spare_bits % WORD_BITS, d, a, b, spare_bits << 16 | d)
+
+
 @dataclass(eq=False, slots=True)
 class Label:
     address: int = -1
@@ -86,6 +104,7 @@ class Assembler:
         self.constants = array("Q")
         self.escapes: list[Escape] = []
         self.variable_count = _FIRST_VARIABLE
+        self.varbits: list[range] = []  # the slots that TAKE and PUT may reach with a computed length
         self._code: list[int] = []
         self._jumps: list[tuple[int, Label]] = []
         self._constant_slots: dict[tuple[int, ...], int] = {(0,) * LANES: ZERO}
@@ -98,8 +117,11 @@ class Assembler:
         return first
 
     def arguments(self, count: int) -> range:
-        """Where a lookup leaves its row's data. All tables share these."""
-        return range(FIRST_ARGUMENT, _within(FIRST_ARGUMENT + count, _FIRST_TEMPORARY, "action data"))
+        """Where a lookup finds its key, and leaves its row's data. All tables share these."""
+        return range(
+            FIRST_ARGUMENT,
+            _within(FIRST_ARGUMENT + count, _FIRST_TEMPORARY, "words of key or of action data"),
+        )
 
     def temporaries(self, count: int = 1) -> int:
         first = self._next_temporary

@@ -1,77 +1,151 @@
 """Chooses and builds a table's index, in the layouts that native/lookup.c reads.
 
-A few rows are scanned. Rows with few distinct masks, as in exact and most lpm tables, get a hash table
-for each mask. Any others get bit vectors, whose cost does not depend on how the masks are spread.
+A few rows are compared with the key all at once. Rows with few distinct masks, as in exact tables and very
+large lpm ones, get a hash table for each mask. Any others get bit vectors, whose cost does not depend on how
+the masks are spread (Lakshman and Stiliadis, "High-speed policy-based packet forwarding", 1998).
 """
 
+import enum
+import functools
+import math
+import operator
 import random
 from array import array
-from collections.abc import Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
-from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, WORD_MASK
+from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, WORD_MASK, words_for
 
 _MOST_ROWS_SCANNED = 32
-_ROWS_SCANNED_PER_PROBE = 16
-_ROWS_FILTERED_PER_PROBE = 256
-_FEW_PROBES = 8
-_GROUP_WORDS = 4
-_FILTER_WORDS = 3
-_MAX_FILTERS = 32
-_BLOCK_ROWS = 512
-_NIBBLE_BITS = 4
+_ROWS_SCANNED_AT_ONCE = 8
+_FEW_GROUPS = 2
+_ROWS_FILTERED_PER_PROBE = 1024
+_GROUP_HEAD_WORDS = 4
+_MOST_FILTERS = 32
+_MOST_NIBBLES_TRIED = 128
+_SAMPLE_KEYS = 32
+# A filter costs about an eighth of what it costs to try a row.
+_ROWS_A_FILTER_MUST_SAVE = _SAMPLE_KEYS // 8
+_LINE_WORDS = 8
+_BLOCK_BYTES = 64
+_NIBBLE_BITS, _NIBBLE_MASK = 4, 15
 
 
-class Row(NamedTuple):
-    """Matches where `low <= word & mask <= low + span` in every column. `spans` is empty if all are 0."""
+class KeyField(NamedTuple):
+    """Where a field lies in the key, read as one number."""
 
-    masks: tuple[int, ...]
-    lows: tuple[int, ...]
-    spans: tuple[int, ...]
-    data: Sequence[int]
+    position: int
+    bits: int
+    is_range: bool
 
 
 @dataclass(frozen=True, slots=True)
-class Index:
-    """With neither groups nor filters, the rows are scanned."""
+class KeyLayout:
+    """Masked fields lie end to end from bit 0. After them, each range has whole words of its own."""
 
-    groups: int = 0
-    filters: int = 0
-    words: "array[int]" = field(default_factory=lambda: array("Q"))
+    fields: tuple[KeyField, ...]
+    masked_words: int
+    words: int
+
+    @classmethod
+    def of(cls, widths: Sequence[int], are_ranges: Sequence[bool]) -> "KeyLayout":
+        masked_bits = sum(bits for bits, is_range in zip(widths, are_ranges, strict=True) if not is_range)
+        masked_words = words = math.ceil(masked_bits / WORD_BITS)
+        fields, position = [], 0
+        for bits, is_range in zip(widths, are_ranges, strict=True):
+            if is_range:
+                fields.append(KeyField(words * WORD_BITS, bits, is_range))
+                words += words_for(bits)
+            else:
+                fields.append(KeyField(position, bits, is_range))
+                position += bits
+        return cls(tuple(fields), masked_words, words)
+
+    @property
+    def ranges(self) -> list[KeyField]:
+        return [field for field in self.fields if field.is_range]
 
 
-def build_index(rows: Sequence[Row], slots: Sequence[int]) -> Index:
-    if not any(row.spans for row in rows):
-        groups: dict[tuple[int, ...], list[int]] = {}
+class Row(NamedTuple):
+    """`first` holds masks and lower bounds, and `second` values and upper bounds, laid out as the key is."""
+
+    first: int
+    second: int
+    data: int
+
+
+class Kind(enum.IntEnum):
+    """In the order of native/lookup.c."""
+
+    SCAN = 0
+    GROUPS = enum.auto()
+    FILTERS = enum.auto()
+
+
+class Index(NamedTuple):
+    """`parts` counts its blocks of scanned rows, its groups or its filters."""
+
+    kind: Kind
+    parts: int
+    words: "array[int]"
+
+
+def build_index(rows: Sequence[Row], key: KeyLayout) -> Index:
+    if not key.ranges:
+        if len(rows) <= _MOST_ROWS_SCANNED and (key.words or not rows):
+            return _scan(rows, key)
+        groups: dict[int, list[int]] = {}
         for number, row in enumerate(rows):
-            groups.setdefault(row.masks, []).append(number)
-        beats_scan = len(groups) * _ROWS_SCANNED_PER_PROBE < len(rows)
-        beats_filters = len(groups) <= _FEW_PROBES + len(rows) // _ROWS_FILTERED_PER_PROBE
-        if beats_scan and beats_filters and len(groups) < 1 << 16:
-            return _hash_groups(rows, groups)
-    return Index() if len(rows) <= _MOST_ROWS_SCANNED else _filters(rows, slots)
+            groups.setdefault(row.first, []).append(number)
+        if len(groups) <= _FEW_GROUPS + len(rows) // _ROWS_FILTERED_PER_PROBE:
+            return _hash_groups(rows, groups, key)
+    return _filters(rows, key)
 
 
-def _hash_groups(rows: Sequence[Row], groups: dict[tuple[int, ...], list[int]]) -> Index:
+def pad_to_cache_line(words: "array[int]") -> None:
+    """With many tables in use, what a lookup costs is the number of cache lines that it touches."""
+    words.extend([0] * (-len(words) % _LINE_WORDS))
+
+
+def _words_of(number: int, count: int) -> "array[int]":
+    return array("Q", number.to_bytes(count * WORD_BYTES, "little"))
+
+
+def _scan(rows: Sequence[Row], key: KeyLayout) -> Index:
+    """Turns each block of rows on its side: for each word of the key, the rows' masks and their values."""
+    matches_nothing = Row(0, 1, 0)
+    padded = [*rows, *[matches_nothing] * (-len(rows) % _ROWS_SCANNED_AT_ONCE)]
+    words = array("Q")
+    for start in range(0, len(padded), _ROWS_SCANNED_AT_ONCE):
+        block = padded[start : start + _ROWS_SCANNED_AT_ONCE]
+        for position in range(0, key.words * WORD_BITS, WORD_BITS):
+            words.extend(row.first >> position & WORD_MASK for row in block)
+            words.extend(row.second >> position & WORD_MASK for row in block)
+    return Index(Kind.SCAN, len(padded) // _ROWS_SCANNED_AT_ONCE, words)
+
+
+def _hash_groups(rows: Sequence[Row], groups: dict[int, list[int]], key: KeyLayout) -> Index:
+    """Writes each group's first row, seed, place, size and mask, and then all their hash tables."""
     heads, buckets = array("Q"), array("Q")
-    heads_words = sum(_GROUP_WORDS + len(masks) for masks in groups)
-    for masks, numbers in groups.items():
+    heads_words = len(groups) * (_GROUP_HEAD_WORDS + key.words)
+    for mask, numbers in groups.items():
         # A tenant who cannot know the seed cannot choose keys that collide.
         seed = random.getrandbits(WORD_BITS)
-        table = _hash_table(rows, numbers, seed)
-        heads.extend((numbers[0], seed, heads_words + len(buckets), len(table) - 1, *masks))
+        table = _hash_table(rows, numbers, seed, key)
+        heads.extend((numbers[0], seed, heads_words + len(buckets), len(table) - 1))
+        heads.extend(_words_of(mask, key.words))
         buckets.extend(table)
-    return Index(groups=len(groups), words=heads + buckets)
+    return Index(Kind.GROUPS, len(groups), heads + buckets)
 
 
-def _hash_table(rows: Sequence[Row], numbers: list[int], seed: int) -> list[int]:
+def _hash_table(rows: Sequence[Row], numbers: list[int], seed: int, key: KeyLayout) -> list[int]:
     """Linear probing, at most half full. Of equal rows the earliest is inserted, and so found, first."""
     table = [0] * (2 << len(numbers).bit_length())
     wrap = len(table) - 1
     for number in numbers:
         state = seed
-        for word in rows[number].lows:
+        for word in _words_of(rows[number].second, key.words):
             product = (state ^ word) * 0x9E3779B97F4A7C15
             state = product >> WORD_BITS ^ product & WORD_MASK
         at = state & wrap
@@ -81,54 +155,87 @@ def _hash_table(rows: Sequence[Row], numbers: list[int], seed: int) -> list[int]
     return table
 
 
-def _filters(rows: Sequence[Row], slots: Sequence[int]) -> Index:
-    """The nibbles that rule out most rows come first, so that a block with no match is left early."""
-    nibbles = [
-        (slot, shift, vectors)
-        for column, slot in enumerate(slots)
-        for shift, vectors in _nibble_vectors(rows, column).items()
-    ]
-    nibbles.sort(key=lambda nibble: _survivors(nibble[2]))
-    del nibbles[_MAX_FILTERS:]
-    vector_bytes = -(-len(rows) // _BLOCK_ROWS) * _BLOCK_ROWS // 8
-    heads, body = array("Q"), bytearray()
-    for slot, shift, vectors in nibbles:
-        heads.extend((slot, shift, _FILTER_WORDS * len(nibbles) + len(body) // WORD_BYTES))
-        body += b"".join(vector.to_bytes(vector_bytes, "little") for vector in vectors)
-    return Index(filters=len(nibbles), words=heads + array("Q", body))
+class _Filter(NamedTuple):
+    """For each value of the key's nibble at `position`, a bit for each row that allows that value."""
+
+    position: int
+    vectors: list[int]
+
+    def allowed(self, key: int) -> int:
+        return self.vectors[key >> self.position & _NIBBLE_MASK]
 
 
-def _survivors(vectors: list[int]) -> float:
-    """How many rows a key is expected to leave, if keys are spread as the rows are."""
-    counts = [vector.bit_count() for vector in vectors]
-    return sum(count * count for count in counts) / sum(counts)
+def _filters(rows: Sequence[Row], key: KeyLayout) -> Index:
+    """Writes each filter's position, and then for each block of 512 rows every filter's vectors."""
+    chosen = _worthwhile(list(_possible_filters(rows, key)), rows, key) if rows else []
+    vector_bytes = (len(rows) // 8 // _BLOCK_BYTES + 1) * _BLOCK_BYTES
+    miss = 1 << len(rows)
+    vectors = [(vector | miss).to_bytes(vector_bytes, "little") for one in chosen for vector in one.vectors]
+    words = array("Q", [one.position for one in chosen])
+    pad_to_cache_line(words)
+    for start in range(0, vector_bytes, _BLOCK_BYTES):
+        words.frombytes(b"".join(vector[start : start + _BLOCK_BYTES] for vector in vectors))
+    return Index(Kind.FILTERS, len(chosen), words)
 
 
-def _nibble_vectors(rows: Sequence[Row], column: int) -> dict[int, list[int]]:
-    """For each nibble of a column that some row cares about, the rows that allow each of its values."""
-    everyone = (1 << len(rows)) - 1
-    cares = _transpose([_fixed_bits(row, column) for row in rows])
-    ones = _transpose([row.lows[column] for row in rows])
-    found = {}
-    for shift in range(0, WORD_BITS, _NIBBLE_BITS):
-        bits = range(shift, shift + _NIBBLE_BITS)
-        if any(cares[bit] for bit in bits):
-            vectors = [everyone]
-            for bit in bits:
-                allow_zero, allow_one = ~(cares[bit] & ones[bit]), ~cares[bit] | ones[bit]
-                vectors = [vector & allowed for allowed in (allow_zero, allow_one) for vector in vectors]
-            found[shift] = vectors
-    return found
+def _worthwhile(filters: list[_Filter], rows: Sequence[Row], key: KeyLayout) -> list[_Filter]:
+    """Keeps the filters that rule out enough rows which better filters have left, for some likely keys."""
+    samples = [_likely_key(rows, key) for _ in range(_SAMPLE_KEYS)]
+    filters.sort(key=lambda one: sum(one.allowed(sample).bit_count() for sample in samples))
+    chosen, left = [], [(1 << len(rows)) - 1] * len(samples)
+    for one in filters:
+        narrowed = [
+            candidates & one.allowed(sample) for candidates, sample in zip(left, samples, strict=True)
+        ]
+        saved = sum(map(int.bit_count, left)) - sum(map(int.bit_count, narrowed))
+        if saved >= _ROWS_A_FILTER_MUST_SAVE:
+            chosen.append(one)
+            left = narrowed
+    return chosen[:_MOST_FILTERS]
 
 
-def _fixed_bits(row: Row, column: int) -> int:
-    """Of a range, only the leading bits that its two ends share are fixed."""
-    low = row.lows[column]
-    varying = (low ^ (low + row.spans[column])).bit_length() if row.spans else 0
-    return row.masks[column] >> varying << varying
+def _likely_key(rows: Sequence[Row], key: KeyLayout) -> int:
+    """Draws a key that some row matches. Bits which that row ignores come from another."""
+    row, other = random.choices(rows, k=2)
+    masked = (1 << key.masked_words * WORD_BITS) - 1
+    return row.second | other.second & ~row.first & masked
 
 
-def _transpose(words: list[int]) -> list[int]:
-    """Bit r of result b is bit b of word r."""
-    digits = "".join(f"{word:064b}" for word in reversed(words))
-    return [int(digits[WORD_BITS - 1 - bit :: WORD_BITS], 2) for bit in range(WORD_BITS)]
+def _possible_filters(rows: Sequence[Row], key: KeyLayout) -> Iterator[_Filter]:
+    """Yields a filter for each nibble that a row cares about, or of a huge key for an even sample of them."""
+    cared_for = functools.reduce(operator.or_, (row.first for row in rows))
+    nibbles: list[tuple[int, KeyField | None]] = []
+    for position in range(0, key.masked_words * WORD_BITS, _NIBBLE_BITS):
+        if cared_for >> position & _NIBBLE_MASK:
+            nibbles.append((position, None))
+    for field in key.ranges:
+        nibbles += [(field.position + low, field) for low in range(0, field.bits, _NIBBLE_BITS)]
+    for position, in_range in nibbles[:: 1 + len(nibbles) // _MOST_NIBBLES_TRIED]:
+        if in_range:
+            rules, digits = _range_rules(rows, position, in_range), _RANGE_DIGITS
+        else:
+            rules, digits = _mask_rules(rows, position), _MASK_DIGITS
+        last_row_first = rules[::-1]
+        yield _Filter(position, [int(last_row_first.translate(table), 2) for table in digits])
+
+
+# What a row asks of one nibble fits a byte, its *rule*. For each value of the nibble, these tables turn a
+# rule into the digit "1" if it allows that value, so that `bytes.translate` makes a whole vector at once.
+_RULES = [divmod(rule, 16) for rule in range(256)]
+_MASK_DIGITS = [bytes(b"01"[seen & mask == value] for mask, value in _RULES) for seen in range(16)]
+_RANGE_DIGITS = [bytes(b"01"[(seen - low) % 16 <= span] for low, span in _RULES) for seen in range(16)]
+
+
+def _mask_rules(rows: Sequence[Row], position: int) -> bytes:
+    """Returns each row's nibble of mask, and then its nibble of value."""
+    return bytes([(mask >> position & 15) << 4 | value >> position & 15 for mask, value, _ in rows])
+
+
+def _range_rules(rows: Sequence[Row], position: int, field: KeyField) -> bytes:
+    """Returns the nibble's value at each row's lower bound, and then how far it steps until the upper."""
+    from_nibble_up = (1 << field.position + field.bits - position) - 1
+    rules = bytearray()
+    for row in rows:
+        low, high = row.first >> position & from_nibble_up, row.second >> position & from_nibble_up
+        rules.append((low & 15) << 4 | min(high - low, 15))
+    return bytes(rules)

@@ -14,6 +14,7 @@ WORD_MASK = (1 << WORD_BITS) - 1
 Counts = dict[int, tuple[int, int]]
 """The packets and the bytes of each cell that has counted."""
 
+_HUGE_PAGE_WORDS = (2 << 20) // WORD_BYTES
 _INDEX_BYTES = 4
 _WRITES, _CHANGED, _HEAD_WORDS = range(3)
 _HEAD_BYTES = _HEAD_WORDS * WORD_BYTES
@@ -34,7 +35,14 @@ def zeroed(words: int) -> mmap.mmap:
 
 def wrapping(words: "array[int]") -> mmap.mmap:
     """The words, padded to a power of two so that the machine can wrap addresses and need not check them."""
-    buffer = zeroed(1 << len(words).bit_length())
+    padded_words = 1 << len(words).bit_length()
+    if padded_words < _HUGE_PAGE_WORDS // 2:
+        buffer = zeroed(padded_words)
+    else:
+        # Lookups land anywhere in a large bank, and on small pages most would also miss the TLB.
+        buffer = zeroed(max(padded_words, _HUGE_PAGE_WORDS))
+        with contextlib.suppress(OSError):
+            buffer.madvise(mmap.MADV_HUGEPAGE)
     buffer.write(words)
     return buffer
 

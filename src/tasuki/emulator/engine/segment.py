@@ -4,11 +4,11 @@ import random
 import time
 from array import array
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from mmap import mmap
 from typing import NamedTuple
 
-from tasuki.emulator.engine._native import LANES, WORKSPACE_BYTES, Machine
+from tasuki.emulator.engine._native import LANES, WORKSPACE_BYTES, Machine, MachineCode
 from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT
 from tasuki.emulator.engine.codegen.program import Compiled, compile_program
 from tasuki.emulator.engine.codegen.statements import Region
@@ -70,11 +70,10 @@ class Compiler:
     """Makes the images of one program. They can be sent to another process."""
 
     def __init__(self, program: Program) -> None:
-        compiled = compile_program(program)
-        self._plans = compiled.tables
+        compiled, self._plans = compile_program(program)
         self._counted = [plan.table for plan in self._plans if plan.table.direct_counter is not None]
         direct = {table.name: str(table.direct_counter) for table in self._counted}
-        self.image = SegmentImage(replace(compiled, tables=()), program.arrays, direct)
+        self.image = SegmentImage(compiled, program.arrays, direct)
 
     def bank_image(self, entries: Entries) -> BankImage:
         matches = {table.name: [row.match for row in rows_of(table, entries)] for table in self._counted}
@@ -82,14 +81,22 @@ class Compiler:
 
 
 class RunningSegment:
-    """Making one and `add_bank` touch nothing that packets use, so they may run in another thread."""
+    """Making one and `add_bank` touch nothing that packets use, so they may run in another thread.
+
+    Its runners execute bytecode until `machine_code` is installed, which any thread may do at any time.
+    """
 
     def __init__(self, image: SegmentImage) -> None:
         self.image = image
+        self.machine_code = MachineCode()
         arrays = image.arrays.values()
         self._counters = {a.name: Counters(a.size) for a in arrays if a.kind == "counter"}
-        self._own_cells = {a.name: Cells(a.bits, a.size) for a in arrays if a.kind == "register"}
+        self._own_cells = self.new_cells()
         self._direct = {counter: DirectCounter() for counter in image.direct.values()}
+
+    def new_cells(self) -> dict[str, Cells]:
+        """Returns empty cells for each of its register arrays."""
+        return {a.name: Cells(a.bits, a.size) for a in self.image.arrays.values() if a.kind == "register"}
 
     def add_bank(self, image: BankImage) -> Bank:
         direct = {table: Counters(len(rows)) for table, rows in image.matches.items()}
@@ -116,9 +123,11 @@ class RunningSegment:
                 workspace,
                 compiled.variable_count,
                 bank.words,
+                compiled.shapes,
                 regions,
                 compiled.escapes,
                 seed,
+                self.machine_code,
             ),
             bank,
         )

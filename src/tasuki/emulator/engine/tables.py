@@ -1,59 +1,64 @@
 """Lays a segment's entries out as the words of a bank, which native/lookup.c reads.
 
-A key is never assembled. A table's *columns* are the slots that already hold its key's fields, and
-each row is masked and shifted to suit them. The bank starts with the address of each table, which is:
+Code knows only a table's *shape*: how many words its key and its rows' data have. It assembles the key,
+and is handed the data of the winning row. So rows and indexes can change without any change of code.
 
-    columns, words of data, rows, groups, filters; the columns' slots
-    the rows, each (mask, low, span) for every column and then its data; a last row for a miss
-    the index
+The bank starts with the address of each table. A table is:
+
+    the kind of its index, the index's number of parts, and the number of rows
+    for each word of a range in the key, 1 if it is that range's last
+    the rows, in order of precedence, and then one for a miss, which matches any key
+    the index, from the start of a cache line
+
+An entry is always one row: a word of mask or of lower bound for each word of the key, a word of value or of
+upper bound for each, and then its data.
 """
 
-import itertools
-import math
 from array import array
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
-from tasuki.emulator.engine.bytecode import Label
-from tasuki.emulator.engine.codegen.values import Stored
-from tasuki.emulator.engine.indexes import Row, build_index
-from tasuki.emulator.engine.memory import WORD_BITS, WORD_MASK
-from tasuki.errors import UnsupportedError
-from tasuki.p4 import Call, Entries, Entry, Masked, Range, Table
+from tasuki.emulator.engine.indexes import KeyLayout, Row, build_index, pad_to_cache_line
+from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, words_for
+from tasuki.p4 import Call, Entries, Entry, Masked, Table
 
-_MOST_ROWS_PER_ENTRY = 256
 
-_Box = tuple[tuple[int, int], ...]
+class Shape(NamedTuple):
+    """A table's widths. Its key is `masked_words` and then `range_words`."""
+
+    masked_words: int
+    range_words: int
+    data_words: int
+
+    @property
+    def key_words(self) -> int:
+        return self.masked_words + self.range_words
 
 
 @dataclass(frozen=True, slots=True)
 class TablePlan:
     """What the compiled code expects of one table.
 
-    A row's data is its *call*: the address of its action's code, unless all actions share theirs, and
-    then the arguments. Behind a selector it is instead the bank address and the number of a list of
-    calls. With a direct counter, the row's number goes first.
+    A row's data is its *call*: the number of the branch that its action takes, unless there is only one, and
+    then the arguments. Behind a selector it is instead the bank address and the length of a list of calls.
+    With a direct counter, the row's number goes first.
     """
 
     table: Table
-    keys: tuple[Stored, ...]
-    code: Mapping[tuple[str | None, bool], Label]  # by action and hit
+    key: KeyLayout
+    branches: Mapping[tuple[str | None, bool], int]  # by action and hit
     call_words: int
 
     @property
     def dispatches(self) -> bool:
-        return len(set(self.code.values())) > 1
+        return any(self.branches.values())
 
     @property
-    def data_words(self) -> int:
-        return (self.table.direct_counter is not None) + (2 if self.table.selector else self.call_words)
-
-
-def check_ranges(plan: TablePlan) -> None:
-    """A range over n pieces takes up to 2n - 1 rows, and an entry takes the product over its ranges."""
-    ranges = (stored for key, stored in zip(plan.table.keys, plan.keys, strict=True) if key.kind == "range")
-    if math.prod(2 * len(stored.pieces) - 1 for stored in ranges) > _MOST_ROWS_PER_ENTRY:
-        raise UnsupportedError(f"Table {plan.table.name} has more wide range keys than a switch can run.")
+    def shape(self) -> Shape:
+        data_words = 2 if self.table.selector else self.call_words
+        data_words += self.table.direct_counter is not None
+        return Shape(self.key.masked_words, self.key.words - self.key.masked_words, data_words)
 
 
 def rows_of(table: Table, entries: Entries) -> tuple[Entry, ...]:
@@ -61,6 +66,7 @@ def rows_of(table: Table, entries: Entries) -> tuple[Entry, ...]:
 
 
 def lay_out(plans: Sequence[TablePlan], entries: Entries) -> "array[int]":
+    """Returns the words of a bank that holds these entries."""
     words = array("Q", [0] * len(plans))
     for number, plan in enumerate(plans):
         words[number] = _TableWriter(plan, words).write(entries)
@@ -68,98 +74,71 @@ def lay_out(plans: Sequence[TablePlan], entries: Entries) -> "array[int]":
 
 
 class _TableWriter:
+    """Keys and data are built as Python integers, whose lowest word comes first in the bank."""
+
     def __init__(self, plan: TablePlan, words: "array[int]") -> None:
         self._plan = plan
         self._words = words
         self._dispatches = plan.dispatches
         self._parameters = {action.name: action.parameters for action in plan.table.actions}
-        self._key_masks = [-1 if key.mask is None else key.mask for key in plan.table.keys]
-        self._slots = [piece.slot for stored in plan.keys for piece in stored.pieces]
-        columns = itertools.count()
-        self._keys = [[(next(columns), *placed) for placed in stored.placed()] for stored in plan.keys]
 
     def write(self, entries: Entries) -> int:
         """Appends the table, and returns its address."""
-        table = self._plan.table
-        rows = [
-            row
-            for number, entry in enumerate(rows_of(table, entries))
-            for row in self._rows(entry, self._data(number, entry.calls, hit=True))
-        ]
-        nothing = (0,) * len(self._slots)
+        table, key, words = self._plan.table, self._plan.key, self._words
+        rows = []
+        for number, entry in enumerate(rows_of(table, entries)):
+            if row := self._row(entry, self._data(number, entry.calls, hit=True)):
+                rows.append(row)
         default = entries.of(table.name).default or table.default
-        miss = Row(nothing, nothing, (), self._data(0, [default], hit=False))
-        index = build_index(rows, self._slots)
-        words = self._words
+        upper_bounds = (1 << key.words * WORD_BITS) - (1 << key.masked_words * WORD_BITS)
+        miss = Row(0, upper_bounds, self._data(0, [default], hit=False))
+        index = build_index(rows, key)
+
         address = len(words)
-        words.extend((len(self._slots), self._plan.data_words, len(rows), index.groups, index.filters))
-        words.extend(self._slots)
-        for row in (*rows, miss):
-            for column in zip(row.masks, row.lows, row.spans or nothing, strict=True):
-                words.extend(column)
-            words.extend(row.data)
+        words.extend((index.kind, index.parts, len(rows)))
+        for field in key.ranges:
+            words.extend([0] * (words_for(field.bits) - 1) + [1])
+        key_bytes, data_bytes = key.words * WORD_BYTES, self._plan.shape.data_words * WORD_BYTES
+        for first, second, data in (*rows, miss):
+            words.frombytes(first.to_bytes(key_bytes, "little") + second.to_bytes(key_bytes, "little"))
+            words.frombytes(data.to_bytes(data_bytes, "little"))
+        pad_to_cache_line(words)
         words.extend(index.words)
         return address
 
-    def _rows(self, entry: Entry, data: Sequence[int]) -> Iterator[Row]:
-        """One row, unless a range is over a field in several pieces."""
-        masks, lows, spans = ([0] * len(self._slots) for _ in range(3))
-        ranges = []
-        for match, key_mask, pieces in zip(entry.match, self._key_masks, self._keys, strict=True):
-            mask, value = (match.mask & key_mask, match.value) if isinstance(match, Masked) else (key_mask, 0)
-            if value & ~mask:
-                return
-            for column, low, piece in pieces:
-                ones = (1 << piece.bits) - 1
-                masks[column] = (mask >> low & ones) << piece.shift
-                lows[column] = (value >> low & ones) << piece.shift
-            if isinstance(match, Range):
-                ranges.append((pieces, _boxes(match.low, match.high, [piece.bits for _, _, piece in pieces])))
-        for boxes in itertools.product(*(choices for _, choices in ranges)):
-            for (pieces, _), box in zip(ranges, boxes, strict=True):
-                for (column, _, piece), (low, high) in zip(pieces, box, strict=True):
-                    lows[column], spans[column] = low << piece.shift, high - low << piece.shift
-            yield Row(tuple(masks), tuple(lows), tuple(spans) if any(spans) else (), data)
+    def _row(self, entry: Entry, data: int) -> Row | None:
+        """Returns None for an entry that no key can match."""
+        first = second = 0
+        for match, field in zip(entry.match, self._plan.key.fields, strict=True):
+            ones = (1 << field.bits) - 1
+            if isinstance(match, Masked):
+                if match.value & ~(match.mask & ones):
+                    return None
+                first |= (match.mask & ones) << field.position
+                second |= match.value << field.position
+            else:
+                if match.low > min(match.high, ones):
+                    return None
+                first |= match.low << field.position
+                second |= min(match.high, ones) << field.position
+        return Row(first, second, data)
 
-    def _data(self, number: int, calls: Sequence[Call | None], *, hit: bool) -> list[int]:
-        data = [] if self._plan.table.direct_counter is None else [number]
+    def _data(self, number: int, calls: Sequence[Call | None], *, hit: bool) -> int:
         if self._plan.table.selector is None:
-            return data + self._call(calls[0], hit=hit)
-        data += (len(self._words), len(calls))
-        for call in calls:
-            self._words.extend(self._call(call, hit=hit))
-        return data
+            data = self._call(calls[0], hit=hit)
+        else:
+            data = len(self._words) | len(calls) << WORD_BITS
+            call_bytes = self._plan.call_words * WORD_BYTES
+            for call in calls:
+                self._words.frombytes(self._call(call, hit=hit).to_bytes(call_bytes, "little"))
+        return data if self._plan.table.direct_counter is None else number | data << WORD_BITS
 
-    def _call(self, call: Call | None, *, hit: bool) -> list[int]:
-        words = [self._plan.code[call.action if call else None, hit].address] if self._dispatches else []
+    def _call(self, call: Call | None, *, hit: bool) -> int:
+        data = position = 0
+        if self._dispatches:
+            data, position = self._plan.branches[call.action if call else None, hit], WORD_BITS
         if call:
             for parameter, argument in zip(self._parameters[call.action], call.arguments, strict=True):
-                words += [argument >> low & WORD_MASK for low in range(0, parameter.bits, WORD_BITS)]
-        return words + [0] * (self._plan.call_words - len(words))
-
-
-def _boxes(low: int, high: int, widths: Sequence[int]) -> list[_Box]:
-    """A range of numbers as a union of boxes, each a range for every digit. The lowest digit is first."""
-    if low > high:
-        return []
-    if len(widths) <= 1:
-        return [((low, high),) * len(widths)]
-    lower_bits = sum(widths[:-1])
-    ones = (1 << lower_bits) - 1
-    first, last = low >> lower_bits, high >> lower_bits
-    if first == last:
-        parts = [(first, last, low & ones, high & ones)]
-    elif low & ones == 0 and high & ones == ones:
-        parts = [(first, last, 0, ones)]
-    else:
-        parts = [
-            (first, first, low & ones, ones),
-            (first + 1, last - 1, 0, ones),
-            (last, last, 0, high & ones),
-        ]
-    return [
-        (*box, (top_low, top_high))
-        for top_low, top_high, rest_low, rest_high in parts
-        if top_low <= top_high
-        for box in _boxes(rest_low, rest_high, widths[:-1])
-    ]
+                data |= argument << position
+                position += words_for(parameter.bits) * WORD_BITS
+        return data

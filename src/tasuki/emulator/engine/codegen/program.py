@@ -8,21 +8,23 @@ from tasuki import p4
 from tasuki.emulator.engine.bytecode import CARRIED, LENGTH, LIMIT, NO_PORT, NOW, PORT, Escape, Label, Opcode
 from tasuki.emulator.engine.codegen.parser import ParserCode
 from tasuki.emulator.engine.codegen.statements import GREEN, Region, Statements
-from tasuki.emulator.engine.codegen.values import Number, Stored, Value, apply, as_signed, in_words
+from tasuki.emulator.engine.codegen.values import Number, Value, apply, as_signed, in_number, in_words
+from tasuki.emulator.engine.indexes import KeyLayout
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
-from tasuki.emulator.engine.tables import TablePlan, check_ranges
+from tasuki.emulator.engine.tables import Shape, TablePlan
 from tasuki.fabric import CARRIED_HEADER_PREFIX
 
 
 @dataclass(frozen=True, slots=True)
 class Compiled:
-    """Tables, regions and escapes are in the order by which the code numbers them."""
+    """A program's bytecode. Shapes, regions and escapes are in the order by which the code numbers them."""
 
     code: "array[int]"
     zones: "array[int]"
     constants: "array[int]"
     variable_count: int
-    tables: tuple[TablePlan, ...]
+    varbits: tuple[range, ...]
+    shapes: tuple[Shape, ...]
     regions: tuple[Region, ...]
     escapes: tuple[Escape, ...]
 
@@ -37,7 +39,8 @@ class _Sequel:
     next: str | None
 
 
-def compile_program(program: p4.Program) -> Compiled:
+def compile_program(program: p4.Program) -> tuple[Compiled, tuple[TablePlan, ...]]:
+    """Returns the code, and what it expects of each table that it looks up."""
     return _ProgramCode(program).emit()
 
 
@@ -49,7 +52,7 @@ class _ProgramCode:
         self._tables: list[TablePlan] = []
         self._dropped = Label()
 
-    def emit(self) -> Compiled:
+    def emit(self) -> tuple[Compiled, tuple[TablePlan, ...]]:
         code = self._code
         self._arrive()
         self._pipeline(self._program.ingress)
@@ -60,16 +63,17 @@ class _ProgramCode:
         code.place(self._dropped)
         code.move(PORT, code.constant(NO_PORT))
         code.emit(Opcode.END)
-        tables, regions = tuple(self._tables), tuple(self._out.regions)
-        return Compiled(
+        compiled = Compiled(
             code.finish(),
             code.zones(),
             code.constants,
             code.variable_count,
-            tables,
-            regions,
+            tuple(code.varbits),
+            tuple(plan.shape for plan in self._tables),
+            tuple(self._out.regions),
             tuple(code.escapes),
         )
+        return compiled, tuple(self._tables)
 
     def _arrive(self) -> None:
         out = self._out
@@ -139,23 +143,28 @@ class _ProgramCode:
         self._code.place(labels[None])
 
     def _table(self, table: p4.Table, labels: dict[str | None, Label]) -> None:
-        sequels: dict[_Sequel, Label] = {}
-        code = {outcome: sequels.setdefault(sequel, Label()) for outcome, sequel in _sequels(table)}
+        sequels: dict[_Sequel, int] = {}
+        branches = {outcome: sequels.setdefault(sequel, len(sequels)) for outcome, sequel in _sequels(table)}
         dispatches = len(sequels) > 1
         call_words = dispatches + max(sum(map(words_for, sequel.widths)) for sequel in sequels)
-        plan = TablePlan(table, tuple(self._key(key.field) for key in table.keys), code, call_words)
-        check_ranges(plan)
-        data = self._code.arguments(1 + max(plan.data_words, call_words))
+        widths = [self._storage.stored(key.field).bits for key in table.keys]
+        layout = KeyLayout.of(widths, [key.kind == "range" for key in table.keys])
+        plan = TablePlan(table, layout, branches, call_words)
+        data = self._code.arguments(max(layout.words, 1 + plan.shape.data_words, 1 + call_words))
         call = data[table.direct_counter is not None :]
-        if plan.data_words:
+        if plan.shape.data_words:
+            self._assemble_key(plan, data.start)
             self._code.emit(Opcode.LOOKUP, data.start, 0, len(self._tables))
             self._tables.append(plan)
         self._arithmetic.forget()
         if table.selector:
             self._select_member(table.selector, call, call_words)
+        starts = [Label() for _ in sequels]
         if dispatches:
-            self._code.emit(Opcode.JUMP_TO, 0, call[0])
-        for sequel, label in sequels.items():
+            self._code.emit(Opcode.SKIP, 0, call[0], len(starts) - 1)
+            for label in starts:
+                self._code.jump(label)
+        for sequel, label in zip(sequels, starts, strict=True):
             self._code.place(label)
             if sequel.counted:
                 self._count_hit(table, in_words(data.start))
@@ -164,18 +173,17 @@ class _ProgramCode:
                 self._arithmetic.jump_unless(apply("==", self._out.exited, 0), labels[None])
             self._code.jump(labels[sequel.next])
 
-    def _key(self, field: p4.Field) -> Stored:
+    def _assemble_key(self, plan: TablePlan, first_slot: int) -> None:
         """A field of an invalid header is matched as 0."""
-        stored = self._storage.stored(field)
-        if self._program.headers[field.header].metadata or field.name == p4.VALID:
-            return stored
-        valid = self._arithmetic.window(self._storage.is_valid(field.header))
-        first = self._code.temporaries(len(stored.pieces))
-        copies = (
-            piece._replace(slot=self._code.emit(Opcode.MULTIPLY, slot, piece.slot, valid))
-            for slot, piece in enumerate(stored.pieces, first)
-        )
-        return Stored(tuple(copies), stored.bits)
+        for key, place in zip(plan.table.keys, plan.key.fields, strict=True):
+            value: Value = self._storage.stored(key.field)
+            if key.field.name != p4.VALID:
+                ones_if_valid = apply("-", 0, self._storage.is_valid(key.field.header))
+                value = apply("&", value, ones_if_valid)
+            if key.mask is not None:
+                value = apply("&", value, key.mask)
+            bits = max(1, place.bits) if place.is_range else place.bits
+            self._arithmetic.assign(in_number(first_slot, place.position, bits), value)
 
     def _select_member(self, selector: p4.Calculation, call: range, call_words: int) -> None:
         member = apply("%", self._out.hashes.calculate(selector), in_words(call[1]))

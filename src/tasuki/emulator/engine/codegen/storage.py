@@ -112,4 +112,5 @@ class Storage:
     def _varbit(self, field: Field) -> Span:
         self._lengths[field] = self.variable(32)
         self._varbits[field] = Span(self._fixed([field]).slots, self._lengths[field])
+        self._code.varbits.append(self._varbits[field].slots)
         return self._varbits[field]

@@ -85,6 +85,18 @@ def in_bit_string(first_slot: int, offset: int, bits: int) -> Stored:
     return Stored(tuple(pieces), bits)
 
 
+def in_number(first_slot: int, position: int, bits: int) -> Stored:
+    """Part of a number that is written from its lowest bit up, so a piece that starts a word clears it."""
+    pieces = []
+    end = position + bits
+    while position < end:
+        word, shift = divmod(position, WORD_BITS)
+        held = min(end - position, WORD_BITS - shift)
+        pieces.append(Piece(first_slot + word, shift, held, alone=shift == 0))
+        position += held
+    return Stored(tuple(pieces), bits)
+
+
 def fits_unsigned(value: Value) -> bool:
     return not value.signed and value.bits <= WORD_BITS
 

@@ -4,7 +4,7 @@
 
 enum {
     END, ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, AND, OR, XOR, SHIFT_LEFT, SHIFT_RIGHT, SHIFT_SIGNED, EQUAL,
-    UNEQUAL, LESS, MOVE_IF, DEPOSIT, JUMP_EQUAL, JUMP_UNEQUAL, JUMP_LESS, JUMP_TO, LOOKUP, FETCH, LOAD, STORE,
+    UNEQUAL, LESS, MOVE_IF, DEPOSIT, JUMP_EQUAL, JUMP_UNEQUAL, JUMP_LESS, SKIP, LOOKUP, FETCH, LOAD, STORE,
     MARK, COUNT, TAKE, PUT, PUT_SLICE, PUT_PAYLOAD, CRC, SUM16, XOR32, IDENTITY, RANDOM, ESCAPE,
 };
 
@@ -32,8 +32,12 @@ static inline u64 peek(Frame frame, u64 position) {
     return load_big_endian(at) << position % 8 | at[8] >> (8 - position % 8);
 }
 
+static inline bool holds(Frame frame, u64 position, u64 bits) {
+    return bits <= frame.length * 8 && position <= frame.length * 8 - bits;
+}
+
 static inline bool take(Frame frame, u64 position, u64 bits, Slot *slots, u16 target, u32 lane) {
-    if (bits > frame.length * 8 || position > frame.length * 8 - bits)
+    if (!holds(frame, position, bits))
         return false;
     for (u64 done = 0; done < bits; done += 64)
         slots[target++][lane] = leading_bits(peek(frame, position + done), bits - done);
@@ -111,9 +115,9 @@ static inline u64 identity(Frame input) {
 
 /* Element `index` of a region whose elements have `size` bytes, or NULL. */
 static inline void *element(Machine *self, u16 region, u64 index, size_t size) {
-    if (region >= self->region_count || index >= (size_t)self->regions[region].len / size)
+    if (region >= self->region_count || index >= self->regions[region].length / size)
         return NULL;
-    return (u8 *)self->regions[region].buf + index * size;
+    return self->regions[region].bytes + index * size;
 }
 
 static inline bool mark(Machine *self, u16 region, u64 cell) {
@@ -124,6 +128,28 @@ static inline bool mark(Machine *self, u16 region, u64 cell) {
     head[MARKS_WRITES]++;
     head[MARKS_CHANGED] = *flag = 1;
     return true;
+}
+
+/* Replaces the key in the slots from `first` on with the data of the winning row. */
+static inline bool lookup(Machine *self, u16 number, Slot *slots, u16 first, u32 lanes) {
+    if (number >= self->table_count)
+        return false;
+    const Table *table = &self->tables[number];
+    u64 key[MOST_KEY_WORDS];
+    LANES_IN(lanes) {
+        u64 i = 0;
+        do
+            key[i] = slots[(u16)(first + i)][lane];
+        while (++i < table->key_words);
+        const u64 *data = table->find(table, key);
+        for (i = 0; i < table->data_words; i++)
+            slots[(u16)(first + i)][lane] = data[i];
+    }
+    return true;
+}
+
+static inline u64 draw(Machine *self) {
+    return mix(mix(0, self->random += 0x2545F4914F6CDD1Du), 1);
 }
 
 static bool escape(Machine *self, u16 number, Frame input, u64 *result) {
@@ -209,7 +235,7 @@ static inline void jump(Schedule *self, u64 lanes, u32 target) {
 /* Returns the lanes that faulted. */
 WITH_WIDEST_VECTORS static u32 execute(Machine *self, const Packet *packets, size_t count) {
     const Instruction *code = self->code.buf;
-    const Bank bank = {self->bank.buf, self->bank.len / sizeof(u64) - 1};
+    const Bank bank = bank_of(self);
     const u32 end = Py_MIN(self->code.len / sizeof *code, UINT32_MAX);
     Workspace *workspace = self->workspace.buf;
     Slot *slots = workspace->slots;
@@ -244,11 +270,11 @@ WITH_WIDEST_VECTORS static u32 execute(Machine *self, const Packet *packets, siz
             case JUMP_EQUAL:   JUMP_IF(A == B);
             case JUMP_UNEQUAL: JUMP_IF(A != B);
             case JUMP_LESS:    JUMP_IF(A < B);
-            case JUMP_TO:
-                LANES_IN(order.running.bits) order.waiting_at[lane] = Py_MIN(A, end);
+            case SKIP:
+                LANES_IN(order.running.bits) order.waiting_at[lane] = Py_MIN(order.next + Py_MIN(A, in.b), end);
                 order.running.bits = order.until = 0;
                 break;
-            case LOOKUP:       lookup(bank, in.b, slots, in.d, order.running.bits); break;
+            case LOOKUP:       faults |= lookup(self, in.b, slots, in.d, order.running.bits) ? 0 : -1; break;
             case FETCH:        EACH(D = bank.words[(A + in.b) & bank.wrap]);
             case LOAD:         TRY((cell = element(self, in.b, A, 8)) && (D = *cell, true));
             case STORE:        TRY((cell = element(self, in.b, A, 8)) && (*cell = D, true));
@@ -262,7 +288,7 @@ WITH_WIDEST_VECTORS static u32 execute(Machine *self, const Packet *packets, siz
             case SUM16:        EACH(D = sum16(consume(OUTPUT)));
             case XOR32:        EACH(D = xor32(consume(OUTPUT)));
             case IDENTITY:     EACH(D = identity(consume(OUTPUT)));
-            case RANDOM:       EACH(D = mix(mix(0, self->random += 0x2545F4914F6CDD1Du), 1));
+            case RANDOM:       EACH(D = draw(self));
             case ESCAPE:       TRY(escape(self, in.b, consume(OUTPUT), &D));
             default:           return -1;
             }
@@ -272,7 +298,7 @@ WITH_WIDEST_VECTORS static u32 execute(Machine *self, const Packet *packets, siz
     return faults;
 }
 
-bool machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
+static void run_bytecode(Machine *self, Packet *packets, size_t count, u64 now_us) {
     Workspace *workspace = self->workspace.buf;
     Slot *slots = workspace->slots;
     memset(slots, 0, self->variable_count * sizeof *slots);
@@ -285,12 +311,75 @@ bool machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
     }
     /* From compiled code, only an output that is too long can cause a fault. */
     u32 faults = execute(self, packets, count);
-    ticks_without_progress = 0;
     for (size_t lane = 0; lane < count; lane++) {
         const Output *output = &workspace->outputs[lane];
         Frame frame = {output->bytes, Py_MIN(output->bits / 8, slots[SLOT_LIMIT][lane])};
         u64 port = faults >> lane & 1 ? NO_PORT : slots[SLOT_PORT][lane];
         packets[lane] = (Packet){port, slots[SLOT_CARRIED][lane], frame};
     }
+}
+
+/* Does for machine code the instructions that loop. `words` are the slots from d on, or for PUT from a on,
+ * and the caller has seen to it that there are enough. */
+static bool assist(Call *call, u64 opcode, u64 a, u64 b, u64 *words) {
+    Machine *self = call->machine;
+    Output *output = call->output;
+    Frame frame = call->frame;
+    bool fine = true;
+    output->bits = call->output_bits;
+    switch (opcode) {
+    case TAKE:
+        fine = holds(frame, a, b);
+        for (u64 done = 0; fine && done < b; done += 64)
+            *words++ = leading_bits(peek(frame, a + done), b - done);
+        break;
+    case PUT:
+        for (u64 done = 0; fine && done < b; done += 64)
+            fine = put(output, *words++, b - done);
+        break;
+    case PUT_PAYLOAD: fine = put_payload(output, frame, a / 8, b); break;
+    case CRC:         *words = crc(consume(output), a, ((Workspace *)self->workspace.buf)->slots, b); break;
+    case SUM16:       *words = sum16(consume(output)); break;
+    case XOR32:       *words = xor32(consume(output)); break;
+    case IDENTITY:    *words = identity(consume(output)); break;
+    case RANDOM:      *words = draw(self); break;
+    case ESCAPE:      fine = escape(self, b, consume(output), words); break;
+    }
+    call->output_bits = output->bits;
+    return fine;
+}
+
+static void run_machine_code(Machine *self, Entry *entry, Packet *packets, size_t count, u64 now_us) {
+    Workspace *workspace = self->workspace.buf;
+    Call call = {
+        .input = workspace->input, .tables = self->tables, .regions = self->regions, .bank = bank_of(self),
+        .assist = assist, .machine = self,
+    };
+    for (size_t lane = 0; lane < count; lane++) {
+        call.frame = packets[lane].frame;
+        call.output = &workspace->outputs[lane];
+        call.output_bytes = call.output->bytes;
+        call.slots[SLOT_PORT] = packets[lane].port;
+        call.slots[SLOT_LENGTH] = call.frame.length;
+        call.slots[SLOT_NOW] = now_us;
+        call.slots[SLOT_LIMIT] = UINT64_MAX;
+        memcpy(workspace->input, call.frame.bytes, call.frame.length);
+        packets[lane] = (Packet){NO_PORT, 0, {call.output_bytes, 0}};
+        if (entry(&call)) {
+            Frame frame = {call.output_bytes, Py_MIN(call.output_bits / 8, call.slots[SLOT_LIMIT])};
+            packets[lane] = (Packet){call.slots[SLOT_PORT], call.slots[SLOT_CARRIED], frame};
+        }
+    }
+}
+
+bool machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
+    Entry *entry = self->machine_code->entry;
+    for (size_t lane = 0; lane < count; lane++)
+        entry = packets[lane].frame.length > MAX_OUTPUT_BYTES ? NULL : entry; /* `input` could not hold it */
+    if (entry)
+        run_machine_code(self, entry, packets, count, now_us);
+    else
+        run_bytecode(self, packets, count, now_us);
+    ticks_without_progress = 0;
     return !PyErr_Occurred();
 }

@@ -4,8 +4,10 @@
  * them and is a few vector operations. It trusts neither the code nor the bank, and stays inside its own
  * memory whatever they hold:
  *   - a slot number has 16 bits, and there are 65,536 slots;
- *   - the bank has a power of two of words, and addresses wrap round;
+ *   - the bank has a power of two of words, addresses wrap round, and tables are checked as they are opened;
  *   - the code, regions, frames and outputs are checked on each access, and a miss drops the packet.
+ *
+ * Once the same code has been translated to machine code (../jit), packets go through that, one at a time.
  */
 #pragma once
 #define PY_SSIZE_T_CLEAN
@@ -19,9 +21,10 @@ typedef uint32_t u32;
 typedef uint64_t u64;
 
 enum { LANES = 16, SLOT_COUNT = 1 << 16, MAX_OUTPUT_BYTES = 1 << 17, NO_PORT = 0xFFFF };
+enum { MOST_KEY_WORDS = 4096 };
 
 /* The slots through which a packet's circumstances go in, and its verdict comes out. */
-enum { SLOT_ZERO, SLOT_PORT, SLOT_LENGTH, SLOT_NOW, SLOT_CURSOR, SLOT_CARRIED, SLOT_LIMIT };
+enum { SLOT_ZERO, SLOT_PORT, SLOT_LENGTH, SLOT_NOW, SLOT_CURSOR, SLOT_CARRIED, SLOT_LIMIT, FIXED_SLOTS };
 
 typedef struct {
     u8 op, spare_bits;
@@ -32,6 +35,27 @@ typedef struct {
     const u64 *words;
     u64 wrap;
 } Bank;
+
+/* What the code takes a table's widths to be, in words. */
+typedef struct {
+    u16 masked_words, range_words, data_words;
+} Shape;
+
+/* `find` gives the data of the row that wins for a key. */
+typedef struct Table Table;
+typedef const u64 *Find(const Table *, const u64 *key);
+struct Table {
+    Find *find;
+    const u64 *rows, *index;
+    u32 row_count, parts, row_words;
+    u16 masked_words, key_words, data_words;
+};
+
+/* An array of registers or counters. */
+typedef struct {
+    u8 *bytes;
+    u64 length;
+} Region;
 
 typedef u64 Slot[LANES];
 
@@ -44,13 +68,26 @@ typedef struct {
 typedef struct {
     Slot slots[SLOT_COUNT];
     Output outputs[LANES];
+    u8 input[MAX_OUTPUT_BYTES + 16]; /* machine code reads its frame here, in whole words */
 } Workspace;
+
+/* A segment's machine code, shared by all its machines. It may arrive while they run, and then stays. */
+typedef struct Call Call;
+typedef bool Entry(Call *);
+typedef struct {
+    PyObject_HEAD
+    Entry *_Atomic entry;
+    size_t length;
+} MachineCode;
 
 typedef struct {
     PyObject_HEAD
-    Py_buffer code, zones, workspace, bank, *regions;
+    Py_buffer code, zones, workspace, bank, *region_buffers;
+    MachineCode *machine_code;
+    Table *tables;
+    Region *regions;
     u16 variable_count; /* so many slots are zeroed for each packet */
-    size_t region_count;
+    size_t table_count, region_count;
     PyObject *escapes;
     u64 random;
 } Machine;
@@ -65,6 +102,21 @@ typedef struct {
     u64 port, carried_bytes;
     Frame frame;
 } Packet;
+
+/* All that machine code can reach while it runs one packet. ../jit/translate.py lists these words too. */
+struct Call {
+    u64 slots[FIXED_SLOTS];
+    const u8 *input;
+    u8 *output_bytes;
+    u64 output_bits;
+    const Table *tables;
+    const Region *regions;
+    Bank bank;
+    bool (*assist)(Call *, u64 opcode, u64 a, u64 b, u64 *words);
+    Machine *machine;
+    Output *output;
+    Frame frame;
+};
 
 /* A bit for each lane, and the same as a word of ones or of zeros for each. */
 typedef struct {
@@ -87,8 +139,12 @@ extern PyTypeObject MachineType;
 /* The outcome is as if the packets ran one after another. False means that a Python exception is set. */
 bool machine_run(Machine *, Packet *packets, size_t count, u64 now_us);
 
-/* Copies the data of the winning row of a table to the slots from `target` on. */
-void lookup(Bank, u64 table, Slot *slots, u16 target, u32 lanes);
+/* False means that the bank holds no such table. */
+bool open_table(Table *, Bank, u64 number, Shape);
+
+static inline Bank bank_of(const Machine *machine) {
+    return (Bank){machine->bank.buf, machine->bank.len / sizeof(u64) - 1};
+}
 
 static inline u64 mix(u64 state, u64 word) {
     __uint128_t product = (__uint128_t)(state ^ word) * 0x9E3779B97F4A7C15u;

@@ -1,6 +1,50 @@
 /* What Python sees of the module. ../_native.pyi describes it. */
 #include "hangs.h"
 #include "records.h"
+#include <sys/mman.h>
+
+/* The pages are never writable and executable at once. */
+static PyObject *machine_code_install(MachineCode *self, PyObject *arguments) {
+    const char *text;
+    Py_ssize_t length;
+    if (!PyArg_ParseTuple(arguments, "y#", &text, &length))
+        return NULL;
+    if (self->entry)
+        Py_RETURN_NONE;
+    char *pages = mmap(NULL, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (pages == MAP_FAILED)
+        return PyErr_SetFromErrno(PyExc_OSError);
+    memcpy(pages, text, length);
+    if (mprotect(pages, length, PROT_READ | PROT_EXEC) < 0) {
+        PyErr_SetFromErrno(PyExc_OSError);
+        munmap(pages, length);
+        return NULL;
+    }
+    __builtin___clear_cache(pages, pages + length);
+    self->length = length;
+    self->entry = (Entry *)pages;
+    Py_RETURN_NONE;
+}
+
+static PyObject *machine_code_installed(MachineCode *self, void *Py_UNUSED(closure)) {
+    return PyBool_FromLong(self->entry != NULL);
+}
+
+static void machine_code_dealloc(MachineCode *self) {
+    if (self->entry)
+        munmap((void *)self->entry, self->length);
+    Py_TYPE(self)->tp_free(self);
+}
+
+static PyTypeObject MachineCodeType = {
+    PyVarObject_HEAD_INIT(NULL, 0)
+    .tp_name = "tasuki.emulator.engine._native.MachineCode",
+    .tp_basicsize = sizeof(MachineCode),
+    .tp_new = PyType_GenericNew,
+    .tp_dealloc = (destructor)machine_code_dealloc,
+    .tp_methods = (PyMethodDef[]){{"install", (PyCFunction)machine_code_install, METH_VARARGS, NULL}, {0}},
+    .tp_getset = (PyGetSetDef[]){{"installed", (getter)machine_code_installed, NULL, NULL, NULL}, {0}},
+};
 
 static bool hold_words(PyObject *source, Py_buffer *view, int flags) {
     if (PyObject_GetBuffer(source, view, flags) < 0)
@@ -9,13 +53,32 @@ static bool hold_words(PyObject *source, Py_buffer *view, int flags) {
 }
 
 static bool hold_regions(Machine *self, PyObject *regions) {
+    self->region_buffers = PyMem_Calloc(PyTuple_GET_SIZE(regions), sizeof *self->region_buffers);
     self->regions = PyMem_Calloc(PyTuple_GET_SIZE(regions), sizeof *self->regions);
-    if (!self->regions)
+    if (!self->region_buffers || !self->regions)
         return PyErr_NoMemory();
     self->region_count = PyTuple_GET_SIZE(regions);
-    for (size_t i = 0; i < self->region_count; i++)
-        if (!hold_words(PyTuple_GET_ITEM(regions, i), &self->regions[i], PyBUF_WRITABLE))
+    for (size_t i = 0; i < self->region_count; i++) {
+        Py_buffer *view = &self->region_buffers[i];
+        if (!hold_words(PyTuple_GET_ITEM(regions, i), view, PyBUF_WRITABLE))
             return false;
+        self->regions[i] = (Region){view->buf, view->len};
+    }
+    return true;
+}
+
+static bool open_tables(Machine *self, PyObject *shapes) {
+    if (!(self->tables = PyMem_Calloc(PyTuple_GET_SIZE(shapes), sizeof *self->tables)))
+        return PyErr_NoMemory();
+    self->table_count = PyTuple_GET_SIZE(shapes);
+    for (size_t i = 0; i < self->table_count; i++) {
+        Shape shape;
+        if (!PyArg_Parse(PyTuple_GET_ITEM(shapes, i), "(HHH)", &shape.masked_words, &shape.range_words,
+                         &shape.data_words))
+            return false;
+        if (!open_table(&self->tables[i], bank_of(self), i, shape))
+            return PyErr_Format(PyExc_ValueError, "table %zu must lie inside the bank", i);
+    }
     return true;
 }
 
@@ -28,34 +91,39 @@ static bool check_sizes(const Machine *self) {
 }
 
 static PyObject *machine_new(PyTypeObject *type, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
-    PyObject *code, *zones, *workspace, *bank, *regions, *escapes;
+    PyObject *code, *zones, *workspace, *bank, *shapes, *regions, *escapes, *machine_code;
     u16 variable_count;
     unsigned long long seed;
-    if (!PyArg_ParseTuple(arguments, "OOOHOO!O!K", &code, &zones, &workspace, &variable_count, &bank,
-                          &PyTuple_Type, &regions, &PyTuple_Type, &escapes, &seed))
+    if (!PyArg_ParseTuple(arguments, "OOOHOO!O!O!KO!", &code, &zones, &workspace, &variable_count, &bank,
+                          &PyTuple_Type, &shapes, &PyTuple_Type, &regions, &PyTuple_Type, &escapes, &seed,
+                          &MachineCodeType, &machine_code))
         return NULL;
     Machine *self = (Machine *)type->tp_alloc(type, 0);
     if (!self)
         return NULL;
     self->variable_count = variable_count;
     self->escapes = Py_NewRef(escapes);
+    self->machine_code = (MachineCode *)Py_NewRef(machine_code);
     self->random = seed;
     if (!hold_words(code, &self->code, PyBUF_SIMPLE) || !hold_words(zones, &self->zones, PyBUF_SIMPLE) ||
         !hold_words(bank, &self->bank, PyBUF_SIMPLE) || !hold_words(workspace, &self->workspace, PyBUF_WRITABLE) ||
-        !hold_regions(self, regions) || !check_sizes(self))
+        !hold_regions(self, regions) || !check_sizes(self) || !open_tables(self, shapes))
         Py_CLEAR(self);
     return (PyObject *)self;
 }
 
 static void machine_dealloc(Machine *self) {
     for (size_t i = 0; i < self->region_count; i++)
-        PyBuffer_Release(&self->regions[i]);
+        PyBuffer_Release(&self->region_buffers[i]);
+    PyMem_Free(self->region_buffers);
     PyMem_Free(self->regions);
+    PyMem_Free(self->tables);
     PyBuffer_Release(&self->code);
     PyBuffer_Release(&self->zones);
     PyBuffer_Release(&self->workspace);
     PyBuffer_Release(&self->bank);
     Py_DECREF(self->escapes);
+    Py_DECREF(self->machine_code);
     Py_TYPE(self)->tp_free(self);
 }
 
@@ -108,7 +176,10 @@ static PyModuleDef definition = {
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && (PyModule_AddType(module, &MachineType) < 0 || PyModule_AddType(module, &LoopType) < 0 ||
+                   PyModule_AddType(module, &MachineCodeType) < 0 ||
                    PyModule_AddIntConstant(module, "LANES", LANES) < 0 ||
+                   PyModule_AddIntConstant(module, "MAX_OUTPUT_BYTES", MAX_OUTPUT_BYTES) < 0 ||
+                   PyModule_AddIntConstant(module, "TABLE_BYTES", sizeof(Table)) < 0 ||
                    PyModule_AddIntConstant(module, "WORKSPACE_BYTES", sizeof(Workspace)) < 0))
         Py_CLEAR(module);
     return module;
