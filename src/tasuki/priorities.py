@@ -10,6 +10,7 @@ import os
 _CONTROL_AHEAD_BY = 15
 _NODES_BEHIND_BY = 5
 _SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
+_COMPILER_NICENESS = 19
 
 
 def go_before_nodes() -> int:
@@ -27,3 +28,8 @@ def become_node(behind_by: int) -> None:
 def become_solver() -> None:
     """Behind the nodes, however far ahead of them its orchestrator is."""
     os.nice(max(_SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS - os.nice(0)))
+
+
+def become_compiler() -> None:
+    """Behind all others, since nothing waits for a segment's machine code."""
+    os.setpriority(os.PRIO_PROCESS, 0, _COMPILER_NICENESS)

@@ -60,6 +60,7 @@ class StateFolder:
         self.blueprint_file = self.path / "blueprint.json"
         self.sqlite_file = self.path / "store.db"
         self.tls_folder = self.path / "tls"
+        self.code_folder = self.path / "machine-code"
 
     def log_file(self, name: str) -> Path:
         return self.path / "logs" / f"{quote(name, safe='')}.log"

@@ -6,6 +6,7 @@ import gc
 import signal
 import sys
 from collections.abc import AsyncIterator, Callable
+from pathlib import Path
 
 import uvloop
 
@@ -34,16 +35,18 @@ def run_switch(
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
     reread: Reread | None = None,
+    code_folder: Path | None = None,
 ) -> None:
     """Starts empty, and runs until it is killed or hangs. A neighbour silent for `fence_s` counts as dead.
 
     With `exact_timing` it never rests to gather a batch, and its links keep next to no unused capacity.
+    Its segments are compiled to machine code if it has a `code_folder`, which other switches may share.
     """
     if name not in fabric.switches:
         raise NotFoundError(f"The fabric has no switch named {name}.")
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     use_one_heap()
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, reread))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, reread, code_folder))
 
 
 def run_endpoint(
@@ -63,11 +66,17 @@ def run_endpoint(
 
 @contextlib.asynccontextmanager
 async def serving(
-    name: str, fabric: Fabric, directory: Directory, *, fence_s: float = FENCE_S, exact_timing: bool = False
+    name: str,
+    fabric: Fabric,
+    directory: Directory,
+    *,
+    fence_s: float = FENCE_S,
+    exact_timing: bool = False,
+    code_folder: Path | None = None,
 ) -> AsyncIterator[Device]:
     """One node, in the running event loop."""
     with contextlib.closing(
-        Device(name, fabric, directory, fence_s=fence_s, exact_timing=exact_timing)
+        Device(name, fabric, directory, fence_s=fence_s, exact_timing=exact_timing, code_folder=code_folder)
     ) as device:
         await device.node.start()
         async with P4RuntimeServer(device, directory).listening():
@@ -75,13 +84,21 @@ async def serving(
 
 
 async def _serve_for_ever(
-    name: str, fabric: Fabric, directory: Directory, fence_s: float, exact_timing: bool, reread: Reread | None
+    name: str,
+    fabric: Fabric,
+    directory: Directory,
+    fence_s: float,
+    exact_timing: bool,
+    reread: Reread | None,
+    code_folder: Path | None = None,
 ) -> None:
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
     grown = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, grown.set)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # a parent may hold it back until now
-    async with serving(name, fabric, directory, fence_s=fence_s, exact_timing=exact_timing) as device:
+    async with serving(
+        name, fabric, directory, fence_s=fence_s, exact_timing=exact_timing, code_folder=code_folder
+    ) as device:
         with dying_if_hung():
             while await grown.wait():
                 grown.clear()

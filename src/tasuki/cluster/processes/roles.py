@@ -32,8 +32,9 @@ class NodeRunner:
 
         fabric, directory = self._read()
         exact_timing = Blueprint.read(self._state.blueprint_file).exact_timing
+        run_compiling_switch = partial(run_switch, code_folder=self._state.code_folder)
         for name in directory.nodes:
-            run = run_switch if name in fabric.switches else run_endpoint
+            run = run_compiling_switch if name in fabric.switches else run_endpoint
             self._runs[name] = partial(
                 run, name, fabric, directory, exact_timing=exact_timing, reread=self._read
             )

@@ -10,10 +10,12 @@ import functools
 import itertools
 import secrets
 from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
 
 import structlog
 
 from tasuki.emulator import engine
+from tasuki.emulator.device.compiling import BackgroundCompiler
 from tasuki.emulator.device.heap import shrink_soon
 from tasuki.emulator.device.reporter import Reporter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
@@ -33,10 +35,20 @@ log = structlog.get_logger()
 
 
 class Device:
-    """A switch or an endpoint. An endpoint has no model: no tables, and no limit on routes."""
+    """A switch or an endpoint. An endpoint has no model: no tables, and no limit on routes.
+
+    The switches of a machine share their machine code in `code_folder`. With none, segments stay bytecode.
+    """
 
     def __init__(
-        self, name: str, fabric: Fabric, directory: Directory, *, fence_s: float, exact_timing: bool
+        self,
+        name: str,
+        fabric: Fabric,
+        directory: Directory,
+        *,
+        fence_s: float,
+        exact_timing: bool,
+        code_folder: Path | None = None,
     ) -> None:
         self.name = name
         self.reporter = Reporter(lambda: self.node.counts())
@@ -56,6 +68,7 @@ class Device:
         )
         self._model = fabric.switches[name].model if name in fabric.switches else None
         self._loader = Loader(_LINGER_S + (self._model.reprogram_ms / 1000 if self._model else 0))
+        self._compiler = code_folder and BackgroundCompiler(engine.CodeCache(code_folder, directory.secret))
         self._neighbours = fabric.neighbours[name]
         self._boot = secrets.token_hex(8)
         self._sequence = itertools.count(1)
@@ -157,7 +170,7 @@ class Device:
 
     async def _sit_out(self, fitting: FittingPipeline, outage_s: float) -> None:
         log.info("reprogramming", pipeline=fitting.pipeline.number, segments=list(fitting.programs))
-        compiling = asyncio.create_task(in_worker(compile_pipeline, fitting, self._loader))
+        compiling = asyncio.create_task(in_worker(self._compile, fitting))
         await asyncio.sleep(outage_s)
         try:
             self.tables = await compiling
@@ -167,6 +180,12 @@ class Device:
             shrink_soon()
             self.node.bring_up()
             self.reporter.state_changed()
+
+    def _compile(self, fitting: FittingPipeline) -> Tables:
+        tables = compile_pipeline(fitting, self._loader)
+        if self._compiler:
+            self._compiler.start({name: held.engine for name, held in tables.segments.items()})
+        return tables
 
     async def _in_service(self) -> None:
         if self._outage is not None:
