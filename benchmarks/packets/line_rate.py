@@ -2,12 +2,14 @@
 
 python -m benchmarks.packets.line_rate WORKLOAD --pps 1000000 --seconds 300 --edits 100 --drain random
 python -m benchmarks.packets.line_rate WORKLOAD --ramp 500000 1000000 1500000
+python -m benchmarks.packets.line_rate WORKLOAD --pps 1500000 --flows 1000000 --fill 1000
 """
 
 import argparse
 import json
 import math
 import os
+import shutil
 import sys
 import tempfile
 import time
@@ -18,7 +20,8 @@ from pathlib import Path
 from tasuki import api
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Account, EditOutcome, Exercise
-from tasuki.emulator.traffic import Traffic, Version, processes_for
+from tasuki.emulator.traffic import Traffic, Version, enlarge_workload, processes_for
+from tasuki.emulator.traffic.flows import make_flows
 
 PROGRESS_S = 5
 RAMP_STEP_S = 15
@@ -52,14 +55,34 @@ class Meter:
         return time.monotonic() * os.sysconf("SC_CLK_TCK"), ticks
 
 
-def watch(exercise: Exercise, traffic: Traffic, meter: Meter, seconds: float) -> None:
+def enlarged(options: argparse.Namespace, copy: Path) -> Path:
+    """Returns the workload to run, which is a copy if it needs more flows or rows."""
+    if not (options.flows or options.fill):
+        return options.workload
+    shutil.copytree(options.workload, copy)
+    for unused in sorted(copy.glob("edits/*.json"))[0 if options.ramp else options.edits :]:
+        unused.unlink()
+    enlarge_workload(copy, flows=options.flows, fill_rows=options.fill, cores=len(os.sched_getaffinity(0)))
+    return copy
+
+
+def describe_load(exercise: Exercise) -> str:
+    """States the flows, and the rows of an average table among those that have any."""
+    flows = sum(len(make_flows([version.tenant()])) for version in exercise.firsts)
+    rows = [count for version in exercise.firsts for count in version.rows_by_table().values()]
+    unchecked = sum(version.vectors().counter_is_shared for version in exercise.firsts)
+    note = f", counts unchecked in {unchecked} tenants" if unchecked else ""
+    return f"{flows:,} flows, {sum(rows) / max(1, len(rows)):,.0f} rows a table{note}"
+
+
+def watch(exercise: Exercise, traffic: Traffic, meter: Meter, seconds: float, load: str) -> None:
     end, earlier = time.monotonic() + seconds, traffic.report()
     while (left_s := end - time.monotonic()) > 1:
         time.sleep(min(PROGRESS_S, left_s))
         report = traffic.report()
         drops = Account(report, exercise.drops()).drops_by_reason
         drops.pop("program", None)
-        print(report.progress_since(earlier), drops or "", "|", meter.line(), flush=True)
+        print(report.progress_since(earlier), drops or "", "|", meter.line(), "|", load, flush=True)
         earlier = report
 
 
@@ -91,7 +114,9 @@ def drain(exercise: Exercise, case: Path, after_s: float, hold_s: float) -> str:
     return outcome
 
 
-def hold(options: argparse.Namespace, exercise: Exercise, traffic: Traffic, meter: Meter) -> list[str]:
+def hold(
+    options: argparse.Namespace, exercise: Exercise, traffic: Traffic, meter: Meter, load: str
+) -> list[str]:
     by_deployment, edits, start = defaultdict(list), exercise.edits[: options.edits], time.monotonic()
     for number, version in enumerate(edits):
         by_deployment[version.name].append(
@@ -103,7 +128,7 @@ def hold(options: argparse.Namespace, exercise: Exercise, traffic: Traffic, mete
         draining = options.drain and pool.submit(
             drain, exercise, case, options.seconds / 3, options.seconds / 5
         )
-        watch(exercise, traffic, meter, options.seconds)
+        watch(exercise, traffic, meter, options.seconds, load)
     outcomes = [outcome for future in editing for outcome in future.result()]
     return [*describe_edits(exercise, outcomes), *([f"drain: {draining.result()}"] if draining else [])]
 
@@ -141,17 +166,17 @@ def run(options: argparse.Namespace, cluster: RunningCluster, exercise: Exercise
     print(
         f"{len(exercise.firsts)} live after {time.monotonic() - started:.0f} s, refused {refused}", flush=True
     )
-    rates = options.ramp or [options.pps or exercise.demand_pps]
+    rates, load = options.ramp or [options.pps or exercise.demand_pps], describe_load(exercise)
     with exercise.traffic(rates[0], processes=options.processes or processes_for(max(rates))) as traffic:
         meter, whole_run, lines = Meter(cluster, traffic), Meter(cluster, traffic), []
         for pps in options.ramp:
             traffic.set_scale(pps / exercise.demand_pps)
-            watch(exercise, traffic, meter, RAMP_STEP_S)
+            watch(exercise, traffic, meter, RAMP_STEP_S, load)
         if not options.ramp:
-            lines = hold(options, exercise, traffic, meter)
+            lines = hold(options, exercise, traffic, meter, load)
         lines.append(f"cores: {whole_run.line()}")
         account = exercise.finish(traffic)
-    print(*lines, *describe(account), sep="\n")
+    print(f"load: {load}", *lines, *describe(account), sep="\n")
     total = account.report.total
     return not (refused or total.wrong or total.miscounted or account.lost or account.unexplained)
 
@@ -168,15 +193,18 @@ def main() -> None:
     parser.add_argument(
         "--ramp", type=float, nargs="+", default=[], help="only hold each of these rates in turn"
     )
+    parser.add_argument("--flows", type=int, default=0, help="in all, skewed; default: the workload's")
+    parser.add_argument("--fill", type=int, default=0, help="rows in each table; default: the workload's")
     parser.add_argument("--processes", type=int, help="of the generator")
     parser.add_argument("--state", type=Path, help="keep the cluster's folder and logs here")
     options = parser.parse_args()
-    with (
-        tempfile.TemporaryDirectory() as scratch,
-        running_cluster(options.workload / "fabric.json", options.state or Path(scratch)) as cluster,
-        Exercise(options.workload, cluster.state.path) as exercise,
-    ):
-        sys.exit(0 if run(options, cluster, exercise) else 1)
+    with tempfile.TemporaryDirectory() as scratch:
+        workload = enlarged(options, Path(scratch, "workload"))
+        with (
+            running_cluster(workload / "fabric.json", options.state or Path(scratch, "state")) as cluster,
+            Exercise(workload, cluster.state.path) as exercise,
+        ):
+            sys.exit(0 if run(options, cluster, exercise) else 1)
 
 
 if __name__ == "__main__":

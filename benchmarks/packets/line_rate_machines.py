@@ -14,7 +14,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.packets.line_rate import Meter, describe, hold, watch
+from benchmarks.packets.line_rate import Meter, describe, describe_load, hold, watch
 from tasuki.cluster import RunningCluster
 from tasuki.cluster.exercise import Account, Exercise
 from tasuki.emulator.traffic import Report
@@ -32,6 +32,7 @@ class Step(msgspec.Struct):
 
 
 def send(options: argparse.Namespace, exercise: Exercise) -> None:
+    load = describe_load(exercise)
     steps = []
     with exercise.traffic(
         0, hosts=[options.host], processes=options.processes, follow=not options.edits
@@ -47,9 +48,9 @@ def send(options: argparse.Namespace, exercise: Exercise) -> None:
             traffic.set_scale(pps / exercise.demand_pps)
             notes = []
             if options.edits:
-                notes = hold(options, exercise, traffic, meter)
+                notes = hold(options, exercise, traffic, meter, load)
             while time.time() < start + options.seconds - 1:
-                watch(exercise, traffic, meter, min(5, start + options.seconds - time.time()))
+                watch(exercise, traffic, meter, min(5, start + options.seconds - time.time()), load)
                 exercise.require_what_is_live(traffic)
             cores = whole_step.cores()
             traffic.finish()

@@ -30,13 +30,17 @@ def workload(
     ] = "modular",
     seed: Annotated[int, typer.Option(help="Each seed gives another workload.")] = 0,
     edits: Annotated[int | None, typer.Option(min=0, help="How many.", show_default="the preset's")] = None,
+    flows: Annotated[int, typer.Option(min=0, help="In all.", show_default="a few dozen a tenant")] = 0,
+    fill: Annotated[int, typer.Option(min=0, help="Rows in each table.", show_default="a dozen")] = 0,
 ) -> None:
     """Generate a fabric, programs, edits, maintenance sets, and packets with their expected outputs.
 
     Examples:
       tasuki workload small work
       tasuki workload kestrel work --family chains --seed 7
+      tasuki workload kestrel work --edits 100 --flows 1000000 --fill 1000
     """
+    from tasuki.emulator.traffic import enlarge_workload
     from tasuki.workload import FAMILIES, PRESETS, write_workload
 
     if preset not in PRESETS:
@@ -44,7 +48,10 @@ def workload(
     if family not in FAMILIES:
         raise typer.BadParameter(f"the families are {', '.join(FAMILIES)}", param_hint="--family")
     chosen = PRESETS[preset] if edits is None else replace(PRESETS[preset], edits=edits)
-    write_workload(chosen, out, family=family, seed=seed, cores=len(os.sched_getaffinity(0)))
+    cores = len(os.sched_getaffinity(0))
+    write_workload(chosen, out, family=family, seed=seed, cores=cores)
+    if flows or fill:
+        enlarge_workload(out, flows=flows, fill_rows=fill, cores=cores)
     typer.echo(f"Wrote {chosen.deployments} deployments and {chosen.edits} edits to {out}.")
 
 

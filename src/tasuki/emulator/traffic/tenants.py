@@ -1,5 +1,6 @@
 """Whose traffic to send, and what should come of it, read from a workload folder."""
 
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -8,7 +9,7 @@ from typing import Any
 import msgspec
 
 from tasuki import p4
-from tasuki.emulator.engine import Cells, Segment
+from tasuki.emulator.engine import Bank, Segment
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric, Service, dump_service, load_service, parse_document
 
@@ -31,10 +32,16 @@ class Sample:
 
 @dataclass(frozen=True, slots=True)
 class Vectors:
-    """At `counter_at` the program writes how many packets of the flow it has seen, in four bytes."""
+    """At `counter_at` the program writes how many packets of the flow it has seen, in four bytes.
+
+    If `counter_is_shared`, several flows may count in one cell, so those bytes can hold anything.
+    `paddable` is None unless whoever recorded them has found that out already.
+    """
 
     samples: tuple[Sample, ...]
     counter_at: int | None = None
+    counter_is_shared: bool = False
+    paddable: bool | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,6 +68,27 @@ class _Packet(msgspec.Struct):
 class _VectorsFile(msgspec.Struct):
     packets: list[_Packet]
     counter_at: int | None = None
+    counter_is_shared: bool = False
+    paddable: bool | None = None
+
+
+class _Row(msgspec.Struct):
+    table: str
+    default_action: bool = False
+
+
+class _EntriesFile(msgspec.Struct):
+    table_entries: list[_Row] = []
+
+
+def dump_vectors(vectors: Vectors) -> bytes:
+    packets = [
+        _Packet(one.port, one.frame.hex(), one.out_port, None if one.out is None else one.out.hex())
+        for one in vectors.samples
+    ]
+    return msgspec.json.encode(
+        _VectorsFile(packets, vectors.counter_at, vectors.counter_is_shared, vectors.paddable)
+    )
 
 
 @dataclass(frozen=True, slots=True)
@@ -83,8 +111,21 @@ class Version:
         parts = {key: msgspec.Raw(text) for key, text in self._parts().items()}
         return msgspec.json.encode({"name": self.name, **dump_service(self.service), **parts})
 
+    def load(self) -> tuple[p4.Program, p4.Entries]:
+        parts = self._parts()
+        program = p4.load_program(parts["program"])
+        return program, p4.load_entries(parts.get("entries"), program)
+
+    def rows_by_table(self) -> Counter[str]:
+        entries = msgspec.json.decode(self._parts().get("entries", b"{}"), type=_EntriesFile)
+        return Counter(row.table for row in entries.table_entries if not row.default_action)
+
+    @property
+    def vectors_path(self) -> Path:
+        return self.path.parent.parent / "vectors" / self.path.name
+
     def vectors(self) -> Vectors:
-        path = self.path.parent.parent / "vectors" / self.path.name
+        path = self.vectors_path
         try:
             read = msgspec.json.decode(path.read_bytes(), type=_VectorsFile)
             samples = tuple(
@@ -98,14 +139,16 @@ class Version:
             )
         except (msgspec.DecodeError, ValueError) as error:
             raise InputError(f"{path} is not a vectors file: {error}.") from error
-        return Vectors(samples, read.counter_at)
+        return Vectors(samples, read.counter_at, read.counter_is_shared, read.paddable)
 
     def tenant(self) -> Tenant:
         """Runs the unsplit program once, to learn whether a frame's length matters to it."""
-        vectors, parts = self.vectors(), self._parts()
-        program = p4.load_program(parts["program"])
-        entries = p4.load_entries(parts.get("entries"), program)
-        return Tenant(self.name, self.service, vectors, _ignores_padding(program, entries, vectors))
+        vectors = self.vectors()
+        if (paddable := vectors.paddable) is None:
+            program, entries = self.load()
+            segment = Segment(program)
+            paddable = ignores_padding(segment, segment.load_bank(entries), vectors)
+        return Tenant(self.name, self.service, vectors, paddable)
 
     def _parts(self) -> dict[str, bytes]:
         document = parse_document(self.path.read_bytes(), str(self.path))
@@ -126,11 +169,9 @@ def read_versions(folder: Path, fabric: Fabric) -> list[Version]:
     return versions
 
 
-def _ignores_padding(program: p4.Program, entries: p4.Entries, vectors: Vectors) -> bool:
-    segment = Segment(program)
-    bank = segment.load_bank(entries)
-    registers = [array for array in program.arrays.values() if array.kind == "register"]
-    plain, longer = (segment.bind(bank, {a.name: Cells(a.bits, a.size) for a in registers}) for _ in range(2))
+def ignores_padding(segment: Segment, bank: Bank, vectors: Vectors) -> bool:
+    """Says whether every sample, made longer, comes out longer by as much and otherwise the same."""
+    plain, longer = (segment.bind(bank, segment.new_cells()) for _ in range(2))
     for sample in vectors.samples:
         expected = plain.process(sample.port, sample.frame, 0)
         found = longer.process(sample.port, padded(sample.frame, _PROBE_PADDING_BYTES), 0)

@@ -1,0 +1,129 @@
+"""The processor time that one packet takes through all its segments, on one core.
+
+python -m benchmarks.packets.segments WORKLOAD [--flows 1000000] [--fill 1000]
+
+Packets come in batches of 32. *Warm* runs all of one segment's batches together. *In turn* shuffles the
+batches of all segments, which leaves the caches about as cold as a thousand switch processes do.
+"""
+
+import argparse
+import gc
+import os
+import shutil
+import statistics
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+from tasuki import p4
+from tasuki.emulator.engine import NativeLoop, Segment
+from tasuki.emulator.traffic import Version, enlarge_workload, read_versions
+from tasuki.emulator.traffic.flows import Flow, make_flows
+from tasuki.fabric import load_fabric
+from tasuki.forwarding.packets import Exit, Rule, record
+from tasuki.split import Limits, Split, segment_entries, split
+from tasuki.workload import RMT
+from tests.support.machine_code import machine_code_of
+
+PACKETS, BATCH_PACKETS, ROUNDS = 8192, 32, 5
+BUDGET_BYTES = 999
+
+Packet = tuple[int, bytes]
+
+
+@dataclass(frozen=True)
+class Hop:
+    """A segment, and the batches that reach it."""
+
+    segment: Segment
+    loop: NativeLoop
+    batches: list[bytes]
+
+
+def draw_packets(flows: list[Flow]) -> list[Packet]:
+    drawn = Random(0).choices(flows, [flow.pps for flow in flows], k=PACKETS)
+    return [(flow.port.port, flow.frame) for flow in drawn]
+
+
+def hops_of(version: Version, packets: list[Packet]) -> list[Hop]:
+    program, entries = version.load()
+    chain = split(program, Limits(RMT, BUDGET_BYTES), time_limit_s=0.5, clock=time.monotonic)
+    if not isinstance(chain, Split):
+        raise SystemExit(f"{version.name} cannot be split: {chain}")
+    hops = []
+    for part, document in zip(chain.segments, segment_entries(program, chain, entries), strict=True):
+        segment, loop = Segment(p4.load_program(part.program)), NativeLoop(BUDGET_BYTES)
+        runner = segment.bind(segment.load_bank(p4.load_entries(document, segment.program)))
+        records = [record(port, frame) for port, frame in packets]
+        results = [runner.process(port, frame) for port, frame in packets]
+        exits = {result.port: Exit(1, 0) for result in results if result.port is not None}
+        for port in {port for port, _ in packets}:
+            loop.set_rule(port, Rule(frozenset({0}), exits, runner, port))
+        starts = range(0, len(records), BATCH_PACKETS)
+        hops.append(Hop(segment, loop, [b"".join(records[at : at + BATCH_PACKETS]) for at in starts]))
+        packets = [(result.port, result.frame) for result in results if result.port is not None]
+    return hops
+
+
+def describe_speed(hops: list[Hop], packets: int) -> str:
+    warm = [(hop.loop, batch) for hop in hops for batch in hop.batches]
+    figures = []
+    for name, order in (("warm", warm), ("in turn", Random(0).sample(warm, len(warm)))):
+        times_us = []
+        for _ in range(ROUNDS):
+            started = time.process_time()
+            for loop, batch in order:
+                loop.process(0, batch)
+                loop.take()
+            times_us.append((time.process_time() - started) / packets * 1e6)
+        figures.append(
+            f"{name} {statistics.median(times_us):.2f} us ({min(times_us):.2f} to {max(times_us):.2f})"
+        )
+    return ", ".join(figures)
+
+
+def measure(workload: Path) -> None:
+    versions = read_versions(workload / "deployments", load_fabric((workload / "fabric.json").read_bytes()))
+    hops, flow_count, rows = [], 0, []
+    for version in versions:
+        flows = make_flows([version.tenant()])
+        flow_count += len(flows)
+        rows += version.rows_by_table().values()
+        hops += hops_of(version, draw_packets(flows))
+    tables = sum(len(hop.segment.image.compiled.shapes) for hop in hops) / len(versions)
+    print(f"{flow_count:,} flows, {statistics.mean(rows):,.0f} rows a table, {tables:.0f} tables a program")
+    print("bytecode:    ", describe_speed(hops, PACKETS * len(versions)), flush=True)
+    started = time.process_time()
+    for hop in hops:
+        hop.segment.machine_code.install(machine_code_of(hop.segment))
+    print(
+        f"compiling:    {(time.process_time() - started) / len(hops):.2f} s for each of {len(hops)} segments"
+    )
+    print("machine code:", describe_speed(hops, PACKETS * len(versions)))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("workload", type=Path)
+    parser.add_argument("--flows", type=int, default=0, help="in all, skewed; default: the workload's")
+    parser.add_argument("--fill", type=int, default=0, help="rows in each table; default: the workload's")
+    options = parser.parse_args()
+    gc.disable()
+    with tempfile.TemporaryDirectory() as scratch:
+        workload = options.workload
+        if options.flows or options.fill:
+            workload = shutil.copytree(
+                workload, Path(scratch, "workload"), ignore=shutil.ignore_patterns("edits")
+            )
+            enlarge_workload(
+                workload, flows=options.flows, fill_rows=options.fill, cores=len(os.sched_getaffinity(0))
+            )
+        measure(workload)
+
+
+if __name__ == "__main__":
+    main()
