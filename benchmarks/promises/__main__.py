@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 from .cluster import Api, started_cluster
-from .faults import PHASES
+from .faults import DEFAULT_PHASES, PHASES
 from .record import Recorder, read_record
 from .run import Run, Settings
 from .verdicts import report
@@ -24,7 +24,7 @@ def parse_arguments() -> argparse.Namespace:
     add("record", type=Path, help="a new folder, for the record and the cluster's state and logs")
     add("--minutes", type=float, default=4, help="how long faults and edits go on; a soak is just a long run")
     add("--seed", type=int, default=random.randrange(10**6), help="fresh unless given")
-    add("--phases", nargs="+", choices=PHASES, default=["control", "switches", "together"], help="in turn")
+    add("--phases", nargs="+", choices=PHASES, default=DEFAULT_PHASES, help="in turn")
     add("--pps", type=int, default=2000, help="packets a second, in all")
     add("--gap-s", type=float, default=2, help="the mean time between the workload's requests")
     add("--attach", type=Path, help="the cluster.json of a running, empty cluster; no faults are injected")

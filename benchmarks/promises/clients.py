@@ -59,8 +59,20 @@ class Writer:
     def delete(self) -> None:
         self._note("delete", self.api.call("DELETE", self._path, token=self.token), None, "")
 
+    def hold(self, stop: threading.Event) -> None:
+        """Pauses its rollouts, and submits a version that no packet may meet until they resume."""
+        paused = self.api.call("POST", f"{self._path}/pause", token=self.token)
+        self.edit()
+        stop.wait(self.rng.uniform(1, 8))
+        resumed = self.api.call("POST", f"{self._path}/resume", token=self.token)
+        statuses = [paused.status, resumed.status]
+        self.recorder.note(
+            "hold", name=self.stream.name, statuses=statuses, at=paused.ended, until=resumed.began
+        )
+
     def work(self, gap_s: float, stop: threading.Event) -> None:
-        actions = [self.edit] * 6 + [self.repeat, self.overreach] + [self.delete] * 3 * self.stream.transient
+        actions = [self.edit] * 6 + [self.repeat, self.overreach]
+        actions += [self.delete] * 3 if self.stream.transient else [lambda: self.hold(stop)]
         while not stop.wait(self.rng.expovariate(1 / gap_s)):
             self.rng.choice(actions)()
 

@@ -17,7 +17,6 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from .record import Note
-from .sightings import tapping
 from .workload import read_json
 
 PATIENCE_S = 240
@@ -123,12 +122,7 @@ def command() -> Path:
 @contextlib.contextmanager
 def started_cluster(fabric: Path, state: Path) -> Iterator[Processes]:
     options = ["--store", "etcd", "--orchestrators", "3", "--no-restart"]
-    with (
-        tapping(state.parent) as environment,
-        subprocess.Popen(
-            [command(), "up", fabric, "--state", state, *options], env=environment
-        ) as supervisor,
-    ):
+    with subprocess.Popen([command(), "up", fabric, "--state", state, *options]) as supervisor:
         try:
             deadline = time.time() + PATIENCE_S
             while not (state / "cluster.json").exists():

@@ -51,7 +51,10 @@ def _fail(record: Record, role: str, names: list[str], before_s: float) -> None:
 def _lose(role: str, count: int, before_s: float = 2) -> Lie:
     def lie(record: Record) -> Record:
         _fail(record, role, [s["name"] for s in record.setup["fabric"]["switches"][:count]], before_s)
+        # The routes are said to run only on the failed switches, so that each lie is found by its own rule.
+        hosts = [fault["names"] for fault in record.notes["fault"]]
         record.notes["copies"] = []
+        record.notes["routed"] = [{"name": "probe.pulse", "hosts": hosts, "ended": 0}]
         # The real losses have lost their faults, and would be found in place of this one. So they arrive.
         missing = np.setdiff1d(np.arange(len(record.sent), dtype="u8"), record.received["serial"])
         arrivals = np.zeros(len(missing), record.received.dtype)
@@ -114,36 +117,74 @@ def _lose_amid_an_edit(*events: tuple[float, str, int], lasting_s: float = 2, sp
     return lie
 
 
-def _lose_before_a_failure(count: int, seen_after_s: float) -> Lie:
-    """A packet is sent 2 s after `count` switches fail, and 3 s before another does."""
+def _lose_after_a_pause(role: str) -> Lie:
+    """Every switch, or every endpoint, was paused, and woke 1.2 s before the packet was sent."""
 
     def lie(record: Record) -> Record:
-        serial = record.received["serial"][_pulse_arrivals(record)[-1]]
-        doctored, at = _lose("switch", count)(record), record.sent["at"][serial]
-        later = {"names": [record.setup["fabric"]["switches"][-1]["name"]], "at": at + 3, "struck": at + 3}
-        doctored.notes["fault"].append({"role": "switch", "how": "kill", "until": at + 9, **later})
-        doctored.sighted[serial] = at + seen_after_s
+        doctored = _lose(role, 1, 4)(record)
+        nodes = record.setup["fabric"]["switches" if role == "switch" else "endpoints"]
+        fault = record.notes["fault"][0]
+        fault.update(how="pause", names=[node["name"] for node in nodes], until=fault["at"] + 2.8)
         return doctored
 
     return lie
 
 
-def _lose_past_failed_hosts(record: Record) -> Record:
-    """Its only host fails in its flight, but it is seen 3 s later, so it may have been past that host."""
-    doctored = _lose_before_a_failure(2, seen_after_s=6)(record)
-    later = doctored.notes["fault"][-1]
-    doctored.notes["copies"] = [
-        {"name": "probe.pulse", "loaded": [later["names"]], "asked": later["at"], "ended": later["at"]}
+def _lose_after_routes_moved(record: Record) -> Record:
+    """The loaded copies are those that failed, but the routes had run on others for 11 s."""
+    doctored = _lose("switch", 2)(record)
+    fault, others = record.notes["fault"][0], [s["name"] for s in record.setup["fabric"]["switches"][2:4]]
+    at = fault["at"]
+    record.notes["copies"] = [{"name": "probe.pulse", "loaded": [fault["names"]], "asked": at, "ended": at}]
+    record.notes["routed"] = [
+        {"name": "probe.pulse", "hosts": [hosts], "ended": at + after_s}
+        for after_s, hosts in ((-10, fault["names"]), (-9, others))
     ]
     return doctored
 
 
-def _lose_as_reprogramming_begins(record: Record) -> Record:
-    """It is sent before that leaves no path, and is last seen when it should wait. Nothing more fails."""
-    serial = record.received["serial"][_pulse_arrivals(record)[-1]]
-    doctored, at = _lose_while_reprogramming(record), record.sent["at"][serial]
-    doctored.notes["event"][0]["at_s"] = doctored.sighted[serial] = at + 1.5
-    return doctored
+def _arrivals_before_a_deletion(record: Record) -> np.ndarray:
+    """Rows of `received`, in the longest life of a deployment that was deleted later."""
+    seen = Evidence(record)
+    lives = [seen.sent_between(life.stream, life.live, life.end) for life in seen.lives if life.was_deleted]
+    rows = np.flatnonzero(np.isin(record.received["serial"], max(lives, key=len, default=[])))
+    if not len(rows):
+        raise NothingToDoctorError("no deployment carried packets and was then deleted")
+    return rows
+
+
+def _lose_before_a_deletion(record: Record) -> Record:
+    row = _arrivals_before_a_deletion(record)[-1]
+    doctored = _lose("switch", 0)(record)
+    # That lie's own packet arrives, and this one does not.
+    received = np.append(doctored.received, record.received[_pulse_arrivals(record)[-1]])
+    return replace(doctored, received=received[received["serial"] != record.received["serial"][row]])
+
+
+def _miscount_before_a_deletion(record: Record) -> None:
+    record.notes["fault"] = []
+    record.received["count"][_arrivals_before_a_deletion(record)[-1]] = 0
+
+
+def _serve_a_held_version(record: Record) -> None:
+    """Every version after a deployment's first is said to have been held back."""
+    name, first_packet_at = record.setup["streams"][0]["name"], record.sent["at"][0]
+    record.notes["hold"] = [{"name": name, "at": first_packet_at, "until": np.inf}]
+
+
+def _stall_a_rollout(record: Record) -> None:
+    record.notes["fault"] = []
+    for reading in record.notes["statuses"][:-1]:
+        reading["rows"].get("probe.pulse", {})["live_version"] = 1
+
+
+def _count_ahead(record: Record) -> None:
+    record.notes["statuses"][-2]["rows"]["probe.pulse"]["drops"] = {"no_path": 10**9}
+
+
+def _blame_a_failure_that_never_was(record: Record) -> None:
+    record.notes["fault"] = []
+    _pulse(record)["drops"]["switch_failure"] = 10**9
 
 
 def _lose_while_reprogramming(record: Record) -> Record:
@@ -187,7 +228,7 @@ def _freeze_counts(record: Record) -> None:
 
 
 def _delay_and_freeze_counts(record: Record) -> None:
-    """Before any switch fails, all packets are held up and no drop is counted. No parking excuses it."""
+    """Before any switch fails, all packets are held up and no drop is counted. No buffering excuses it."""
     until = _first(record, "fault", role="switch")["at"] - 1
     since = until - 15
     sent_at = record.sent["at"][record.received["serial"]]
@@ -241,6 +282,9 @@ LIES: dict[str, Lie] = {
     "keys_apply_once": lambda r: _first(r, "write", action="repeat")["answer"].update(version=-1),
     "misfits_are_refused": lambda r: _first(r, "write", action="misfit")["answer"].update(reasons=[]),
     "versions_go_live": lambda r: _pulse(r).update(live_version=1),
+    "rollouts_end": _stall_a_rollout,
+    "requests_are_answered": lambda r: _first(r, "write", action="delete").update(status=409),
+    "drains_end": lambda r: _first(r, "drain").update(state="draining"),
     "maintenance_lasts": lambda r: _first(r, "drain").update(statuses=[202, 404]),
     "limits_hold": lambda r: _first(r, "switches")["least_room"].update(sram_blocks=[-1, "a switch"]),
     "tenants_are_apart": lambda r: _first(r, "trespass", method="DELETE").update(status=204),
@@ -252,10 +296,10 @@ LIES: dict[str, Lie] = {
     "drained_may_go_off": _lose("drained", 1),
     "one_failure_costs_a_second": _lose("switch", 1),
     "several_failures_cost_a_second": _lose("switch", 2),
-    "reprogramming_is_waited_for": _lose_while_reprogramming,
-    "parking_ends": _delay,
+    "buffering_ends": _delay,
     "drops_are_counted": lambda r: _pulse(r).update(drops={"no_path": 10**9}),
     "counts_keep_up": _freeze_counts,
+    "counts_never_run_ahead": _count_ahead,
     "counts_are_shown": _withhold_counts,
     "endpoint_gaps_are_reported": _silence_events,
     "registers_keep_count": _repeat_count(0),
@@ -282,15 +326,17 @@ MORE_LIES: dict[str, list[Lie]] = {
         _lose_amid_an_edit((0.1, "acknowledged", 2), (0.5, "flipped", 2)),
         _lose_amid_an_edit((0.1, "acknowledged", 2), lasting_s=17),
         _lose_amid_an_edit((0.1, "acknowledged", 2), spare=True),
-        _lose_before_a_failure(2, seen_after_s=1.9),
-        _lose_before_a_failure(2, seen_after_s=4.1),
-        _lose_past_failed_hosts,
+        _lose_after_routes_moved,
+        _lose_after_a_pause("switch"),
+        _lose_after_a_pause("endpoint"),
     ],
-    "one_failure_costs_a_second": [
-        _lose_before_a_failure(1, seen_after_s=1.9),
-        _lose_as_reprogramming_begins,
-    ],
-    "changes_lose_nothing": [_lose_before_a_failure(0, seen_after_s=1.9)],
+    "one_failure_costs_a_second": [_lose_while_reprogramming],
+    "changes_lose_nothing": [_lose_before_a_deletion],
+    "registers_keep_count": [_miscount_before_a_deletion],
+    "one_version_each": [_serve_a_held_version],
+    "keys_apply_once": [lambda r: _first(r, "write", action="edit")["answer"].update(version=0)],
+    "budget_holds": [lambda r: _pulse(r).update(metadata_bytes=999)],
+    "drops_are_counted": [_blame_a_failure_that_never_was],
     "counts_keep_up": [_delay_and_freeze_counts],
 }
 

@@ -7,6 +7,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from .cluster import Api, Processes
@@ -18,8 +19,11 @@ PHASES = {
     "leader": ("leader",),
     "switches": ("switches",),
     "together": ("control", "nodes", "drains"),
+    "leaderless": ("leaderless",),
     "mass": ("mass",),
 }
+DEFAULT_PHASES = ["control", "switches", "together", "leaderless"]
+DRAIN_WITHIN_S = 60
 MOST_AT_ONCE = 80
 
 
@@ -68,6 +72,7 @@ class Saboteur:
                 lambda: self._endpoint("kill"),
                 lambda: self._endpoint("pause"),
             ],
+            "leaderless": [lambda: self._pauses_with_no_leader(8), lambda: self._pauses_with_no_leader(25)],
             "drains": [self._drain],
             "mass": [self._mass],
         }
@@ -106,6 +111,19 @@ class Saboteur:
     def _blackout(self) -> None:
         self._fail("control", "kill", self.processes.named("store", "orchestrator", "controller"), 2)
 
+    def _pauses_with_no_leader(self, hold_s: float) -> None:
+        """While every orchestrator is dead, a rack's switches and then its endpoint pause, in turn."""
+        endpoint = self.rng.choice(self._routes()["ports"])["endpoint"]
+        switches = self.api.get(f"/v1/endpoints/{endpoint}")["switches"]
+        with ThreadPoolExecutor(1) as pool:
+            outage = pool.submit(self._fail, "control", "kill", self.processes.named("orchestrator"), hold_s)
+            for switch in self.rng.sample(switches, len(switches)):
+                time.sleep(0.3)
+                self._fail("switch", "pause", [switch], self.rng.uniform(1.2, 2))
+            time.sleep(2)
+            self._fail("endpoint", "pause", [endpoint], self.rng.uniform(1.2, 2))
+            outage.result()
+
     def _switches(self, how: str, count: int, hold_s: float) -> None:
         busy = sorted(
             {name for route in self._routes()["routes"] if route["share"] for name in route["path"]}
@@ -128,7 +146,7 @@ class Saboteur:
         with self._claim(pool, self.rng.randint(1, min(12, self._many()))) as names:
             put = self.api.call("PUT", path, {"switches": names})
             while (seen := self.api.call("GET", path)).document.get("state") == "draining":
-                if time.time() > put.ended + 30:
+                if time.time() > put.ended + DRAIN_WITHIN_S:
                     break
                 time.sleep(0.1)
             self._fail("drained", "wipe", seen.document.get("drained", []), 2)

@@ -7,6 +7,7 @@ gaps between them would otherwise be our own.
 import contextlib
 import itertools
 import os
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.synchronize import Event
@@ -47,6 +48,17 @@ class Poller:
                 hosts = [segment["hosts"] for segment in answer.document["segments"]]
                 loaded = [[host["switch"] for host in some if host["loaded"]] for some in hosts]
                 self._recorder.note("copies", name=name, loaded=loaded, **answer.times)
+            self._routed_hosts(name)
+
+    def _routed_hosts(self, name: str) -> None:
+        """Notes where the serving routes, backups included, run each segment."""
+        answer = self._api.call("GET", f"/v1/deployments/{name}/routes")
+        hosts = defaultdict(set)
+        for route in answer.document.get("routes", ()):
+            for segment, position in enumerate(route["runs"]):
+                hosts[segment].add(route["path"][position])
+        if hosts:
+            self._recorder.note("routed", name=name, hosts=list(map(sorted, hosts.values())), **answer.times)
 
 
 def polling(api: Api, recorder: Recorder, names: list[str]) -> contextlib.AbstractContextManager[None]:

@@ -34,7 +34,6 @@ class Record:
     notes: defaultdict[str, list[Note]]
     sent: np.ndarray
     received: np.ndarray
-    sighted: np.ndarray  # By serial, when it was last seen on a link, or 0.
 
     @property
     def setup(self) -> Note:
@@ -51,7 +50,5 @@ def read_record(folder: Path) -> Record:
         with file.open() as lines:
             for note in map(json.loads, lines):
                 notes[note["kind"]].append(note)
-    sent, tapped = np.fromfile(folder / "sent.bin", SENT), folder / "sighted.bin"
-    sighted = np.fromfile(tapped, "<f8", len(sent)) if tapped.exists() else np.zeros(0)
-    received = np.fromfile(folder / "received.bin", RECEIVED)
-    return Record(notes, sent, received, np.pad(sighted, (0, len(sent) - len(sighted))))
+    sent, received = np.fromfile(folder / "sent.bin", SENT), np.fromfile(folder / "received.bin", RECEIVED)
+    return Record(notes, sent, received)

@@ -107,7 +107,7 @@ class Run:
         ]
 
     def _watches(self, observer: Observer) -> list[Job]:
-        periods_s = {observer.events: 2, observer.switches: 5, observer.capture: 2}
+        periods_s = {observer.events: 2, observer.switches: 3, observer.capture: 2}
         if self.processes:
             periods_s[partial(observer.footprint, self.processes)] = 20
         return [partial(_every, period_s, read) for read, period_s in periods_s.items()]

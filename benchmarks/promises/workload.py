@@ -67,7 +67,7 @@ class Version:
 class Stream:
     name: str
     versions: tuple[Version, ...]
-    transient: bool = False  # It is deleted now and then, so its packets may vanish.
+    transient: bool = False  # It is deleted now and then, and is judged only while it is live.
 
     @property
     def counter_at(self) -> int | None:

@@ -14,7 +14,10 @@ PROMISES: tuple[Check, ...] = (
     requests.keys_apply_once,
     requests.misfits_are_refused,
     requests.versions_go_live,
+    requests.rollouts_end,
+    requests.requests_are_answered,
     requests.maintenance_lasts,
+    requests.drains_end,
     requests.limits_hold,
     requests.tenants_are_apart,
     packets.one_version_each,
@@ -25,10 +28,10 @@ PROMISES: tuple[Check, ...] = (
     packets.drained_may_go_off,
     packets.one_failure_costs_a_second,
     packets.several_failures_cost_a_second,
-    packets.reprogramming_is_waited_for,
-    packets.parking_ends,
+    packets.buffering_ends,
     packets.drops_are_counted,
     packets.counts_keep_up,
+    packets.counts_never_run_ahead,
     packets.counts_are_shown,
     packets.endpoint_gaps_are_reported,
     packets.registers_keep_count,
@@ -51,6 +54,7 @@ def report(record: Record) -> tuple[str, bool]:
     seen, lines = Evidence(record), [str(record.setup["settings"])]
     flaws = [f"UNSOUND: {mishap['what']}" for mishap in record.notes["mishap"]]
     flaws += ["UNSOUND: the run did not finish"] * (not record.notes["end"])
+    flaws += ["UNSOUND: nothing was delivered"] * (not len(record.received))
     flaws += [
         f"UNSOUND: the receiver dropped {end['overflowed']}"
         for end in record.notes["end"]

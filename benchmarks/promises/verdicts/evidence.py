@@ -1,5 +1,6 @@
 """The record, sorted out: each deployment's line of writes, and what became of each packet."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -10,7 +11,8 @@ from ..record import Note, Record
 from ..workload import DROPPED
 from .excuses import Excuses
 
-FLIGHT_S = 5  # A packet that never arrived may have met a version submitted this long after it was sent.
+FLIGHT_S = 2  # A packet that never arrived may have met a version submitted this long after it was sent.
+LAST_PACKETS_S = 0.1  # A packet sent within this time of a deletion may enter after it.
 
 
 @dataclass(frozen=True)
@@ -43,6 +45,26 @@ class Fates:
     matches_any: np.ndarray  # Some acknowledged version, submitted before it arrived, gives this output.
     matches_live: np.ndarray  # So does one that is no older than what was live when it was sent.
     droppable: np.ndarray  # Such a version's program drops it.
+
+
+@dataclass(frozen=True)
+class Life:
+    """A deployment from its creation to its deletion. Versions, counts and registers start anew in each.
+
+    Packets sent from `live` to `end` must be served by it. Those sent from `since` on may have been.
+    """
+
+    stream: int
+    name: str
+    versions: list[Note]
+    readings: list[Note]  # The deployment's row in each reading wholly within it, with that reading's times.
+    since: float
+    live: float
+    end: float
+
+    @property
+    def was_deleted(self) -> bool:
+        return self.end < math.inf
 
 
 @dataclass(frozen=True)
@@ -83,6 +105,40 @@ class Evidence:
     def versions(self, name: str) -> list[Note]:
         return [write for write in self.changes[name] if write["action"] != "delete"]
 
+    def holds(self, name: str) -> list[tuple[float, float]]:
+        """The spans in which a deployment's rollouts were paused for certain."""
+        return [(hold["at"], hold["until"]) for hold in self.record.notes["hold"] if hold["name"] == name]
+
+    @cached_property
+    def lives(self) -> list[Life]:
+        lives = []
+        for index, stream in enumerate(self.streams):
+            versions, since = [], -math.inf
+            for change in self.changes[stream["name"]]:
+                if change["action"] != "delete":
+                    versions.append(change)
+                elif versions:
+                    lives.append(self._life(index, versions, since, change["began"]))
+                    versions, since = [], lives[-1].end
+            if versions:
+                lives.append(self._life(index, versions, since, math.inf))
+        return lives
+
+    def _life(self, stream: int, versions: list[Note], since: float, deleted: float) -> Life:
+        name, readings = self.streams[stream]["name"], []
+        for reading in self.readings:
+            is_within = versions[0]["ended"] < reading["asked"] and reading["ended"] < deleted
+            if is_within and (row := reading["rows"].get(name)):
+                readings.append(row | {"asked": reading["asked"], "ended": reading["ended"]})
+        live = self.live_at(name)[self.versions(name).index(versions[0])]
+        return Life(stream, name, versions, readings, since, live, deleted - LAST_PACKETS_S)
+
+    def sent_between(self, stream: int, start: float, end: float) -> np.ndarray:
+        """The serials of one deployment's packets."""
+        sent = self.record.sent
+        first, last = np.searchsorted(sent["at"], [start, end])
+        return first + np.flatnonzero(sent["stream"][first:last] == stream)
+
     @cached_property
     def _live_times(self) -> dict[str, np.ndarray]:
         times = {}
@@ -120,6 +176,9 @@ class Evidence:
         sent, writes = self.record.sent[serials], self.versions(stream["name"])
         oldest = np.searchsorted(self.live_at(stream["name"]), sent["at"]) - 1
         newest = np.searchsorted([write["began"] for write in writes], fates.arrived[serials]) - 1
+        for start, end in self.holds(stream["name"]):
+            while_held = (start < fates.arrived[serials]) & (fates.arrived[serials] < end)
+            newest[while_held] = sum(write["began"] < start for write in writes) - 1
         for file, flows in stream["versions"].items():
             uses = np.array([-2] + [index for index, write in enumerate(writes) if write["file"] == file])
             last_use = uses[np.searchsorted(uses, newest, side="right") - 1]
@@ -130,14 +189,17 @@ class Evidence:
             fates.droppable[serials] |= (expected == DROPPED) & current
 
     @cached_property
-    def lasting(self) -> np.ndarray:
-        """By serial: its deployment was never deleted."""
-        return ~np.array([stream["transient"] for stream in self.streams])[self.record.sent["stream"]]
+    def served(self) -> np.ndarray:
+        """By serial: its deployment was live when it was sent, and not about to be deleted."""
+        served = np.zeros(len(self.record.sent), bool)
+        for life in self.lives:
+            served[self.sent_between(life.stream, life.live, life.end)] = True
+        return served
 
     @cached_property
     def losses(self) -> defaultdict[str, list[int]]:
         """The serials of packets that should have arrived and did not, by their circumstance."""
-        lost = np.flatnonzero((self.fates.copies == 0) & ~self.fates.droppable & self.lasting)
+        lost = np.flatnonzero((self.fates.copies == 0) & ~self.fates.droppable & self.served)
         losses = defaultdict(list)
         for serial, (at, stream, flow) in zip(lost.tolist(), self.record.sent[lost].tolist(), strict=True):
             files = self.files_met(self.streams[stream]["name"], at)

@@ -1,19 +1,24 @@
 """When the promises allow a packet to be lost. Control faults, edits and drains allow nothing."""
 
 import math
+from bisect import bisect_left
 from collections import defaultdict
+from collections.abc import Collection
 from functools import cache
 from itertools import pairwise
 
 from ..record import Note, Record
 
-CRASH_S = 1  # The contract's allowance after a failure. Packets sent this long before it are in flight.
-RETURN_S = 10  # The contract's allowance for a node to carry traffic again.
+CRASH_S = 1  # The allowance after a failure. Packets sent this long before it are in flight.
+WAKE_S = 1  # The allowance for a node that was only paused to carry traffic again, with or without a leader.
+RETURN_S = 10  # The allowance for one that comes back empty. It excuses only flows with no other path.
 SILENCE_S = 2  # So long without an answer, and there is no leader.
 FAIL_OVER_S = 10  # The target for a leader to be back.
-WAIT_S = 20  # A parked packet waits so long for a switch that is being reprogrammed.
+WAIT_S = 20  # A buffered packet waits so long for a switch that is being reprogrammed.
 RECALL_S = 15  # Hosts may still be the ones in use this long after others were seen.
 READING_S = 3  # Hosts seen this long after a packet was sent may already have been in use.
+ROUTES_LAPSE_S = 10  # Routes may still be the ones in use this long after others were seen.
+STEPS_IN_A_SECOND = 10  # How finely paths are worked out.
 
 LEADERLESS_ROLES = ("leader", "store", "control")
 LOADING_EVENTS = ("reprogramming", "reprogrammed", "restarted")
@@ -50,12 +55,20 @@ def _due_back(returned: float, silences: list[tuple[float, float]]) -> float:
     return due
 
 
+def _with_its_return(fault: Note, silences: list[tuple[float, float]]) -> Note:
+    """Adds `out_until`, when its nodes must give paths again, and `back`, when it must leave no trace."""
+    if fault["how"] == "pause":
+        return fault | {"out_until": fault["until"] + WAKE_S, "back": fault["until"] + RETURN_S}
+    back = _due_back(fault["until"], silences)
+    return fault | {"out_until": back, "back": back}
+
+
 class Excuses:
     def __init__(self, record: Record) -> None:
         self._record, fabric = record, record.setup["fabric"]
         silences = _forced_silences(record)
         self.failures = [
-            fault | {"back": _due_back(fault["until"], silences)}
+            _with_its_return(fault, silences)
             for fault in record.notes["fault"]
             if fault["role"] in ("switch", "endpoint", "machine")
         ]
@@ -67,13 +80,15 @@ class Excuses:
         self.copies = defaultdict(list)
         for note in record.notes["copies"]:
             self.copies[note["name"]].append(note)
+        self._routed = defaultdict(list)
+        for note in record.notes["routed"]:
+            self._routed[note["name"]].append(note)
         self._rollouts = defaultdict(list)
         for event in record.notes["event"]:
             if event["what"] in ROLLOUT_EVENTS:
                 self._rollouts[event["deployment"]].append(event)
         self._loadings = [e for e in record.notes["event"] if e["what"] in LOADING_EVENTS]
-        self._out_of_service = cache(self._find_out_of_service)
-        self._islands, self._reach = cache(self._find_islands), cache(self._find_reach)
+        self._islands, self._has_path = cache(self._find_islands), cache(self._find_path)
 
     def failures_around(self, start: float, end: float) -> list[Note]:
         return [f for f in self.failures if f["at"] - CRASH_S < end and start < f["back"]]
@@ -86,43 +101,52 @@ class Excuses:
         if not (failures := self.failures_around(at, at)):
             off = [f for f in self._record.notes["fault"] if f["role"] == "drained"]
             return POWERED_OFF if any(f["at"] - CRASH_S < at < f["until"] for f in off) else CALM
-        if any(self.entrance(stream, flow) in failure["names"] for failure in failures):
+        if self.entrance(stream, flow) in self._failed(at, at):
             return NO_ENTRANCE
+        step = math.floor(at * STEPS_IN_A_SECOND) / STEPS_IN_A_SECOND
         for file in files:
             ends = self._record.setup["streams"][stream]["versions"][file][flow]["ends"]
-            if not set.intersection(*(self._reach(stream, end, int(at * 4) / 4) for end in ends if end)):
+            if not self._has_path(stream, tuple(filter(None, ends)), step):
                 return NO_PATH
-        if self._is_at_a_crash(at):
+        if any(at < failure["at"] + CRASH_S for failure in failures):
             return AT_CRASH
         return AFTER_ONE if len({name for f in failures for name in f["names"]}) == 1 else AFTER_SEVERAL
 
-    def may_die_in_flight(self, at: float, stream: int, flow: int, files: list[str]) -> bool:
-        """No more than is allowed to a packet sent at this time, and less where that one has no path.
+    def _failed(self, start: float, end: float) -> set[str]:
+        """The nodes that give no path at some time in this span."""
+        return {
+            name for f in self.failures_around(start, end) if start < f["out_until"] for name in f["names"]
+        }
 
-        A packet in flight may be past its hosts already, and drains and reprogramming must spare it. So it
-        has no path for certain only if failures alone have cut off its destination.
+    def _find_path(self, stream: int, ends: tuple[str, ...], at: float) -> bool:
+        """Whether working switches join the endpoints and a copy of each segment.
+
+        The copies are known in two ways, as loaded and as routed. A path by either is a path.
         """
-        if self.circumstance(at, stream, flow, files) not in (AT_CRASH, NO_PATH):
+        if not (failed := self._failed(at, at + 1 / STEPS_IN_A_SECOND)):
+            return True
+        if not failed.isdisjoint(ends):
             return False
-        failed = {name for failure in self.failures_around(at, at) for name in failure["names"]}
-        versions = self._record.setup["streams"][stream]["versions"]
-        exits = filter(None, (versions[file][flow]["ends"][1] for file in files))
-        cut_off = any(end in failed or failed.issuperset(self._uplinks[end]) for end in exits)
-        return cut_off or self._is_at_a_crash(at)
+        out, uplinks = frozenset(failed | self._in_maintenance(at)), [self._uplinks[end] for end in ends]
+        since = min(f["at"] for f in self.failures_around(at, at + 1 / STEPS_IN_A_SECOND)) - RECALL_S
+        hit = filter(failed.intersection, self._hosts_between(stream, since, at + READING_S))
+        lost_in_loading = {switch for switch in self._loading(at) if not self._comes_back(switch, at)}
+        loaded = [set(hosts) - lost_in_loading for hosts in hit]
+        return self._joins(uplinks + loaded, out) or self._joins(
+            uplinks + self._routed_hosts(stream, at), out
+        )
 
-    def _is_at_a_crash(self, at: float) -> bool:
-        return any(at < failure["struck"] + CRASH_S for failure in self.failures_around(at, at))
+    def _joins(self, groups: list[Collection[str]], out: frozenset[str]) -> bool:
+        """Whether one connected part of the fabric has a switch of every group."""
+        island = self._islands(out)
+        return bool(set.intersection(*({island[s] for s in group if s in island} for group in groups)))
 
-    def _find_reach(self, stream: int, endpoint: str, at: float) -> set[int]:
-        """The connected parts of the fabric that this endpoint touches and that hold every segment."""
-        failures = self.failures_around(at, at + 0.25)
-        failed = {name for failure in failures for name in failure["names"]}
-        island = self._islands(frozenset(failed | self._out_of_service(at)))
-        reach = set() if endpoint in failed else {island[s] for s in self._uplinks[endpoint] if s in island}
-        since = min(failure["at"] for failure in failures) - RECALL_S
-        for hosts in filter(failed.intersection, self._hosts_between(stream, since, at + READING_S)):
-            reach &= {island[host] for host in hosts if host in island}
-        return reach
+    def _routed_hosts(self, stream: int, at: float) -> list[list[str]]:
+        """Each segment's hosts, by every reading of the routes that may have been true at this time."""
+        readings = self._routed[self._record.setup["streams"][stream]["name"]]
+        times = [seen["ended"] for seen in readings]
+        first, last = max(0, bisect_left(times, at - ROUTES_LAPSE_S) - 1), bisect_left(times, at)
+        return [hosts for seen in readings[first : last + 1] for hosts in seen["hosts"]]
 
     def _hosts_between(self, stream: int, start: float, end: float) -> list[list[str]]:
         whole = self._hosts_by_whole_readings(self._record.setup["streams"][stream], start, end)
@@ -188,11 +212,10 @@ class Excuses:
         edited = sum(start < edit["ended"] and edit["began"] < end for edit in edits)
         return edited + sum(start < move["at_s"] < end for move in moves)
 
-    def _find_out_of_service(self, at: float) -> set[str]:
-        """Switches in maintenance, or being reprogrammed. They matter only beside a failure."""
-        notes = self._record.notes
-        out = {name for d in notes["drain"] if d["at"] < at < d["until"] + RETURN_S for name in d["names"]}
-        return out | self._loading(at)
+    def _in_maintenance(self, at: float) -> set[str]:
+        """They matter only beside a failure."""
+        drains = self._record.notes["drain"]
+        return {name for d in drains if d["at"] < at < d["until"] + RETURN_S for name in d["names"]}
 
     def _loading(self, at: float) -> set[str]:
         loading = set()
@@ -213,14 +236,8 @@ class Excuses:
                     frontier += self._neighbours[switch]
         return island
 
-
-class ExcusesAfterWaiting(Excuses):
-    """Stricter: a switch that is being reprogrammed gives a path, if it is back in time and unharmed."""
-
-    def _loading(self, at: float) -> set[str]:
-        return {switch for switch in super()._loading(at) if not self._comes_back(switch, at)}
-
     def _comes_back(self, switch: str, at: float) -> bool:
+        """Whether a switch that is being reprogrammed is back in time for buffered packets, and unharmed."""
         ends = (e for e in self._loadings if e["what"] == "reprogrammed" and e["at_s"] > at - CRASH_S)
         back = next((event["at_s"] for event in ends if switch in event["switches"]), math.inf)
         return back < at + WAIT_S and not any(switch in f["names"] for f in self.failures_around(at, back))

@@ -5,13 +5,12 @@ from itertools import pairwise
 
 import numpy as np
 
-from ..record import Note
 from . import excuses
-from .evidence import Evidence, Finding
+from .evidence import Evidence, Finding, Life
 
 COUNTS_LAG_S = 5
 CATCH_UP_S = 15  # A new leader may hold counts back for so long.
-PARKING_S = 25  # The documents say "about 20 s".
+BUFFERING_S = 25  # The documents say "about 20 s".
 
 
 def one_version_each(seen: Evidence) -> Finding:
@@ -34,12 +33,15 @@ def none_made_up(seen: Evidence) -> Finding:
 
 
 def budget_holds(seen: Evidence) -> Finding:
-    """By what each acknowledgement says, and by the true length of packets captured on links."""
+    """By what each acknowledgement and reading says, and by the true length of packets captured on links."""
     budget = seen.record.setup["fabric"]["metadata_budget_bytes"]
     said = {
         s["name"]: max(w["answer"]["metadata_bytes"] for w in seen.versions(s["name"])) for s in seen.streams
     }
     breaches = [f"{name} was acknowledged with {most} bytes" for name, most in said.items() if most > budget]
+    for life in seen.lives:
+        if (shown := max((row["metadata_bytes"] for row in life.readings), default=0)) > budget:
+            breaches.append(f"{life.name} was shown with {shown} bytes")
     measured = []
     for capture in seen.record.notes["capture"]:
         for index, flow, length in capture["lengths"]:
@@ -52,21 +54,12 @@ def budget_holds(seen: Evidence) -> Finding:
 
 
 def _none_lost(seen: Evidence, circumstance: str, cases: int) -> Finding:
-    lost = seen.losses[circumstance]
-    blamed = [serial for serial in lost if not _lived_until_a_failure(seen, serial)]
-    remark = f"{len(lost) - len(blamed)} were seen in flight until a later failure" if blamed != lost else ""
-    return Finding(cases, seen.bunches(blamed, f"lost {circumstance}"), remark)
-
-
-def _lived_until_a_failure(seen: Evidence, serial: int) -> bool:
-    sent_at, stream, flow = seen.record.sent[serial].tolist()
-    seen_at, files = seen.record.sighted[serial], seen.files_met(seen.streams[stream]["name"], sent_at)
-    return seen_at > sent_at and seen.excuses.may_die_in_flight(seen_at, stream, flow, files)
+    return Finding(cases, seen.bunches(seen.losses[circumstance], f"lost {circumstance}"))
 
 
 def changes_lose_nothing(seen: Evidence) -> Finding:
     at = seen.record.sent["at"]
-    calm = seen.lasting.copy()
+    calm = seen.served.copy()
     for failure in seen.excuses.failures:
         calm &= (at < failure["at"] - excuses.CRASH_S) | (at > failure["back"])
     return _none_lost(seen, excuses.CALM, int(calm.sum()))
@@ -89,31 +82,23 @@ def several_failures_cost_a_second(seen: Evidence) -> Finding:
     return _none_lost(seen, excuses.AFTER_SEVERAL, len(several))
 
 
-def reprogramming_is_waited_for(seen: Evidence) -> Finding:
-    """The cases are the packets, lost or late, whose only path was through a switch being reprogrammed."""
-    patient, sent = excuses.ExcusesAfterWaiting(seen.record), seen.record.sent
-    late = (seen.fates.copies > 0) & seen.lasting & (seen.fates.arrived - sent["at"] > excuses.CRASH_S)
-    cases = []
-    for serial in seen.losses[excuses.NO_PATH] + np.flatnonzero(late).tolist():
-        at, stream, flow = sent[serial].tolist()
-        packet = at, stream, flow, seen.files_met(seen.streams[stream]["name"], at)
-        has_path = patient.circumstance(*packet) in (excuses.AFTER_ONE, excuses.AFTER_SEVERAL)
-        if has_path and seen.excuses.circumstance(*packet) == excuses.NO_PATH:
-            cases.append(serial)
-    lost = [serial for serial in cases if not late[serial]]
-    return Finding(len(cases), seen.bunches(lost, "lost while their last switch was being reprogrammed"))
-
-
-def parking_ends(seen: Evidence) -> Finding:
+def buffering_ends(seen: Evidence) -> Finding:
     """The cases are the packets that waited over a second, and still arrived."""
     delays = np.where(seen.fates.copies > 0, seen.fates.arrived - seen.record.sent["at"], 0)
-    breaches = seen.bunches(np.flatnonzero(delays > PARKING_S), f"arrived over {PARKING_S} s late")
+    breaches = seen.bunches(np.flatnonzero(delays > BUFFERING_S), f"arrived over {BUFFERING_S} s late")
     return Finding(int((delays > excuses.CRASH_S).sum()), breaches, f"at most {delays.max():.1f} s")
 
 
-def _must_be_counted(seen: Evidence, index: int) -> np.ndarray:
+def _may_be_counted(seen: Evidence, life: Life) -> np.ndarray:
+    """The serials of all missing packets that may have entered in this life."""
+    serials = seen.sent_between(life.stream, life.since, np.inf)
+    return serials[seen.fates.copies[serials] == 0]
+
+
+def _must_be_counted(seen: Evidence, life: Life) -> np.ndarray:
     """The missing packets' serials, less those that a failed endpoint may never have seen."""
-    serials = np.flatnonzero((seen.record.sent["stream"] == index) & (seen.fates.copies == 0))
+    index, serials = life.stream, seen.sent_between(life.stream, life.live, life.end)
+    serials = serials[seen.fates.copies[serials] == 0]
     for failure in seen.excuses.failures:
         missing = seen.record.sent[serials]
         flows = [f for f in np.unique(missing["flow"]) if seen.excuses.entrance(index, f) in failure["names"]]
@@ -123,7 +108,7 @@ def _must_be_counted(seen: Evidence, index: int) -> np.ndarray:
 
 
 def _set_out(seen: Evidence, index: int, serials: np.ndarray) -> np.ndarray:
-    """When they were sent, in order. But a program cannot drop a packet that is parked before it.
+    """When they were sent, in order. But a program cannot drop a packet that is buffered before it.
 
     If a host had failed, and all the packets around it were held up, it set out a second before one arrived.
     """
@@ -148,41 +133,50 @@ def _has_a_failed_host(seen: Evidence, index: int, at: float) -> bool:
     return bool(whole) and any(map(failed.intersection, whole[-1]))
 
 
-def _lasting(seen: Evidence) -> list[tuple[int, str]]:
-    return [(index, stream["name"]) for index, stream in enumerate(seen.streams) if not stream["transient"]]
-
-
 def drops_are_counted(seen: Evidence) -> Finding:
-    """In the end every missing packet is counted, and only `switch_failure` counts more than are missing."""
+    """In the end every missing packet is counted. Only `switch_failure` counts more, if a node failed."""
     breaches, cases, totals = [], 0, Counter()
-    for index, name in _lasting(seen):
-        drops = Counter(seen.readings[-1]["rows"].get(name, {}).get("drops"))
-        missing = (seen.record.sent["stream"] == index) & (seen.fates.copies == 0)
-        least, most = len(_must_be_counted(seen, index)), int(missing.sum())
+    for life in (life for life in seen.lives if not life.was_deleted):
+        drops = Counter(seen.readings[-1]["rows"].get(life.name, {}).get("drops"))
+        missing, least = _may_be_counted(seen, life), len(_must_be_counted(seen, life))
+        exact = drops.total() - (drops["switch_failure"] if seen.excuses.failures else 0)
         by_program = drops["program"] + drops["no_such_port"]
-        if drops.total() < least or drops.total() - drops["switch_failure"] > most:
-            breaches.append(
-                f"{name}: {least} to {most} are missing, and {drops.total()} counted: {dict(drops)}"
-            )
-        elif by_program > (missing & seen.fates.droppable).sum():
-            breaches.append(f"{name}: {by_program} are put down to the program, which drops fewer")
-        cases, totals = cases + most, totals + drops
+        if drops.total() < least or exact > len(missing):
+            counted = f"{drops.total()} counted: {dict(drops)}"
+            breaches.append(f"{life.name}: {least} to {len(missing)} are missing, and {counted}")
+        elif by_program > seen.fates.droppable[missing].sum():
+            breaches.append(f"{life.name}: {by_program} are put down to the program, which drops fewer")
+        cases, totals = cases + len(missing), totals + drops
     return Finding(cases, breaches, f"counted {dict(totals)}")
 
 
 def counts_keep_up(seen: Evidence) -> Finding:
     """One more second is allowed, for the packet to reach the place where it is dropped."""
     breaches = []
-    for index, name in _lasting(seen):
-        due, behind = _set_out(seen, index, _must_be_counted(seen, index)), []
-        for reading in seen.readings:
-            counted = sum(reading["rows"].get(name, {}).get("drops", {}).values())
-            if counted < len(due) and reading["asked"] - due[counted] > COUNTS_LAG_S + excuses.CRASH_S:
-                behind.append((reading["asked"] - due[counted], reading["asked"]))
+    for life in seen.lives:
+        due, behind = _set_out(seen, life.stream, _must_be_counted(seen, life)), []
+        for row in life.readings:
+            counted = sum(row["drops"].values())
+            if counted < len(due) and row["asked"] - due[counted] > COUNTS_LAG_S + excuses.CRASH_S:
+                behind.append((row["asked"] - due[counted], row["asked"]))
         if behind:
             lag_s, at = max(behind)
             first = f"{len(behind)} readings were behind, from {seen.record.when(behind[0][1])}"
-            breaches.append(f"{name}: {first}, at worst by {lag_s:.1f} s at {seen.record.when(at)}")
+            breaches.append(f"{life.name}: {first}, at worst by {lag_s:.1f} s at {seen.record.when(at)}")
+    return Finding(len(seen.readings), breaches)
+
+
+def counts_never_run_ahead(seen: Evidence) -> Finding:
+    """No reading counts more packets than were missing by then, but for `switch_failure`."""
+    breaches = []
+    for life in seen.lives:
+        missing_since = seen.record.sent["at"][_may_be_counted(seen, life)]
+        for row in life.readings:
+            counted = sum(row["drops"].values()) - row["drops"].get("switch_failure", 0)
+            if counted > (missing := np.searchsorted(missing_since, row["ended"])):
+                when = seen.record.when(row["ended"])
+                breaches.append(f"{life.name}: {counted} were counted at {when}, and only {missing} missing")
+                break
     return Finding(len(seen.readings), breaches)
 
 
@@ -214,46 +208,49 @@ def endpoint_gaps_are_reported(seen: Evidence) -> Finding:
     return Finding(len(kills), breaches)
 
 
-def _register_slips(seen: Evidence, index: int) -> list[tuple[int, float, float]]:
+def _register_slips(seen: Evidence, life: Life) -> list[tuple[int, float, float]]:
     """Packets whose count does not follow that of their flow's last, with when both were sent."""
     sent, slips = seen.record.sent, []
-    own = np.flatnonzero(sent["stream"] == index)
+    own = seen.sent_between(life.stream, life.live, life.end)
+    earlier_flows = sent["flow"][seen.sent_between(life.stream, life.since, life.live)]
     for flow in np.unique(sent["flow"][own]):
         serials = own[sent["flow"][own] == flow]
         places = np.flatnonzero(seen.fates.copies[serials] > 0)
         steps = np.diff(seen.fates.count[serials[places]], prepend=0)
-        for k in np.flatnonzero((steps < 1) | (steps > np.diff(places, prepend=-1))):
+        largest_steps = np.diff(places, prepend=-1 - (earlier_flows == flow).sum())
+        for k in np.flatnonzero((steps < 1) | (steps > largest_steps)):
             serial, before = serials[places[k]], serials[places[k - 1] if k else 0]
             slips.append((serial, sent["at"][before], sent["at"][serial]))
     return slips
 
 
-def _counted(seen: Evidence) -> list[tuple[int, str]]:
-    return [(index, name) for index, name in _lasting(seen) if seen.streams[index]["counted"]]
+def _counted(seen: Evidence) -> list[Life]:
+    return [life for life in seen.lives if seen.streams[life.stream]["counted"]]
 
 
 def registers_keep_count(seen: Evidence) -> Finding:
     """With no node failed, a flow's packets count 1, 2, 3 in the order in which they were sent."""
-    slips = [slip for index, _ in _counted(seen) for slip in _register_slips(seen, index)]
+    slips = [slip for life in _counted(seen) for slip in _register_slips(seen, life)]
     calm = [serial for serial, start, end in slips if not seen.excuses.failures_around(start, end)]
-    cases = np.isin(seen.record.sent["stream"], [index for index, _ in _counted(seen)]).sum()
-    return Finding(int(cases), seen.bunches(calm, "broke their flow's count"))
+    cases = sum(len(seen.sent_between(life.stream, life.live, life.end)) for life in _counted(seen))
+    return Finding(cases, seen.bunches(calm, "broke their flow's count"))
 
 
-def _repeats(seen: Evidence, index: int) -> np.ndarray:
+def _repeats(seen: Evidence, life: Life) -> np.ndarray:
     """Packets that bear a count which an earlier one of their flow bore. Overtaking cannot cause that."""
-    serials = np.flatnonzero((seen.record.sent["stream"] == index) & (seen.fates.copies > 0))
+    serials = seen.sent_between(life.stream, life.live, life.end)
+    serials = serials[seen.fates.copies[serials] > 0]
     marks = seen.record.sent["flow"][serials].astype("i8") << 32 | seen.fates.count[serials]
     return np.delete(serials, np.unique(marks, return_index=True)[1])
 
 
-def _only_overtaken(seen: Evidence, serial: int, start: float, end: float) -> bool:
+def _only_overtaken(seen: Evidence, life: Life, serial: int, start: float, end: float) -> bool:
     """The flow's counts in this span, once sorted, go on from the one before it, so no write was lost.
 
     After one loss of writes, every later count may repeat one from before that loss.
     """
-    sent, (_, stream, flow) = seen.record.sent, seen.record.sent[serial]
-    own = np.flatnonzero((sent["stream"] == stream) & (sent["flow"] == flow) & (sent["at"] < end))
+    sent, own = seen.record.sent, seen.sent_between(life.stream, life.live, min(end, life.end))
+    own = own[sent["flow"][own] == sent["flow"][serial]]
     arrived = own[seen.fates.copies[own] > 0]
     before, during = np.split(arrived, [np.searchsorted(sent["at"][arrived], start)])
     if not len(before) or serial not in during:
@@ -262,19 +259,23 @@ def _only_overtaken(seen: Evidence, serial: int, start: float, end: float) -> bo
     return bool(steps.min() > 0 and steps.sum() <= (own > before[-1]).sum())
 
 
-def lost_writes_are_reported(seen: Evidence) -> Finding:
-    def losses(reading: Note, name: str) -> int:
-        return reading["rows"].get(name, {}).get("register_losses") or 0
+def _register_losses(life: Life, at: float) -> int:
+    """As last read before this time."""
+    return next((row["register_losses"] or 0 for row in reversed(life.readings) if row["ended"] < at), 0)
 
-    silent, cases, times = [], 0, [reading["ended"] for reading in seen.readings]
-    for index, name in _counted(seen):
-        repeats = set(_repeats(seen, index).tolist())
-        for serial, start, end in _register_slips(seen, index):
-            if serial in repeats and (failures := seen.excuses.failures_around(start, end)):
-                span = min(f["at"] for f in failures), max(f["until"] for f in failures) + 30
-                before, after = (seen.readings[max(0, k - 1)] for k in np.searchsorted(times, span))
-                reported = losses(after, name) > losses(before, name)
-                if not reported and not _only_overtaken(seen, serial, span[0] - excuses.CRASH_S, span[1]):
-                    silent.append(serial)
-                cases += 1
+
+def lost_writes_are_reported(seen: Evidence) -> Finding:
+    """A deployment that is deleted within seconds of the loss has no status left to show it in."""
+    silent, cases = [], 0
+    for life in _counted(seen):
+        repeats = set(_repeats(seen, life).tolist())
+        for serial, before, at in _register_slips(seen, life):
+            failures = seen.excuses.failures_around(before, at)
+            if serial not in repeats or not failures or life.end < at + BUFFERING_S:
+                continue
+            start, end = min(f["at"] for f in failures), max(f["until"] for f in failures) + 30
+            reported = _register_losses(life, end) > _register_losses(life, start)
+            if not reported and not _only_overtaken(seen, life, serial, start - excuses.CRASH_S, end):
+                silent.append(serial)
+            cases += 1
     return Finding(cases, seen.bunches(silent, "repeated a count, and no loss of writes was reported"))

@@ -1,11 +1,13 @@
 """Promises about requests and their answers."""
 
 from bisect import bisect
-from itertools import pairwise
 
 from ..cluster import NO_ANSWER
+from ..record import Note
 from ..workload import TENANT
-from .evidence import Evidence, Finding
+from .evidence import Evidence, Finding, Life
+
+LIVE_WITHIN_S = 58
 
 
 def acknowledgements_last(seen: Evidence) -> Finding:
@@ -27,7 +29,7 @@ def acknowledgements_last(seen: Evidence) -> Finding:
 
 
 def keys_apply_once(seen: Evidence) -> Finding:
-    """A repeated key gets its first answer, and versions rise by one, however often a request was sent."""
+    """A repeated key gets its first answer, and versions count 1, 2, 3, however often a request was sent."""
     first = {change["key"]: change for changes in seen.changes.values() for change in changes}
     repeats = [write for write in seen.record.notes["write"] if write["action"] == "repeat"]
     breaches = [
@@ -36,10 +38,11 @@ def keys_apply_once(seen: Evidence) -> Finding:
         if repeat["answer"] != first[repeat["key"]]["answer"]
         and (repeat["status"] in (200, 201) or repeat["began"] > first[repeat["key"]]["ended"])
     ]
-    for name, changes in seen.changes.items():
-        for before, after in pairwise(change["answer"].get("version") for change in changes):
-            if before and after and after != before + 1:
-                breaches.append(f"{name}: version {after} was acknowledged after {before}")
+    for life in seen.lives:
+        for expected, version in enumerate(life.versions, 1):
+            if (number := version["answer"]["version"]) != expected:
+                breaches.append(f"{life.name}: version {number} was acknowledged in place of {expected}")
+                break
     doubted = sum(change["doubts"] > 0 for change in first.values())
     return Finding(len(repeats) + doubted, breaches, f"{doubted} were resent after an unknown outcome")
 
@@ -60,23 +63,59 @@ def misfits_are_refused(seen: Evidence) -> Finding:
 
 def versions_go_live(seen: Evidence) -> Finding:
     """Rollouts that were cut short are finished, and `live_version` neither falls nor runs ahead."""
-    breaches, highest = [], {}
-    lasting = {stream["name"] for stream in seen.streams if not stream["transient"]}
-    for reading in seen.readings:
-        for name, row in reading["rows"].items():
-            live, (before, then) = row["live_version"] or 0, highest.get(name, (0, 0))
-            if live > row["version"] or (name in lasting and live < before and then < reading["asked"]):
+    breaches = []
+    for life in seen.lives:
+        highest, shown_at = 0, 0.0
+        for row in life.readings:
+            live = row["live_version"] or 0
+            if live > row["version"] or (live < highest and shown_at < row["asked"]):
                 breaches.append(
-                    f"{name}: live {live} after {before}, at {seen.record.when(reading['ended'])}"
+                    f"{life.name}: live {live} after {highest}, at {seen.record.when(row['ended'])}"
                 )
-            if live > before:
-                highest[name] = live, reading["ended"]
+            if live > highest:
+                highest, shown_at = live, row["ended"]
     last = seen.readings[-1]["rows"]
     breaches += [
         f"{name} ended as {row}" for name, row in last.items() if row["live_version"] != row["version"]
     ]
-    breaches += [f"{w['name']}: no answer" for w in seen.record.notes["write"] if w["status"] == NO_ANSWER]
     return Finding(len(seen.readings), breaches)
+
+
+def rollouts_end(seen: Evidence) -> Finding:
+    """Each version is live within a minute, not counting the time under a fault or a hold."""
+    breaches, waits_s = [], []
+    for life in seen.lives:
+        for version in life.versions:
+            waits_s.append(_unhindered_wait_s(seen, life, version))
+            if waits_s[-1] >= LIVE_WITHIN_S:
+                number, when = version["answer"]["version"], seen.record.when(version["ended"])
+                breaches.append(f"{life.name}: version {number} of {when} waited {waits_s[-1]:.0f} s")
+    return Finding(len(waits_s), breaches, f"at most {max(waits_s, default=0):.1f} s")
+
+
+def _unhindered_wait_s(seen: Evidence, life: Life, version: Note) -> float:
+    """From its acknowledgement to the last reading in which it was not yet live."""
+    number, start = version["answer"]["version"], version["ended"]
+    end = max([start, *(row["asked"] for row in life.readings if (row["live_version"] or 0) < number)])
+    faults = [(f["at"], f["until"]) for f in seen.record.notes["fault"] if f["role"] != "drained"]
+    wait_s, free_from = 0.0, start
+    for hindered_from, hindered_until in sorted([*faults, *seen.holds(life.name), (end, end)]):
+        wait_s += max(0, min(hindered_from, end) - free_from)
+        free_from = max(free_from, hindered_until)
+    return wait_s
+
+
+def requests_are_answered(seen: Evidence) -> Finding:
+    """Each gets a definite answer in the end. A deletion, a pause and a resumption are never turned down."""
+    writes, holds = seen.record.notes["write"], seen.record.notes["hold"]
+    turned_down = (hold for hold in holds if not set(hold["statuses"]) <= {200, 204})
+    breaches = [f"{hold['name']}: a hold got {hold['statuses']}" for hold in turned_down]
+    for write in writes:
+        if write["status"] == NO_ANSWER:
+            breaches.append(f"{write['name']}: no answer")
+        elif write["action"] == "delete" and write["status"] not in (200, 204, 404):
+            breaches.append(f"{write['name']}: a deletion got {write['status']}")
+    return Finding(len(writes) + len(holds), breaches)
 
 
 def limits_hold(seen: Evidence) -> Finding:
@@ -110,3 +149,12 @@ def maintenance_lasts(seen: Evidence) -> Finding:
     return Finding(
         len(drains), breaches, f"{sum(drain['state'] == 'ready' for drain in drains)} became ready"
     )
+
+
+def drains_end(seen: Evidence) -> Finding:
+    """Each is ready or blocked by the time that the operator stops waiting, which is after a minute."""
+    drains, breaches = seen.record.notes["drain"], []
+    for drain in (drain for drain in drains if drain["state"] not in ("ready", "blocked")):
+        when, waited_s = seen.record.when(drain["at"]), drain["ready"] - drain["at"]
+        breaches.append(f"the drain at {when} was {drain['state']} after {waited_s:.0f} s")
+    return Finding(len(drains), breaches)

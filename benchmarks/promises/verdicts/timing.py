@@ -77,9 +77,9 @@ def good_edits_pass(seen: Evidence) -> Finding:
     ]
     waits = []
     for name in (stream["name"] for stream in seen.streams[:-2]):
-        waits += [live - w["began"] for w, live in zip(seen.versions(name), seen.live_at(name), strict=True)][
-            1:
-        ]
+        for write, live in zip(seen.versions(name)[1:], seen.live_at(name)[1:], strict=True):
+            if not any(start < live and write["began"] < end for start, end in seen.holds(name)):
+                waits.append(live - write["began"])
     return Finding(len(edits), breaches, f"the workload's {len(waits)}, submit to live: {spread(waits)}")
 
 
