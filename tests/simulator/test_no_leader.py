@@ -4,6 +4,7 @@ import pytest
 
 from tasuki.forwarding import NO_DEPLOYMENT
 from tasuki.rollout import packet_counts
+from tests.rollout.scenario import Scenario
 from tests.simulator.promises import NO_DROPS, expect
 from tests.simulator.world import TICK_S, Weather, World
 
@@ -71,3 +72,21 @@ def test_traffic_returns_with_its_nodes_and_links(first):
         except Exception as error:
             error.add_note(f"The seed was {seed}.")
             raise
+
+
+@pytest.mark.parametrize("segments", ["x", "Xy", "XY"])
+@pytest.mark.parametrize("election_tick", range(0, 36, 3))
+def test_a_leader_that_comes_amid_pauses_drops_nothing_that_has_a_path(segments, election_tick):
+    cluster = Scenario()
+    cluster.deploy("a", segments)
+    cluster.leader = None
+    first, second = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches
+    for tick in range(120):
+        cluster.has_election = tick >= election_tick
+        if switch := {2: first, 16: second}.get(tick):
+            cluster.fail_node(switch, "pause", 1.3)
+        cluster.tick(cluster.send_packets)
+    cluster.settle()
+    lost = sum(not packet.delivered for packet in cluster.promises.packets)
+    counts = packet_counts(cluster.leader.state)["a"]
+    assert (counts["no_path"], counts["switch_failure"]) == (0, lost)

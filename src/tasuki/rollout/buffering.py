@@ -3,8 +3,9 @@
 Backups cover one failure. After several, a next-hop group may have no live hop, and its node buffers the
 packets. The next generation gets a `Resume` entry for each such group, which takes them on.
 
-Sometimes the only route left leads through a switch that is being reprogrammed. The generation goes ahead all
-the same, so that no other flow waits, and the groups that lack a route get a `Wait`: they go on buffering.
+Sometimes the only route left leads through a switch that is being reprogrammed, or a link in hold-down. The
+generation goes ahead all the same, so that no other flow waits, and the groups that lack a route get a
+`Wait`: they go on buffering.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -170,7 +171,7 @@ def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
     return is_whole and begun.chain.service.ports == release.chain.service.ports
 
 
-# Waiting for a switch that is being reprogrammed
+# Waiting for a switch that is being reprogrammed, or a link in hold-down
 
 
 def find_waits(
@@ -178,7 +179,7 @@ def find_waits(
 ) -> tuple[Wait, ...]:
     """Choose which of a new generation's groups with no hops are to buffer packets, not drop them."""
     candidates = list(_groups_without_hops(release, routing, resumed))
-    if not candidates or not situation.reprogramming():
+    if not candidates or not (situation.reprogramming() or situation.state.hold_downs):
         return ()
     outlook, waits = _Outlook(situation, release, routing), []
     for wait in candidates:
@@ -230,7 +231,7 @@ def _must_all_wait(situation: Situation, generation: Generation, groups: Iterabl
 
 
 class _Outlook:
-    """Whether a generation's packets could go on now, and once the switches being reprogrammed are back."""
+    """Whether a generation's packets could go on now, and once switches and held-down links are back."""
 
     def __init__(self, situation: Situation, release: Release, routing: Routing) -> None:
         self._network = situation.network
@@ -243,7 +244,7 @@ class _Outlook:
         self._wanted = wanted_segments(situation.state)
 
     def has_route_now(self, wait: Wait) -> bool:
-        return self._has_route(wait, frozenset())
+        return self._has_route(wait, frozenset(), self._outage.links)
 
     def has_route_soon(self, wait: Wait) -> bool:
         # A switch cannot empty while it holds packets, so one that is draining waits for no other that is.
@@ -251,9 +252,11 @@ class _Outlook:
             return self._has_route(wait, self._returning - self._outage.draining)
         return self._has_route(wait, self._returning)
 
-    def _has_route(self, wait: Wait, returning: frozenset[str]) -> bool:
+    def _has_route(
+        self, wait: Wait, returning: frozenset[str], held_down: frozenset[frozenset[str]] = frozenset()
+    ) -> bool:
         absent = (self._outage.nodes | self._outage.draining) - returning - {wait.node}
-        view = self._network.without(Outage(absent, self._outage.links))
+        view = self._network.without(Outage(absent, held_down))
         for choices in self._needs(wait.goal, returning):
             if all(view.hops(wait.node, node) >= FAR for node in choices):
                 return False

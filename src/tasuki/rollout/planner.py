@@ -111,6 +111,8 @@ def _broken_links(situation: Situation, generation: Generation) -> Iterator[str]
 def _needed_links(situation: Situation) -> set[str]:
     """Return the links in hold-down that may be all that keeps a flow stranded, or packets buffered."""
     state, needed = situation.state, set[str]()
+    if any(generation.waits for generation in state.generations.values()):
+        return set(state.hold_downs)
     for deployment in state.deployments:
         with situation.containing_faults(deployment):
             if buffering.needs_pickup(situation, deployment):
