@@ -40,6 +40,8 @@ while the machine was shared, and rank options rather than measure the system. F
 
 - [What the simulator found](what-the-simulator-found.md)
 - [Parking packets at a dead end](parking-at-a-dead-end.md)
+- [Taking back a switch that was only paused](taking-back-a-paused-switch.md)
+- [A stricter promise check](a-stricter-promise-check.md)
 - [Counting a crash's losses within 5 s](repairing-in-time.md)
 - [A control plane that shares its cores with 1,600 nodes](a-starved-control-plane.md)
 - [Counting at the dead links](counting-at-the-dead-links.md)

@@ -162,8 +162,11 @@ def _lose_before_a_deletion(record: Record) -> Record:
 
 
 def _miscount_before_a_deletion(record: Record) -> None:
-    record.notes["fault"] = []
-    record.received["count"][_arrivals_before_a_deletion(record)[-1]] = 0
+    row = _arrivals_before_a_deletion(record)[-1]
+    record.received["count"][row] = 0
+    # Only the failures near it go, since the real slips at the others would be found in place of this one.
+    at = record.sent["at"][record.received["serial"][row]]
+    record.notes["fault"] = [f for f in record.notes["fault"] if not f["at"] - 1 < at < f["until"] + 60]
 
 
 def _serve_a_held_version(record: Record) -> None:
