@@ -90,3 +90,12 @@ def test_a_leader_that_comes_amid_pauses_drops_nothing_that_has_a_path(segments,
     lost = sum(not packet.delivered for packet in cluster.promises.packets)
     counts = packet_counts(cluster.leader.state)["a"]
     assert (counts["no_path"], counts["switch_failure"]) == (0, lost)
+
+
+def test_packets_wait_for_links_in_hold_down():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    cluster.fail_node(min(cluster.fabric.endpoints), "isolate", 3)
+    cluster.wait(5)
+    cluster.settle()
+    assert not packet_counts(cluster.leader.state)["a"]["no_path"]
