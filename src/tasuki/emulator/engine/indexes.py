@@ -19,9 +19,6 @@ from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, WORD_MASK, word
 
 _MOST_ROWS_SCANNED = 32
 _ROWS_SCANNED_AT_ONCE = 8
-# With two places for each row, placing nearly always succeeds while fewer than half are taken.
-_PLACES_PER_ROW = 2.25
-_MOST_EVICTIONS = 500
 _FEW_GROUPS = 2
 _ROWS_FILTERED_PER_PROBE = 1024
 _GROUP_HEAD_WORDS = 4
@@ -78,25 +75,20 @@ class Row(NamedTuple):
     data: int
 
 
-_MATCHES_NOTHING = Row(0, 1, 0)
-
-
 class Kind(enum.IntEnum):
     """In the order of native/lookup.c."""
 
     SCAN = 0
-    CUCKOO = enum.auto()
     GROUPS = enum.auto()
     FILTERS = enum.auto()
 
 
 class Index(NamedTuple):
-    """`parts` counts its blocks of scanned rows, its groups or its filters. `rows` are in the bank's order."""
+    """`parts` counts its blocks of scanned rows, its groups or its filters."""
 
     kind: Kind
     parts: int
     words: "array[int]"
-    rows: Sequence[Row]
 
 
 def build_index(rows: Sequence[Row], key: KeyLayout) -> Index:
@@ -106,8 +98,6 @@ def build_index(rows: Sequence[Row], key: KeyLayout) -> Index:
         groups: dict[int, list[int]] = {}
         for number, row in enumerate(rows):
             groups.setdefault(row.first, []).append(number)
-        if len(groups) == 1 and key.words:
-            return _cuckoo(rows, key)
         if len(groups) <= _FEW_GROUPS + len(rows) // _ROWS_FILTERED_PER_PROBE:
             return _hash_groups(rows, groups, key)
     return _filters(rows, key)
@@ -124,50 +114,15 @@ def _words_of(number: int, count: int) -> "array[int]":
 
 def _scan(rows: Sequence[Row], key: KeyLayout) -> Index:
     """Turns each block of rows on its side: for each word of the key, the rows' masks and their values."""
-    padded = [*rows, *[_MATCHES_NOTHING] * (-len(rows) % _ROWS_SCANNED_AT_ONCE)]
+    matches_nothing = Row(0, 1, 0)
+    padded = [*rows, *[matches_nothing] * (-len(rows) % _ROWS_SCANNED_AT_ONCE)]
     words = array("Q")
     for start in range(0, len(padded), _ROWS_SCANNED_AT_ONCE):
         block = padded[start : start + _ROWS_SCANNED_AT_ONCE]
         for position in range(0, key.words * WORD_BITS, WORD_BITS):
             words.extend(row.first >> position & WORD_MASK for row in block)
             words.extend(row.second >> position & WORD_MASK for row in block)
-    return Index(Kind.SCAN, len(padded) // _ROWS_SCANNED_AT_ONCE, words, rows)
-
-
-def _hash(seed: int, value: int, words: int) -> int:
-    """The twin of `mix` in native/machine.h. A tenant who cannot know the seed cannot choose collisions."""
-    state = seed
-    for position in range(0, words * WORD_BITS, WORD_BITS):
-        product = (state ^ value >> position & WORD_MASK) * 0x9E3779B97F4A7C15
-        state = product >> WORD_BITS ^ product & WORD_MASK
-    return state
-
-
-def _cuckoo(rows: Sequence[Row], key: KeyLayout) -> Index:
-    """Moves rows that all have one mask to where their hashes point. The index is only a seed and the mask."""
-    earliest = {row.second: row for row in reversed(rows)}
-    while True:
-        seed = random.getrandbits(WORD_BITS)
-        if placed := _place(list(earliest.values()), seed, key):
-            return Index(Kind.CUCKOO, 0, array("Q", [seed]) + _words_of(rows[0].first, key.words), placed)
-
-
-def _place(rows: Sequence[Row], seed: int, key: KeyLayout) -> list[Row] | None:
-    """Puts each row in one of its two places, moving others on. Returns None if the seed is unlucky."""
-    size = math.ceil(len(rows) * _PLACES_PER_ROW)
-    placed, other_places = [_MATCHES_NOTHING] * size, [0] * size
-    for row in rows:
-        hashed = _hash(seed, row.second, key.words + 1)
-        here, other = (hashed >> 32) * size >> 32, (hashed & 0xFFFFFFFF) * size >> 32
-        for _ in range(_MOST_EVICTIONS):
-            row, placed[here] = placed[here], row
-            other, other_places[here] = other_places[here], other
-            if row is _MATCHES_NOTHING:
-                break
-            here, other = other, here
-        else:
-            return None
-    return placed
+    return Index(Kind.SCAN, len(padded) // _ROWS_SCANNED_AT_ONCE, words)
 
 
 def _hash_groups(rows: Sequence[Row], groups: dict[int, list[int]], key: KeyLayout) -> Index:
@@ -175,12 +130,13 @@ def _hash_groups(rows: Sequence[Row], groups: dict[int, list[int]], key: KeyLayo
     heads, buckets = array("Q"), array("Q")
     heads_words = len(groups) * (_GROUP_HEAD_WORDS + key.words)
     for mask, numbers in groups.items():
+        # A tenant who cannot know the seed cannot choose keys that collide.
         seed = random.getrandbits(WORD_BITS)
         table = _hash_table(rows, numbers, seed, key)
         heads.extend((numbers[0], seed, heads_words + len(buckets), len(table) - 1))
         heads.extend(_words_of(mask, key.words))
         buckets.extend(table)
-    return Index(Kind.GROUPS, len(groups), heads + buckets, rows)
+    return Index(Kind.GROUPS, len(groups), heads + buckets)
 
 
 def _hash_table(rows: Sequence[Row], numbers: list[int], seed: int, key: KeyLayout) -> list[int]:
@@ -188,7 +144,10 @@ def _hash_table(rows: Sequence[Row], numbers: list[int], seed: int, key: KeyLayo
     table = [0] * (2 << len(numbers).bit_length())
     wrap = len(table) - 1
     for number in numbers:
-        state = _hash(seed, rows[number].second, key.words)
+        state = seed
+        for word in _words_of(rows[number].second, key.words):
+            product = (state ^ word) * 0x9E3779B97F4A7C15
+            state = product >> WORD_BITS ^ product & WORD_MASK
         at = state & wrap
         while table[at]:
             at = (at + 1) & wrap
@@ -216,7 +175,7 @@ def _filters(rows: Sequence[Row], key: KeyLayout) -> Index:
     pad_to_cache_line(words)
     for start in range(0, vector_bytes, _BLOCK_BYTES):
         words.frombytes(b"".join(vector[start : start + _BLOCK_BYTES] for vector in vectors))
-    return Index(Kind.FILTERS, len(chosen), words, rows)
+    return Index(Kind.FILTERS, len(chosen), words)
 
 
 def _worthwhile(filters: list[_Filter], rows: Sequence[Row], key: KeyLayout) -> list[_Filter]:

@@ -95,11 +95,11 @@ class _TableWriter:
         index = build_index(rows, key)
 
         address = len(words)
-        words.extend((index.kind, index.parts, len(index.rows)))
+        words.extend((index.kind, index.parts, len(rows)))
         for field in key.ranges:
             words.extend([0] * (words_for(field.bits) - 1) + [1])
         key_bytes, data_bytes = key.words * WORD_BYTES, self._plan.shape.data_words * WORD_BYTES
-        for first, second, data in (*index.rows, miss):
+        for first, second, data in (*rows, miss):
             words.frombytes(first.to_bytes(key_bytes, "little") + second.to_bytes(key_bytes, "little"))
             words.frombytes(data.to_bytes(data_bytes, "little"))
         pad_to_cache_line(words)

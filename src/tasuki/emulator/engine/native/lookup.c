@@ -8,11 +8,10 @@
 #include <immintrin.h>
 #endif
 
-enum { SCAN, CUCKOO, GROUPS, FILTERS };
+enum { SCAN, GROUPS, FILTERS };
 enum { HEAD_KIND, HEAD_PARTS, HEAD_ROWS, HEAD_WORDS };
 enum { LINE_WORDS = 8 };
 enum { SCAN_ROWS = 8, MOST_SCAN_BLOCKS = 4 };
-enum { CUCKOO_SEED, CUCKOO_HEAD_WORDS };
 enum { GROUP_FIRST_ROW, GROUP_SEED, GROUP_BUCKETS, GROUP_BUCKET_WRAP, GROUP_HEAD_WORDS };
 enum { MOST_FILTERS = 32, BLOCK_WORDS = 8, BLOCK_ROWS = 64 * BLOCK_WORDS, FILTER_WORDS = 16 * BLOCK_WORDS };
 
@@ -97,23 +96,6 @@ static Find *choose_scan(const Table *table) {
     return walk;
 }
 
-/* Rows with one mask lie at one of two places that their key's hash names. With no branch on what memory
- * holds, the processor runs on to the next tables' lookups, and their cache misses overlap. */
-SPECIALISED const u64 *cuckoo(const Table *table, const u64 *key, u64 key_words) {
-    u64 hash = table->index[CUCKOO_SEED];
-    for (u64 i = 0; i < key_words; i++)
-        hash = mix(hash, key[i] & table->index[CUCKOO_HEAD_WORDS + i]);
-    hash = mix(hash, 0);
-    u64 places[] = {(hash >> 32) * table->row_count >> 32, (u64)(u32)hash * table->row_count >> 32};
-    u64 row = table->row_count;
-    for (int i = 0; i < 2; i++)
-        row ^= (row ^ places[i]) & -(u64)matches(table, key, places[i], key_words, key_words);
-    return data_of(table, row);
-}
-
-static const u64 *cuckoo_any(const Table *table, const u64 *key) { return cuckoo(table, key, table->key_words); }
-static const u64 *cuckoo_one_word(const Table *table, const u64 *key) { return cuckoo(table, key, 1); }
-
 /* Rows that share their masks form a hashed group. A bucket holds half of the hash, and row + 1. */
 SPECIALISED u64 probe_group(const Table *table, const u64 *key, const u64 *group, u64 key_words) {
     u64 hash = group[GROUP_SEED], wrap = group[GROUP_BUCKET_WRAP];
@@ -138,6 +120,10 @@ static const u64 *probe_groups(const Table *table, const u64 *key) {
         group += GROUP_HEAD_WORDS + table->key_words;
     }
     return data_of(table, best);
+}
+
+static const u64 *probe_one_word(const Table *table, const u64 *key) {
+    return data_of(table, probe_group(table, key, table->index, 1));
 }
 
 /* A filter has, for each value of one nibble of the key, a bit vector of the rows that allow it. The rows
@@ -172,17 +158,11 @@ WITH_WIDEST_VECTORS static const u64 *intersect_one_word(const Table *table, con
     return intersect(table, key, 1, 1);
 }
 
-/* These return NULL unless the index fits in `room` words. */
+/* These three return NULL unless the index fits in `room` words. */
 static Find *open_scan(const Table *table, u64 room) {
     bool fits = table->parts <= MOST_SCAN_BLOCKS && table->row_count <= table->parts * SCAN_ROWS &&
                 (u64)table->parts * table->key_words * 2 * SCAN_ROWS <= room;
     return fits ? choose_scan(table) : NULL;
-}
-
-static Find *open_cuckoo(const Table *table, u64 room) {
-    if ((u64)CUCKOO_HEAD_WORDS + table->key_words > room)
-        return NULL;
-    return table->key_words == 1 ? cuckoo_one_word : cuckoo_any;
 }
 
 static Find *open_groups(const Table *table, u64 room) {
@@ -192,7 +172,7 @@ static Find *open_groups(const Table *table, u64 room) {
     for (const u64 *group = table->index; group < table->index + table->parts * group_words; group += group_words)
         if (group[GROUP_BUCKETS] > room || group[GROUP_BUCKET_WRAP] >= room - group[GROUP_BUCKETS])
             return NULL;
-    return probe_groups;
+    return table->parts == 1 && table->key_words == 1 ? probe_one_word : probe_groups;
 }
 
 static Find *open_filters(const Table *table, u64 room) {
@@ -223,7 +203,6 @@ bool open_table(Table *table, Bank bank, u64 number, Shape shape) {
     table->index = bank.words + index_at;
     switch (head[HEAD_KIND]) {
     case SCAN:    table->find = open_scan(table, bank_words - index_at); break;
-    case CUCKOO:  table->find = open_cuckoo(table, bank_words - index_at); break;
     case GROUPS:  table->find = open_groups(table, bank_words - index_at); break;
     case FILTERS: table->find = open_filters(table, bank_words - index_at); break;
     }
