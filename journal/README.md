@@ -56,6 +56,7 @@ while the machine was shared, and rank options rather than measure the system. F
 ## The emulator
 
 - [Running segments fast](packet-engine.md)
+- [Machine code for segments, and lookups in full tables](machine-code.md)
 - [Bounding the work for one packet, and ending a switch that hangs](work-for-one-packet.md)
 - [When a node wakes up](batching.md)
 - [Kestrel under its real load](line-rate.md)

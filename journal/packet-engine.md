@@ -6,6 +6,8 @@ The reference interpreter takes 846 µs for a 55-table segment, or 15 µs a tabl
 
 Figures are processor time on a shared, often overloaded machine, unless they say otherwise.
 
+Segments have since been [compiled to machine code](machine-code.md), and keys are now assembled.
+
 ## Keep the C dull
 
 Python compiles a segment to bytecode for a machine that knows only 64-bit words. It knows nothing of fields,

@@ -135,6 +135,7 @@ def test_the_segments_of_a_split_program_mean_the_same():
     check_whole_and_split(samples.everything(), 0)
 
 
+@pytest.mark.timeout(3600)  # It takes a minute, and many times that under the sanitizers.
 @pytest.mark.skipif(not CORPUS, reason="needs the corpus of real programs, as a workload at $TASUKI_CORPUS")
 @pytest.mark.parametrize("seed", range(EFFORT))
 def test_real_programs_and_their_segments_mean_the_same(seed):
