@@ -201,12 +201,8 @@ class Promises:
         expect(not strays["unknown_tag"] or nodes_failed, NO_DROPS, f"{strays}")
         for name, counts in all_counts.items():
             reported = sum(n for reason, n in counts.items() if reason not in NOT_DROPS)
-            allowed = counts["no_path"] if name in self.may_drop else 0
-            expect(
-                nodes_failed or lost[name] == reported == allowed,
-                NO_DROPS,
-                f"{name} lost {lost[name]}: {counts}",
-            )
+            if not nodes_failed:
+                self._check_only_allowed_drops(name, lost[name], counts)
             missed = lost[name] - reported
             never_entered = sum(packet.deployment == name for packet in self.packets) - counts["entered"]
             expect(endpoints_died or missed <= never_entered, NO_DROPS, f"{name} lost {lost[name]}: {counts}")
@@ -221,6 +217,14 @@ class Promises:
         expect(uncounted.total() <= strays["unknown_vni"], NO_DROPS, f"{+uncounted} uncounted: {strays}")
         self._check_strays(uncounted)
         self._check_registers(state, nodes_failed=nodes_failed)
+
+    def _check_only_allowed_drops(self, name: str, lost: int, counts: Counter[str]) -> None:
+        """A switch that is taken for dead before it has reported its drops has them counted twice."""
+        drops = Counter({reason: packets for reason, packets in counts.items() if reason not in NOT_DROPS})
+        allowed = Counter(no_path=lost if name in self.may_drop else 0)
+        if self.taken_for_dead:
+            allowed["switch_failure"] = allowed["no_path"]
+        expect(lost == drops["no_path"] and drops <= allowed, NO_DROPS, f"{name} lost {lost}: {counts}")
 
     def _check_strays(self, uncounted: Counter[str]) -> None:
         """`unknown_vni` excuses only packets that met an endpoint's outage before it ever had the port."""

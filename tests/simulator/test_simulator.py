@@ -4,17 +4,18 @@ import pytest
 
 from tests.simulator.world import Weather, World
 
-SEEDS = 500
-SEEDS_PER_TEST = 20
+SEEDS_PER_TEST = 10
+SEEDS = {"roomy": 500, "tight": 200, "tight-paused": 60}
+BATCHES = [(kind, first) for kind, seeds in SEEDS.items() for first in range(0, seeds, SEEDS_PER_TEST)]
 
 
-@pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_PER_TEST))
-def test_every_promise_holds(first):
+@pytest.mark.parametrize(("kind", "first"), BATCHES)
+def test_every_promise_holds_and_everything_comes_to_rest(kind, first):
     for seed in range(first, first + SEEDS_PER_TEST):
         try:
-            World.of(seed, "roomy").run()
+            World.of(seed, kind).run()
         except Exception as error:
-            error.add_note(f"Replay it with: python -m tests.simulator --kind roomy --replay {seed}")
+            error.add_note(f"Replay it with: python -m tests.simulator --kind {kind} --replay {seed}")
             raise
 
 

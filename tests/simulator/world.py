@@ -134,8 +134,13 @@ class World:
                 self.now_s += 1 - TICK_S  # Only the leader's timers are running.
                 self.tick(lambda: None)
             if self._is_as(before):
-                return
+                return self._check_rest(before)
             expect(self.now_s < deadline_s + SETTLE_S, PROGRESS, "it never comes to rest")
+
+    def _check_rest(self, state: State) -> None:
+        """With every fault healed, only a leave to drop packets can explain a flow with no path."""
+        for generation in () if state.may_drop() else state.generations.values():
+            expect(not generation.routing.stranded, NO_DROPS, f"at rest: {generation.routing.stranded[:1]}")
 
     def _is_as(self, before: State) -> bool:
         return bool(self.leader) and self.leader.state.changed_tables(before) <= {"tallies"}
@@ -261,7 +266,8 @@ class World:
     def send_version(self, deployment: str, build: Build) -> int:
         """Submits a version, and gives the ticket of its answer."""
         document, chain = self.new_document(deployment, build), build.chain
-        submission = Submission(chain.name, chain.service, document, Caller("tenant"), deployment)
+        fresh_id = f"{deployment}+" if deployment in self.leader.state.deployments else deployment
+        submission = Submission(chain.name, chain.service, document, Caller("tenant"), fresh_id)
         return self.leader.ask(
             reconciler.Submit(submission), partial(self._judge_answer, self.leader, document)
         )

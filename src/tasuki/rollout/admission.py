@@ -389,14 +389,22 @@ def _holding_extra_room(situation: Situation, *, links: bool) -> set[str]:
     state, holding = situation.state, set()
     for deployment in state.deployments.values():
         coming = state.next_release(deployment)
-        is_flipping = coming is not state.release(deployment.serving) and not deployment.is_stuck_on(coming)
+        is_flipping = coming is not state.release(deployment.serving) and not _is_obstructed(
+            situation, coming
+        )
         generations = state.generations_of(deployment.id)
         is_detoured = len(generations) > 1 or any(
             situation.in_service(node) for generation in generations for node in generation.missing
         )
-        if is_flipping or (links and is_detoured):
+        if (is_flipping and not deployment.stuck) or (links and is_detoured):
             holding.add(deployment.id)
     return holding
+
+
+def _is_obstructed(situation: Situation, release: Release | None) -> bool:
+    """Say whether a release has a copy on a switch that is not about to take it."""
+    away = situation.state.requested().union(situation.observed.down)
+    return release is not None and not release.switches.isdisjoint(away)
 
 
 def _subject(edit: intent.Edit, submission: Submission) -> Subject:

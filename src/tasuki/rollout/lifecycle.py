@@ -7,7 +7,7 @@ IN_SERVICE ─▶ DRAINING ─▶ REPROGRAMMING
 ```
 
 New routes cross only switches that are in service. Every way from there to a state in which the switch may
-drop packets leads through `DRAINING`, and leaves that only on proof that the switch is empty.
+drop packets needs proof that the switch is empty: its own report after a drain, or that it has restarted.
 """
 
 import enum
@@ -26,6 +26,7 @@ class Cause(enum.Enum):
     NEEDED = "traffic cannot do without it after all"
     EMPTY_FOR_LOADING = "it is proved empty, and lacks a segment or holds only retired ones"
     EMPTY_FOR_MAINTENANCE = "it is proved empty, and is under maintenance"
+    EMPTY_AFTER_RESTART = "it has restarted, and lacks a segment"
     LOADING_ENDED = "it has loaded its pipeline, refused it, or restarted"
 
 
@@ -35,6 +36,8 @@ _TRANSITIONS = {
     (AdminState.DRAINING, Cause.NEEDED): AdminState.IN_SERVICE,
     (AdminState.DRAINING, Cause.EMPTY_FOR_LOADING): AdminState.REPROGRAMMING,
     (AdminState.DRAINING, Cause.EMPTY_FOR_MAINTENANCE): AdminState.DRAINED,
+    (AdminState.IN_SERVICE, Cause.EMPTY_AFTER_RESTART): AdminState.REPROGRAMMING,
+    (AdminState.DRAINING, Cause.EMPTY_AFTER_RESTART): AdminState.REPROGRAMMING,
     # It is still empty, so if it lacks yet another segment it is loaded again without a second drain.
     (AdminState.REPROGRAMMING, Cause.LOADING_ENDED): AdminState.DRAINING,
     # It fell silent while it was loading.

@@ -10,7 +10,7 @@ from itertools import islice
 from tasuki.forwarding import Pipeline
 from tasuki.rollout import accounts, buffering, generations, losses, routes, switches, upkeep
 from tasuki.rollout.jobs import Procedure
-from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.routes import Need
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Generation, Stage, State, link_ends, link_name
@@ -41,19 +41,22 @@ def step(given: Situation) -> Procedure[State]:
 
 
 def _take_in_reports(situation: Situation, before: State) -> None:
+    restarted = []
     for node, report in situation.observed.reports.items():
-        if report.boot != situation.state.node(node).boot:
+        if report.boot != before.node(node).boot:
+            if before.node(node).boot:
+                restarted.append(node)
             _admit_boot(situation, node, report.boot)
         accounts.absorb(situation.state, node, report, situation.observed.before_restart.get(node))
     losses.date_reports(situation, before)
+    if restarted:
+        switches.reload(situation, restarted)
 
 
 def _admit_boot(situation: Situation, name: str, boot: str) -> None:
     """Store a node's new boot. Only a config that names it counts, and a deposed leader cannot store one."""
     state, before = situation.state, situation.state.node(name)
     situation.update_node(name, boot=boot, pipeline=Pipeline(), blocked=())
-    if before.admin_state is AdminState.REPROGRAMMING:
-        situation.transition(name, Cause.LOADING_ENDED)
     for generation in list(state.generations.values()):
         if generation.stage is Stage.PENDING and name in generation.routing.entries:
             del state.generations[generation.number]

@@ -9,7 +9,7 @@ The rehearsal starts from a fabric at rest, with every passing detour ended and 
 planner may get through sooner. But if it does not, the fabric does come to rest, and it tries again then.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, replace
 
 from tasuki.fabric import Reason, Refusal
@@ -43,71 +43,120 @@ def find_obstacle(
 
     `before` and `after` are without the release and with it. The `dead` switches are not expected back.
     """
-    rehearsals = _rehearsals(after, dead)
-    for rehearsal in rehearsals:
-        if obstacle := rehearsal.roll_out(after.state.deployments[deployment.id], release):
+    absent = dead | _granted(after)
+    rehearsals = _rehearsals(after, absent)
+    for obstacle in _outcomes(rehearsals, after.state.deployments[deployment.id], release):
+        if obstacle:
             return obstacle
-    if reasons := _spoiled(before, after, rehearsals, dead, besides=deployment.id):
-        return Obstacle(reasons)
+    # A dead switch may yet return, and no other's edit may have been spoiled by then.
+    if dead:
+        absent = _granted(after)
+        rehearsals = _rehearsals(after, absent)
+    if _spoiled_rollout(before, absent, after, rehearsals, besides=deployment.id):
+        message = "Another deployment's rollout, which is not finished, needs the same switches or links."
+        return Obstacle((Reason("rollout", message, remedy="Try again once that has finished."),))
     return None
 
 
-def spoiled_rollouts(before: Situation, after: Situation) -> tuple[Reason, ...]:
-    """Say which rollout could finish before some switches began to drain for maintenance, and cannot now."""
-    if not any(_unfinished(after)):
+def lasting_harm(
+    situation: Situation, switches: Collection[str], *, allow_drops: bool = False
+) -> tuple[Reason, ...]:
+    """Say what granting these switches for maintenance would cost later, though it costs nothing now.
+
+    A rollout may need them, and so may flows that a failure has stranded, once that has healed.
+    """
+    state = situation.state
+    stranded = []
+    for deployment in state.deployments.values():
+        current = state.current(deployment.id)
+        if current and current.routing.stranded and (serving := state.release(current.release)):
+            stranded.append((deployment, serving))
+    if not stranded and not any(_unfinished(situation)):
         return ()
-    return _spoiled(before, after, _rehearsals(after, frozenset()), frozenset(), besides=None)
+    granted = _granted(situation) - set(switches)
+    rehearsals = _rehearsals(situation, granted.union(switches))
+    if spoiled := _spoiled_rollout(situation, granted, situation, rehearsals, besides=None):
+        return (_needed_by(situation, spoiled),)
+    before = _Rehearsal(situation, granted, others_flipped=False)
+    for deployment, serving in stranded:
+        old, new = (each.healed_routes(deployment, serving) for each in (before, rehearsals[0]))
+        if reasons := harm(old, new, allow_drops=allow_drops):
+            return reasons
+    return ()
 
 
-def _spoiled(
+def _needed_by(situation: Situation, deployment: Deployment) -> Reason:
+    """Explain a drain that waits for a rollout. One that is paused, and cannot move, may take long."""
+    state, name = situation.state, deployment.name
+    if state.is_held(deployment) and deployment.stuck:
+        message = f"Version {deployment.version} of {name}, which is paused, could not go live without it."
+        return Reason("paused", message, subjects=(name,), remedy=f"Resume the rollout of {name}.")
+    return Reason("rollout", f"The rollout of {name} needs it until that has finished.", subjects=(name,))
+
+
+def _spoiled_rollout(
     before: Situation,
+    absent_before: frozenset[str],
     after: Situation,
     rehearsals: list["_Rehearsal"],
-    dead: frozenset[str],
     *,
     besides: str | None,
-) -> tuple[Reason, ...]:
+) -> Deployment | None:
+    """Find a rollout that could finish `before`, and fails one of the rehearsals of `after`."""
     for deployment, coming in _unfinished(after):
-        if deployment.id == besides or not any(each.roll_out(deployment, coming) for each in rehearsals):
+        if deployment.id == besides or not any(_outcomes(rehearsals, deployment, coming)):
             continue
-        if not any(each.roll_out(deployment, coming) for each in _rehearsals(before, dead)):
-            message = "A rollout that is under way needs the same switches or links."
-            return (Reason("rollout", message, remedy="Wait until that has finished."),)
-    return ()
+        if not all(_outcomes(_rehearsals(before, absent_before), deployment, coming)):
+            return deployment
+    return None
 
 
 def _unfinished(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
     """Yield each release that has yet to take over or to get all its copies, and is expected to."""
-    for deployment in situation.state.deployments.values():
-        coming = situation.state.next_release(deployment)
-        if coming is None or deployment.is_stuck_on(coming):
+    state = situation.state
+    for deployment in state.deployments.values():
+        if state.is_held(deployment):
+            yield deployment, state.target(deployment)
+        coming = state.next_release(deployment)
+        if coming is None or (deployment.is_stuck_on(coming) and not state.awaits_flip(deployment)):
             continue
         has_late_copies = any(copy.late for _, copy in coming.copies())
         if coming.serial != deployment.serving or has_late_copies:
             yield deployment, coming
 
 
-def _rehearsals(situation: Situation, dead: frozenset[str]) -> list["_Rehearsal"]:
+def _granted(situation: Situation) -> frozenset[str]:
+    """Return the switches that are drained for maintenance, or about to be."""
+    leaving = situation.switches_in(AdminState.DRAINING, AdminState.DRAINED)
+    return situation.state.under_maintenance().intersection(leaving)
+
+
+def _rehearsals(situation: Situation, absent: frozenset[str]) -> list["_Rehearsal"]:
     """Set up the two extremes, since other rollouts may flip before this one or after it."""
-    return [_Rehearsal(situation, dead, others_flipped=flipped) for flipped in (False, True)]
+    return [_Rehearsal(situation, absent, others_flipped=flipped) for flipped in (False, True)]
+
+
+def _outcomes(
+    rehearsals: list["_Rehearsal"], deployment: Deployment, coming: Release
+) -> Iterator[Obstacle | None]:
+    """Try a rollout in both, unless no other rollout is under way to tell them apart."""
+    first, second = rehearsals
+    yield first.roll_out(deployment, coming)
+    if first.others(deployment.id) != second.others(deployment.id):
+        yield second.roll_out(deployment, coming)
 
 
 class _Rehearsal:
-    """A fabric at rest, on which any one rollout can be tried. Trying changes nothing."""
+    """A fabric at rest and without its `absent` switches, on which any one rollout can be tried."""
 
-    def __init__(self, situation: Situation, dead: frozenset[str], *, others_flipped: bool) -> None:
+    def __init__(self, situation: Situation, absent: frozenset[str], *, others_flipped: bool) -> None:
         self._situation = situation
         state = self._state = situation.state
-        self._maintained = state.under_maintenance()
-        self._absent = dead.union(
-            switch
-            for switch in self._maintained
-            if situation.admin_state(switch) is not AdminState.IN_SERVICE
-        )
+        self._absent = absent
         self._running: dict[str, Release] = {}
         self._charges: dict[str, Occupancy] = {}
         for deployment in state.deployments.values():
-            release = state.next_release(deployment) if others_flipped else state.release(deployment.serving)
+            release = state.release(deployment.target if others_flipped else deployment.serving)
             if release:
                 self._running[deployment.id] = release
             releases, current = state.releases_of(deployment), state.current(deployment.id)
@@ -130,6 +179,18 @@ class _Rehearsal:
                 return obstacle
         return self._load(deployment.id, coming, coming, held)
 
+    def others(self, deployment: str) -> dict[str, Release]:
+        """Return the releases that the other deployments run."""
+        return {name: release for name, release in self._running.items() if name != deployment}
+
+    def healed_routes(self, deployment: Deployment, serving: Release) -> Routing:
+        hosts = self._hosts(serving, self._held_at_rest(deployment.id, serving))
+        return self._routes_at_rest(deployment.id, serving, hosts)
+
+    def _held_at_rest(self, deployment: str, release: Release) -> _Copies | None:
+        """Return the copies of a release that will never have them all, and None for any other."""
+        return self._held(release) if self._state.deployments[deployment].stuck else None
+
     def _held(self, release: Release) -> _Copies:
         """Return those of a release's copies that their switches have been ordered to load."""
         held = set()
@@ -144,7 +205,7 @@ class _Rehearsal:
         """Drain and load the switches that lack a copy, in any order that works, and add those to `held`."""
         wanted = {(switch, segment.id) for switch, segment in wanted_by(serving, coming)}
         new = {(copy.switch, segment.id) for segment, copy in coming.copies()} & wanted
-        waiting = sorted({switch for switch, _ in new - held} - self._absent - self._maintained)
+        waiting = sorted({switch for switch, _ in new - held} - self._absent)
         while waiting:
             blocked = {}
             for switch in waiting:
@@ -161,14 +222,14 @@ class _Rehearsal:
 
     def _drain(self, switch: str, subject: str, serving: Release | None, held: _Copies) -> tuple[Reason, ...]:
         """Route everyone around a switch, in the planner's order, and say what harm that does."""
-        running = {name: release for name, release in self._running.items() if name != subject}
+        running = self.others(subject)
         if serving:
             running[subject] = serving
         charges = dict(self._charges)
         for name, release in sorted(running.items()):
             if not self._may_cross(name, release, switch):
                 continue
-            hosts = self._hosts(release, held if name == subject else None)
+            hosts = self._hosts(release, held if name == subject else self._held_at_rest(name, release))
             if self._has_ample_backups(name, release, hosts, switch):
                 continue
             old = self._routes_at_rest(name, release, hosts)

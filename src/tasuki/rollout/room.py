@@ -236,7 +236,7 @@ def _primary_switches(release: Release) -> frozenset[str]:
 def _pinned(situation: Situation) -> set[str]:
     """Return the switches that could not be reprogrammed without dropping traffic, or at all."""
     state, fabric = situation.state, situation.fabric
-    away = state.under_maintenance().union(situation.observed.down)
+    away = state.requested().union(situation.observed.down)
     pinned = set(away)
     for name, node in state.nodes.items():
         if node.blocked and node.admin_state is AdminState.IN_SERVICE:

@@ -81,6 +81,10 @@ def _has_lost_a_part(situation: Situation, current: Generation) -> bool:
 def _gains_from_what_is_back(situation: Situation, current: Generation, release: Release) -> bool:
     """Say whether something that it had to do without has returned, and is worth new routes yet."""
     back = set()
+    for name in current.missing & situation.reprogramming() if current.routing.stranded else ():
+        # It has restarted since, and is being loaded. Stranded packets can be buffered until it is back.
+        if not current.waits and situation.state.node(name).pipeline.number > current.number:
+            return True
     for name in current.missing:
         is_node = name in situation.fabric.neighbours
         if situation.in_service(name) if is_node else name not in situation.state.hold_downs:
@@ -250,6 +254,12 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         obstacles = reasons
     elif need is not Need.FLIP or not obstacles:
         install(situation.state, proposal)
+    if current and not situation.state.pending(deployment.id):
+        # The routes that were to free these switches were never committed, and there are no others now.
+        for switch in sorted(
+            current.routing.lasting.intersection(situation.switches_in(AdminState.DRAINING))
+        ):
+            situation.transition(switch, Cause.NEEDED)
 
     setbacks = situation.memory.routes
     earlier = setbacks.pop(deployment.id, None)

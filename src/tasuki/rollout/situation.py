@@ -188,7 +188,7 @@ class Situation:
 
     def switches_to_avoid(self) -> frozenset[str]:
         """Return the switches that no copy should be on: those under maintenance, and those long dead."""
-        avoid = set(self.state.under_maintenance())
+        avoid = set(self.state.requested())
         for name, since_s in self.observed.down.items():
             if name in self.fabric.switches and self.now_s >= since_s + self.policy.rebuild_after_s:
                 avoid.add(name)

@@ -317,6 +317,11 @@ class State:
         held = self.is_held(deployment)
         return self.release((deployment.interim or deployment.serving) if held else deployment.target)
 
+    def awaits_flip(self, deployment: Deployment) -> bool:
+        """Say whether an acknowledged version is waiting to get the traffic, and is not held back."""
+        coming, serving = self.next_release(deployment), self.release(deployment.serving)
+        return coming is not None and (serving is None or serving.version != coming.version)
+
     def releases_of(self, deployment: Deployment) -> list[Release]:
         """List the releases that hold room: the one that serves first, and the target last."""
         serials = dict.fromkeys((deployment.serving, deployment.interim, deployment.target))

@@ -42,7 +42,18 @@ def advance(situation: Situation) -> None:
         if state.node(switch).blocked or not is_to_be_loaded:
             situation.transition(switch, Cause.RELEASED)
         elif _is_empty(situation, switch):
-            _start_loading(situation, switch, wanted.get(switch, {}))
+            _start_loading(situation, switch, wanted.get(switch, {}), Cause.EMPTY_FOR_LOADING)
+
+
+def reload(situation: Situation, restarted: list[str]) -> None:
+    """Load switches that have restarted, before routes return: on full links those may never leave again."""
+    wanted, maintained = wanted_segments(situation.state), situation.state.under_maintenance()
+    for switch in restarted:
+        if situation.admin_state(switch) is AdminState.REPROGRAMMING:
+            _end_loading(situation, switch)
+        is_granted = switch in maintained or situation.admin_state(switch) is AdminState.DRAINED
+        if switch in wanted and not is_granted:
+            _start_loading(situation, switch, wanted[switch], Cause.EMPTY_AFTER_RESTART)
 
 
 def _lacks_a_segment(situation: Situation, switch: str, wanted: Wanted) -> bool:
@@ -65,10 +76,12 @@ def _is_empty(situation: Situation, switch: str) -> bool:
     return True
 
 
-def _start_loading(situation: Situation, switch: str, segments: Mapping[str, LoadedSegment]) -> None:
+def _start_loading(
+    situation: Situation, switch: str, segments: Mapping[str, LoadedSegment], cause: Cause
+) -> None:
     state, added = situation.state, segments.keys() - situation.loaded(switch)
     pipeline = Pipeline(state.next_serial(), tuple(segments[name] for name in sorted(segments)))
-    situation.transition(switch, Cause.EMPTY_FOR_LOADING)
+    situation.transition(switch, cause)
     situation.update_node(switch, pipeline=pipeline)
     if not segments:
         message = f"{switch} holds only retired segments, and is being emptied."
@@ -83,22 +96,29 @@ def _start_loading(situation: Situation, switch: str, segments: Mapping[str, Loa
 def _finish_loading(situation: Situation, switch: str) -> None:
     if not situation.up(switch):
         # It stays out of service, since its order may yet be carried out.
-        if switch in situation.state.under_maintenance():
+        if switch in situation.state.under_maintenance() and not rehearsal.lasting_harm(situation, [switch]):
             situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
         return
     report, ordered = situation.observed.reports[switch], situation.state.node(switch).pipeline
     if report.reprogramming:
         return
     if report.pipeline == ordered.number:
-        situation.transition(switch, Cause.LOADING_ENDED)
+        _end_loading(situation, switch)
         situation.record("reprogrammed", f"{switch} is reprogrammed.", switches=(switch,))
         # If it lacks yet another segment it must be claimed anew: buffered packets cannot wait for ever.
         if switch in situation.reprogramming() and _are_flows_waiting(situation):
             situation.transition(switch, Cause.NEEDED)
     elif report.rejected and report.rejected_revision >= ordered.number:
-        situation.transition(switch, Cause.LOADING_ENDED)
+        _end_loading(situation, switch)
         _block(situation, switch, (Reason("rejected", report.rejected, subjects=(switch,)),))
         situation.record("rejected", f"{switch} rejected its pipeline: {report.rejected}", switches=(switch,))
+
+
+def _end_loading(situation: Situation, switch: str) -> None:
+    situation.transition(switch, Cause.LOADING_ENDED)
+    if switch in situation.state.under_maintenance():
+        # It was claimed only for a moment. To stay away, it must be claimed for that.
+        situation.transition(switch, Cause.RELEASED)
 
 
 def _are_flows_waiting(situation: Situation) -> bool:
@@ -117,6 +137,7 @@ def claim(situation: Situation) -> Procedure[Situation]:
     """
     state, wanted = situation.state, wanted_segments(situation.state)
     _end_recalls(situation, wanted)
+    _recall_for_edits(situation)
     maintained = state.under_maintenance()
     lacking = [s for s in wanted if s not in maintained and _lacks_a_segment(situation, s, wanted)]
     for switch in [name for name, node in state.nodes.items() if node.blocked]:
@@ -134,14 +155,35 @@ def claim(situation: Situation) -> Procedure[Situation]:
     return (yield from _claim_harmless(situation, to_load))
 
 
-def _end_recalls(situation: Situation, wanted: Wanted) -> None:
-    """Put recalled switches under maintenance again, once they have done for stranded flows what they can."""
+def _recall_for_edits(situation: Situation) -> None:
+    """Load an acknowledged edit that cannot move elsewhere, before its switches are drained."""
     state = situation.state
-    recalled = [name for name, node in state.nodes.items() if node.recalled]
-    are_back = all(situation.in_service(s) and not _lacks_a_segment(situation, s, wanted) for s in recalled)
+    for deployment in state.deployments.values():
+        coming = state.next_release(deployment)
+        if coming is None or not (deployment.is_stuck_on(coming) and state.awaits_flip(deployment)):
+            continue
+        for segment, copy in coming.copies():
+            is_lacking = not copy.late and segment.id not in situation.loaded(copy.switch)
+            if is_lacking and situation.in_service(copy.switch) and copy.switch in state.under_maintenance():
+                message = f"It must first be loaded for version {coming.version} of {deployment.name}."
+                situation.update_node(copy.switch, recalled=(Reason("rollout", message),))
+
+
+def _end_recalls(situation: Situation, wanted: Wanted) -> None:
+    """Put recalled switches under maintenance again, once they have done what they were recalled for."""
+    state = situation.state
+    recalled = {name: node.recalled[0].code for name, node in state.nodes.items() if node.recalled}
+    back = {s for s in recalled if situation.in_service(s) and not _lacks_a_segment(situation, s, wanted)}
+    # Stranded flows may need all of them together.
     is_dropping = any(each.routing.stranded for each in _newest_generations(state))
-    for switch in recalled:
-        if are_back or not is_dropping or switch in state.may_drop() or switch not in state.requested():
+    are_awaited = is_dropping and not back.issuperset(s for s in recalled if recalled[s] == "no_path")
+    for switch, code in recalled.items():
+        if code == "rollout":
+            is_done = switch in back
+        else:
+            is_done = not are_awaited or switch in state.may_drop()
+        is_in_service = situation.admin_state(switch) is AdminState.IN_SERVICE
+        if (is_done and is_in_service) or switch not in state.requested():
             situation.update_node(switch, recalled=())
 
 
@@ -241,7 +283,7 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
         trial.update_node(switch, blocked=())
     reasons = yield from _route_around(trial, frozenset(switches), allow_drops=allow_drops)
     if not reasons and switches[0] in situation.state.under_maintenance():
-        reasons = rehearsal.spoiled_rollouts(situation, trial)
+        reasons = rehearsal.lasting_harm(situation, switches, allow_drops=allow_drops)
     if not reasons:
         trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
         for switch in switches:

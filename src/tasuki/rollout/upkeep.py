@@ -210,11 +210,14 @@ def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str
         movable.append((target, None))
     for old, successor in movable:
         unusable = (old.switches & avoid) | _long_blocked(situation, old)
-        cannot_flip = old is coming and _cannot_flip(situation, deployment, old)
-        if unusable or cannot_flip:
+        if old is coming:
+            afresh = _cannot_flip(situation, deployment, old)
+        else:
+            afresh = _holds_up_a_drain(situation, deployment, old)
+        if unusable or afresh:
             # One that moves anyway leaves every switch that is down: news of a failure takes seconds.
             down = situation.observed.down.keys() & situation.fabric.switches.keys()
-            yield Move(old, avoid | unusable | down, successor, afresh=cannot_flip)
+            yield Move(old, avoid | unusable | down, successor, afresh=afresh)
 
 
 def _long_blocked(situation: Situation, release: Release) -> set[str]:
@@ -236,6 +239,17 @@ def _cannot_flip(situation: Situation, deployment: Deployment, coming: Release) 
     has_its_endpoints = all(situation.up(port.endpoint) for port in coming.chain.service.ports)
     since_s = max(setback.first_s, coming.created_s)
     return has_its_endpoints and situation.now_s > since_s + situation.policy.move_after_s
+
+
+def _holds_up_a_drain(situation: Situation, deployment: Deployment, held: Release) -> bool:
+    """Say whether a drain has been found to leave a paused release, where it is now, unable to go live."""
+    for switch in situation.state.under_maintenance():
+        setback = situation.memory.drains.get(switch)
+        if setback and setback.last_s > held.created_s:
+            for reason in setback.reasons:
+                if reason.code in ("rollout", "paused") and reason.subjects == (deployment.name,):
+                    return True
+    return False
 
 
 def _is_whole(state: State, deployment: Deployment) -> bool:

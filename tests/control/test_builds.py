@@ -1,0 +1,53 @@
+"""What an edit's build keeps of the one before it: registers always, and segments where their entries fit."""
+
+import json
+from dataclasses import replace
+
+from tasuki.control.builds import blobs_needed, compile_version
+from tasuki.control.request import read_request
+from tasuki.place import Network, Occupancy, split_limits
+from tasuki.rollout import Compiled, CompileJob
+from tests.support.cluster import FABRIC, deployment
+
+
+def compiled(document: dict, earlier: Compiled | None = None) -> Compiled:
+    request = read_request("a", json.dumps(document).encode())
+    limits = next(split_limits(Network(FABRIC), request.service, Occupancy(), frozenset()))
+    job = CompileJob("a@0", "a", 1, request.digest, limits, (), 0.2)
+    if earlier:
+        job = replace(job, version=2, earlier=(earlier.build,))
+    blobs = {digest: earlier.blobs[digest] for digest in blobs_needed(job)}
+    return compile_version(job, request, blobs, lambda program: None)
+
+
+def segment_ids(result: Compiled) -> set[str]:
+    return {segment.id for segment in result.build.chain.segments}
+
+
+def register_ids(result: Compiled) -> set[str]:
+    return {register.id for segment in result.build.chain.segments for register in segment.registers}
+
+
+def test_a_register_keeps_its_cells_through_edits_of_entries_and_of_tables():
+    first = compiled(deployment(10))
+    assert register_ids(first)
+    assert register_ids(compiled(deployment(10, mark=8), first)) == register_ids(first)
+    assert register_ids(compiled(deployment(10, size=128), first)) == register_ids(first)
+
+
+def test_a_register_that_changes_its_size_starts_afresh():
+    first, wider = compiled(deployment(10)), deployment(10)
+    wider["program"]["register_arrays"][0]["size"] *= 2
+    assert register_ids(compiled(wider, first)).isdisjoint(register_ids(first))
+
+
+def test_new_entries_go_into_the_same_segments_if_they_fit_beside_the_old():
+    first = compiled(deployment(10, size=2))
+    assert segment_ids(compiled(deployment(10, size=2, mark=8), first)) == segment_ids(first)
+
+
+def test_a_segment_whose_old_and_new_entries_do_not_fit_together_is_built_again():
+    first = compiled(deployment(10, size=1))
+    second = compiled(deployment(10, size=1, mark=8), first)
+    assert len(segment_ids(second) - segment_ids(first)) == 1
+    assert second.build.programs == first.build.programs

@@ -1,0 +1,73 @@
+"""The shell around the reconciler, on a real store: it speaks only for as long as the store says it leads."""
+
+import asyncio
+import contextlib
+
+import httpx
+import pytest
+
+from tasuki.control import ledger
+from tasuki.control.http.context import ServerContext
+from tasuki.control.http.server import create_app
+from tasuki.control.leader import Leader
+from tasuki.control.settings import OrchestratorSettings
+from tasuki.control.workers import Workers
+from tasuki.place import Network
+from tasuki.rollout import State
+from tasuki.store import campaign, open_store
+from tasuki.store.election import Timing, bid
+from tasuki.store.fence import HEAD_KEY
+from tasuki.wire.directory import Address, Directory
+from tests.support.cluster import FABRIC
+
+ASLEEP = Timing(heartbeat_s=3600)
+"""A leader that was paused has had no heartbeat to tell it that it is deposed."""
+TENANT = {"vnis": [{"first": 1, "last": 9}]}
+
+
+@pytest.fixture
+async def server(tmp_path):
+    directory = Directory({}, {"c": Address("127.0.0.1", 1)}, {"a": Address("127.0.0.1", 2)}, b"secret")
+    settings = OrchestratorSettings("a", FABRIC, directory, f"sqlite:{tmp_path / 'db'}", "token", repr)
+    async with open_store(settings.store_url) as store:
+        term = await campaign(store, "a", "127.0.0.1:2", timing=ASLEEP)
+        with contextlib.closing(Workers(FABRIC, preload=[], splitters=2)) as workers:
+            context = ServerContext(settings, store)
+            context.leader = Leader(term, Network(FABRIC), settings, workers, State())
+            running = asyncio.create_task(context.leader.run())
+            yield context
+            running.cancel()
+            await asyncio.gather(running, return_exceptions=True)
+        await term.resign()
+
+
+@pytest.fixture
+async def http(server):
+    transport = httpx.ASGITransport(create_app(server))
+    headers = {"Authorization": "Bearer token"}
+    async with httpx.AsyncClient(transport=transport, base_url="http://leader", headers=headers) as client:
+        yield client
+
+
+async def test_a_deposed_leader_answers_nothing(server, http):
+    assert (await http.get("/v1/tenants")).status_code == 200
+    successor = await bid(server.store, await server.store.get(HEAD_KEY), "b", "127.0.0.1:3")
+    assert (await http.get("/v1/tenants")).status_code == 503
+    await successor.resign()
+
+
+async def test_a_change_is_answered_and_shown_only_once_the_store_has_it(server, http, monkeypatch):
+    term, has_answered = server.leader.term, asyncio.Event()
+    commit = term.commit
+
+    async def slow_commit(changes):
+        await has_answered.wait()
+        await commit(changes)
+
+    monkeypatch.setattr(term, "commit", slow_commit)
+    putting = asyncio.create_task(http.put("/v1/tenants/acme", json=TENANT))
+    assert not (await asyncio.wait([putting], timeout=1))[0]
+    assert (await http.get("/v1/tenants")).json() == []
+    has_answered.set()
+    assert (await putting).status_code == 200
+    assert "acme" in ledger.load_state(await term.load()).tenants
