@@ -296,5 +296,5 @@ def _withdraw_leave(before: State, situation: Situation) -> None:
             situation.update_node(switch, recalled=(reason,))
     # One that went on draining could be reprogrammed, on a leave to drop packets that has just ended.
     for switch in sorted(before.under_maintenance() - state.under_maintenance()):
-        if situation.admin_state(switch) in (AdminState.DRAINING, AdminState.DRAINED):
+        if situation.admin_state(switch) is AdminState.DRAINING:
             situation.transition(switch, Cause.RELEASED)

@@ -1,11 +1,5 @@
 """A switch's admin state, and the only ways in which it may change.
 
-```
-IN_SERVICE ─▶ DRAINING ─▶ REPROGRAMMING
-    ▲            │
-    └──────── DRAINED
-```
-
 New routes cross only switches that are in service. Every way from there to a state in which the switch may
 drop packets needs proof that the switch is empty: its own report after a drain, or that it has restarted.
 """
@@ -42,6 +36,7 @@ _TRANSITIONS = {
     (AdminState.REPROGRAMMING, Cause.LOADING_ENDED): AdminState.DRAINING,
     # It fell silent while it was loading.
     (AdminState.REPROGRAMMING, Cause.EMPTY_FOR_MAINTENANCE): AdminState.DRAINED,
+    (AdminState.DRAINED, Cause.EMPTY_FOR_LOADING): AdminState.REPROGRAMMING,
     (AdminState.DRAINED, Cause.RELEASED): AdminState.IN_SERVICE,
 }
 

@@ -140,7 +140,7 @@ def _has_urgent_news(before: Situation, after: State) -> bool:
 def _needs(situation: Situation) -> Iterator[tuple[str, Need]]:
     """Yield the deployments that need new routes, and might get them. Those with the oldest go first."""
     state = situation.state
-    newest = {generation.deployment: number for number, generation in state.generations.items()}
+    newest = {name: generation.number for name, generation in state.newest_generations().items()}
     for deployment in sorted(state.deployments.values(), key=lambda each: newest.get(each.id, 0)):
         need = None
         with situation.containing_faults(deployment.id):

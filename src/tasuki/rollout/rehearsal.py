@@ -19,7 +19,7 @@ from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import charge_for, largest_charge, others_of, wanted_by
 from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Release
+from tasuki.rollout.state import Deployment, Generation, Release
 
 _ROOMY_SHARE = 0.7
 """Where loads and backups together stay below this share of each link, a detour is sure to be found."""
@@ -67,10 +67,9 @@ def lasting_harm(
     """
     state = situation.state
     stranded = []
-    for deployment in state.deployments.values():
-        current = state.current(deployment.id)
-        if current and current.routing.stranded and (serving := state.release(current.release)):
-            stranded.append((deployment, serving))
+    for name, newest in state.newest_generations().items():
+        if newest.routing.stranded and (release := state.release(newest.release)):
+            stranded.append((state.deployments[name], release))
     if not stranded and not any(_unfinished(situation)):
         return ()
     granted = _granted(situation) - set(switches)
@@ -153,20 +152,33 @@ class _Rehearsal:
         self._situation = situation
         state = self._state = situation.state
         self._absent = absent
+        self._newest = state.newest_generations()
+        self._at_rest: dict[tuple[int, _Hosts], Routing] = {}
+        self._is_roomy: dict[int, bool] = {}
         self._running: dict[str, Release] = {}
         self._charges: dict[str, Occupancy] = {}
         for deployment in state.deployments.values():
-            release = state.release(deployment.target if others_flipped else deployment.serving)
-            if release:
+            if release := state.release(deployment.target if others_flipped else deployment.serving):
                 self._running[deployment.id] = release
-            releases, current = state.releases_of(deployment), state.current(deployment.id)
-            if current and (not current.missing or not current.missing.isdisjoint(self._absent)):
-                self._charges[deployment.id] = charge_for(*releases, current)
-            else:
-                self._charges[deployment.id] = charge_for(*releases)
-        self._total = others_of(self._charges, None)
-        self._at_rest: dict[tuple[int, _Hosts], Routing] = {}
-        self._is_roomy: dict[int, bool] = {}
+            releases, newest = state.releases_of(deployment), self._newest.get(deployment.id)
+            detours = [newest] if newest and self._is_at_rest(newest) else []
+            self._charges[deployment.id] = charge_for(*releases, *detours)
+        self._total = others_of(dict(self._charges), None)
+        for name, release in self._running.items():
+            self._charge_lasting_detour(name, release)
+
+    def _is_at_rest(self, generation: Generation) -> bool:
+        return generation.missing <= self._absent and generation.routing.lasting.isdisjoint(self._absent)
+
+    def _charge_lasting_detour(self, deployment: str, release: Release) -> None:
+        """Charge for the way round the absent switches, where links are so full that it may matter."""
+        if self._absent.isdisjoint(release.placement.route_entries) or self._has_room_to_spare(
+            release.placement
+        ):
+            return
+        hosts = self._hosts(release, self._held_at_rest(deployment, release))
+        charge, detour = self._charges[deployment], self._routes_at_rest(deployment, release, hosts)
+        self._charges[deployment] = largest_charge([charge, detour], charge.route_entries)
 
     def roll_out(self, deployment: Deployment, coming: Release) -> Obstacle | None:
         """Load the early copies, flip, and load the late ones."""
@@ -277,21 +289,20 @@ class _Rehearsal:
     def _may_cross(self, deployment: str, release: Release, switch: str) -> bool:
         if switch in release.placement.route_entries or switch in release.switches:
             return True
-        if self._absent.isdisjoint(release.placement.route_entries) and self._has_room_to_spare(
-            release.placement
-        ):
-            return False
-        current = self._state.current(deployment)
-        return current is None or current.release != release.serial or switch in current.routing.lasting
+        newest = self._newest.get(deployment)
+        if newest and newest.release == release.serial and switch in newest.routing.lasting:
+            return True
+        is_detoured = not self._absent.isdisjoint(release.placement.route_entries)
+        return is_detoured and not self._has_room_to_spare(release.placement)
 
     def _has_ample_backups(self, deployment: str, release: Release, hosts: _Hosts, switch: str) -> bool:
         """Say whether a deployment can plainly do without a switch, so that it need not be routed."""
-        current = self._state.current(deployment)
+        newest = self._newest.get(deployment)
         routes: Placement | Routing
         if hosts == _all_hosts(release) and self._absent.isdisjoint(release.placement.route_entries):
             routes = release.placement
-        elif current and current.release == release.serial and current.hosts == hosts:
-            routes = current.routing
+        elif newest and (newest.release, newest.hosts) == (release.serial, hosts):
+            routes = newest.routing
         else:
             return False
         if routes.warnings or release.chain.service.copies < 2 or (switch,) in hosts:
@@ -312,11 +323,9 @@ class _Rehearsal:
         return self._is_roomy[id(routes)]
 
     def _routes_at_rest(self, deployment: str, release: Release, hosts: _Hosts) -> Routing:
-        current = self._state.current(deployment)
-        if current and (current.release, current.hosts) == (release.serial, hosts):
-            is_at_rest = current.missing <= self._absent and current.routing.lasting.isdisjoint(self._absent)
-            if is_at_rest:
-                return current.routing
+        newest = self._newest.get(deployment)
+        if newest and (newest.release, newest.hosts) == (release.serial, hosts) and self._is_at_rest(newest):
+            return newest.routing
         if (release.serial, hosts) not in self._at_rest:
             job = RouteJob(
                 deployment, release.chain, hosts, release.placement.routes, Outage(self._absent), {}

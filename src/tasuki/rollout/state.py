@@ -331,6 +331,10 @@ class State:
         """List a deployment's generations, oldest first."""
         return [each for each in self.generations.values() if each.deployment == deployment]
 
+    def newest_generations(self) -> dict[str, Generation]:
+        """Return each deployment's pending generation, or else its current one."""
+        return {generation.deployment: generation for generation in self.generations.values()}
+
     def current(self, deployment: str) -> Generation | None:
         """Return the generation that was committed last, and that packets which enter now get."""
         for generation in reversed(self.generations.values()):

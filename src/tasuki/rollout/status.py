@@ -22,7 +22,7 @@ def maintenance_progress(situation: Situation, request: Maintenance) -> Maintena
     drained, blocked = [], {}
     for switch in request.switches:
         node = situation.state.node(switch)
-        if node.admin_state is AdminState.DRAINED:
+        if node.admin_state is AdminState.DRAINED and not node.recalled:
             drained.append(switch)
         elif node.recalled and not situation.up(switch):
             blocked[switch] = node.recalled

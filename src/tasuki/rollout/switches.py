@@ -16,7 +16,7 @@ from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.room import Wanted, stale_switches, wanted_segments
 from tasuki.rollout.routes import Router, harm, install, needless_harm
 from tasuki.rollout.situation import Situation, in_words
-from tasuki.rollout.state import Deployment, Generation, Stage, State
+from tasuki.rollout.state import Deployment, Stage, State
 
 # Switches that are out of service, or on their way
 
@@ -29,7 +29,11 @@ def advance(situation: Situation) -> None:
     for switch in situation.switches_in(AdminState.REPROGRAMMING):
         _finish_loading(situation, switch)
     for switch in situation.switches_in(AdminState.DRAINED):
-        if switch not in maintained:
+        if switch in maintained:
+            continue
+        if _lacks_a_segment(situation, switch, wanted):
+            _start_loading(situation, switch, wanted[switch], Cause.EMPTY_FOR_LOADING)
+        else:
             situation.transition(switch, Cause.RELEASED)
     to_collect = _being_collected(situation)
     for switch in situation.switches_in(AdminState.DRAINING):
@@ -51,8 +55,9 @@ def reload(situation: Situation, restarted: list[str]) -> None:
     for switch in restarted:
         if situation.admin_state(switch) is AdminState.REPROGRAMMING:
             _end_loading(situation, switch)
-        is_granted = switch in maintained or situation.admin_state(switch) is AdminState.DRAINED
-        if switch in wanted and not is_granted:
+        admin_state = situation.admin_state(switch)
+        is_leaving = admin_state is AdminState.DRAINING and switch in maintained
+        if switch in wanted and not is_leaving and admin_state is not AdminState.DRAINED:
             _start_loading(situation, switch, wanted[switch], Cause.EMPTY_AFTER_RESTART)
 
 
@@ -173,22 +178,17 @@ def _end_recalls(situation: Situation, wanted: Wanted) -> None:
     """Put recalled switches under maintenance again, once they have done what they were recalled for."""
     state = situation.state
     recalled = {name: node.recalled[0].code for name, node in state.nodes.items() if node.recalled}
-    back = {s for s in recalled if situation.in_service(s) and not _lacks_a_segment(situation, s, wanted)}
-    # Stranded flows may need all of them together.
-    is_dropping = any(each.routing.stranded for each in _newest_generations(state))
-    are_awaited = is_dropping and not back.issuperset(s for s in recalled if recalled[s] == "no_path")
-    for switch, code in recalled.items():
-        if code == "rollout":
-            is_done = switch in back
-        else:
-            is_done = not are_awaited or switch in state.may_drop()
-        is_in_service = situation.admin_state(switch) is AdminState.IN_SERVICE
-        if (is_done and is_in_service) or switch not in state.requested():
+    done = {s for s in recalled if situation.in_service(s) and not _lacks_a_segment(situation, s, wanted)}
+    # Stranded flows may need all of theirs together, and none once they have a path.
+    for_flows = {switch for switch, code in recalled.items() if code == "no_path"} - state.may_drop()
+    if not any(each.routing.stranded for each in state.newest_generations().values()):
+        done.update(for_flows.intersection(situation.switches_in(AdminState.IN_SERVICE)))
+    elif not for_flows <= done:
+        done -= for_flows
+    for switch in recalled:
+        allows_drops_again = recalled[switch] == "no_path" and switch not in for_flows
+        if switch in done or allows_drops_again or switch not in state.requested():
             situation.update_node(switch, recalled=())
-
-
-def _newest_generations(state: State) -> list[Generation]:
-    return list({generation.deployment: generation for generation in state.generations.values()}.values())
 
 
 def _awaiting_moves(state: State) -> set[str]:
@@ -283,7 +283,7 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
         trial.update_node(switch, blocked=())
     reasons = yield from _route_around(trial, frozenset(switches), allow_drops=allow_drops)
     if not reasons and switches[0] in situation.state.under_maintenance():
-        reasons = rehearsal.lasting_harm(situation, switches, allow_drops=allow_drops)
+        reasons = rehearsal.lasting_harm(trial, switches, allow_drops=allow_drops)
     if not reasons:
         trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
         for switch in switches:
@@ -303,7 +303,7 @@ def _route_around(
     """Give each deployment that crosses these switches its next generation, or say who cannot do without."""
     state = trial.state
     crossing = []
-    for newest in _newest_generations(state):
+    for newest in state.newest_generations().values():
         if state.current(newest.deployment) and not newest.routing.lasting.isdisjoint(switches):
             crossing.append(state.deployments[newest.deployment])
     crossing.sort(key=lambda deployment: deployment.id)
