@@ -112,6 +112,7 @@ class Graph(Document):
 
 class CounterCell(Document):
     index: int
+    """For a direct counter, a hash of its entry's match and priority."""
     packets: int
     size_bytes: int = Field(alias="bytes")
 

@@ -69,6 +69,9 @@ class View:
         held = self._contents.spaces.get(space, {})
         return self._decoded(space, list(held), list(held.values()))
 
+    def count(self, space: Space) -> int:
+        return len(self._contents.spaces.get(space, ()))
+
     def find(self, like: Entity) -> Entity | None:
         """Look up the entity that has the same key."""
         space, key = items.address_of(like)

@@ -16,7 +16,7 @@ from tasuki.p4.bmv2.dump import dump_program
 from tasuki.p4.bmv2.load import load_program
 from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.bmv2.profiles import ActionProfile, load_profiles
-from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence
+from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
 from tasuki.p4.expressions import (
     COMPARISONS,
     CONNECTIVES,
@@ -233,6 +233,7 @@ __all__ = [
     "reads",
     "rewrite",
     "rewrite_statement",
+    "row_id",
     "signature_of",
     "statements_in",
     "stored",

@@ -3,6 +3,10 @@
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass, field
 
+import xxhash
+
+_ROW_ID_BITS = 53  # The most that every JSON parser keeps exact.
+
 
 @dataclass(frozen=True, slots=True)
 class Masked:
@@ -45,6 +49,12 @@ class Entry:
     match: tuple[Match, ...]
     calls: tuple[Call, ...]
     priority: int = 0
+
+
+def row_id(match: Iterable[Match], priority: int) -> int:
+    """Number a row by its key alone, so that every switch and version gives it the same counter cell."""
+    parts = [f"{m.low:x}-{m.high:x}" if isinstance(m, Range) else f"{m.value:x}&{m.mask:x}" for m in match]
+    return xxhash.xxh3_64_intdigest(f"{priority} {' '.join(parts)}".encode()) >> (64 - _ROW_ID_BITS)
 
 
 def by_precedence(rows: Iterable[Entry], *, priorities: bool) -> tuple[Entry, ...]:

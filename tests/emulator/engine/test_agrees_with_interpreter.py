@@ -59,7 +59,7 @@ def check_one_by_one(program, entries, packets, *, machine_code):
     state = interpreter.state
     for name, held in cells.items():
         assert held.nonzero() == {i: value for i, value in state.registers.get(name, {}).items() if value}
-    assert segment.counters() == expected_counters(program, segment, state)
+    assert segment.counters() == expected_counters(program, state)
     return sent
 
 
@@ -81,14 +81,13 @@ def check_side_by_side(program, entries, packets):
     assert outcomes[0] == outcomes[1]
 
 
-def expected_counters(program, segment, state):
+def expected_counters(program, state):
     counters = {a.name for a in program.arrays.values() if a.kind == "counter"}
     counters |= {table.direct_counter for table in program.tables().values()}
     expected = {}
     for (name, cell), packets in state.packets.items():
         if name in counters:
-            index = cell if isinstance(cell, int) else segment.direct_cell(name, cell)
-            expected.setdefault(name, {})[index] = (packets, state.octets[name, cell])
+            expected.setdefault(name, {})[cell] = (packets, state.octets[name, cell])
     return expected
 
 

@@ -33,14 +33,31 @@ def test_two_banks_serve_side_by_side_and_an_entry_in_both_keeps_its_count():
     hit = next(
         frame for frame in frames if samples.out_of(old.process(1, frame)) == rows[1].calls[0].arguments[0]
     )
-    before = segment.counters()["hits"][1]
+    cell = p4.row_id(rows[1].match, rows[1].priority)
+    before = segment.counters()["hits"][cell]
     changed = replace(rows[1], calls=(p4.Call("answer", (77,)),))
     new = segment.bind(segment.load_bank(p4.Entries({"table": p4.TableEntries((changed,))})))
     assert samples.out_of(new.process(1, hit)) == 77 != samples.out_of(old.process(1, hit))
-    assert segment.counters()["hits"][segment.direct_cell("hits", changed.match)] == (
+    assert segment.counters()["hits"][cell] == (
         before[0] + 2,
         before[1] + 2 * len(hit),
     )
+
+
+def test_two_copies_count_an_entry_in_one_cell_whatever_else_they_have_held():
+    program, entries, frames = full_table("exact", 4, Random(0))
+    counted_table = replace(program.tables()["table"], direct_counter="hits")
+    program = replace(program, ingress=samples.pipeline(counted_table))
+    first, *others = entries.of("table").rows
+    counted = []
+    for earlier_rows in ((first,), tuple(others)):
+        segment = Segment(program)
+        segment.load_bank(p4.Entries({"table": p4.TableEntries(earlier_rows)}))
+        runner = segment.bind(segment.load_bank(entries))
+        for frame in frames:
+            runner.process(1, frame)
+        counted.append(segment.counters()["hits"])
+    assert counted[0] == counted[1]
 
 
 def counting_segment():

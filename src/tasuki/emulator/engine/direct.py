@@ -1,62 +1,48 @@
 """A direct counter, whose counts outlast the banks that made them."""
 
-import itertools
 import threading
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from tasuki.emulator.engine.memory import Counters, Counts
-from tasuki.p4 import Match
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class _Share:
-    """One bank's part. `cells` gives the counter's number for each of its rows."""
+    """One bank's part. `cells` gives the `row_id` of each of its rows."""
 
     holder: weakref.ref[object]
-    cells: list[int]
+    cells: Sequence[int]
     rows: Counters
 
 
 class DirectCounter:
-    """Has a cell for each match, whichever banks hold it. Banks may be added from another thread.
+    """Has a cell for each `row_id`, whichever banks hold it. Banks may be added from another thread.
 
     Of a bank that is gone it keeps only the cells that have counted.
     """
 
     def __init__(self) -> None:
-        self._numbers = itertools.count()
-        self._cells: dict[tuple[Match, ...], int] = {}
         self._shares: list[_Share] = []
         self._of_earlier_banks: Counts = {}
         self._adding = threading.Lock()
         self._swapping = threading.Lock()
 
-    def add_bank(self, holder: object, matches: Iterable[tuple[Match, ...]], rows: Counters) -> None:
+    def add_bank(self, holder: object, cells: Sequence[int], rows: Counters) -> None:
         """`rows` may count for as long as `holder` exists."""
         with self._adding:
-            added = _Share(weakref.ref(holder), [self._number(match) for match in matches], rows)
+            added = _Share(weakref.ref(holder), cells, rows)
             gone = [share for share in self._shares if share.holder() is None]
             shares = [share for share in self._shares if share not in gone] + [added]
             earlier = _summed(self._of_earlier_banks, gone)
             with self._swapping:
                 self._shares, self._of_earlier_banks = shares, earlier
-            kept = set(earlier).union(*(share.cells for share in shares))
-            self._cells = {match: cell for match, cell in self._cells.items() if cell in kept}
 
     def nonzero(self) -> Counts:
         with self._swapping:
             earlier, shares = self._of_earlier_banks, self._shares
         return _summed(earlier, shares)
-
-    def cell(self, match: tuple[Match, ...]) -> int | None:
-        return self._cells.get(match)
-
-    def _number(self, match: tuple[Match, ...]) -> int:
-        if match not in self._cells:
-            self._cells[match] = next(self._numbers)
-        return self._cells[match]
 
 
 def _summed(earlier: Counts, shares: Iterable[_Share]) -> Counts:

@@ -16,7 +16,7 @@ from tasuki.emulator.engine.direct import DirectCounter
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Cells, Counters, Counts, wrapping, zeroed
 from tasuki.emulator.engine.tables import lay_out, rows_of
 from tasuki.errors import InputError
-from tasuki.p4 import Array, Entries, Match, Program
+from tasuki.p4 import Array, Entries, Program, row_id
 
 
 class Result(NamedTuple):
@@ -60,10 +60,10 @@ class SegmentImage:
 
 @dataclass(frozen=True, slots=True)
 class BankImage:
-    """`matches` are those of the rows of each table that has a direct counter."""
+    """`cells` has the `row_id` of each row, for each table that has a direct counter."""
 
     words: "array[int]"
-    matches: Mapping[str, list[tuple[Match, ...]]]
+    cells: Mapping[str, "array[int]"]
 
 
 class Compiler:
@@ -76,8 +76,10 @@ class Compiler:
         self.image = SegmentImage(compiled, program.arrays, direct)
 
     def bank_image(self, entries: Entries) -> BankImage:
-        matches = {table.name: [row.match for row in rows_of(table, entries)] for table in self._counted}
-        return BankImage(lay_out(self._plans, entries), matches)
+        cells = {}
+        for table in self._counted:
+            cells[table.name] = array("Q", [row_id(r.match, r.priority) for r in rows_of(table, entries)])
+        return BankImage(lay_out(self._plans, entries), cells)
 
 
 class RunningSegment:
@@ -99,10 +101,10 @@ class RunningSegment:
         return {a.name: Cells(a.bits, a.size) for a in self.image.arrays.values() if a.kind == "register"}
 
     def add_bank(self, image: BankImage) -> Bank:
-        direct = {table: Counters(len(rows)) for table, rows in image.matches.items()}
+        direct = {table: Counters(len(rows)) for table, rows in image.cells.items()}
         bank = Bank(wrapping(image.words), direct)
         for table, counter in self.image.direct.items():
-            self._direct[counter].add_bank(bank, image.matches[table], direct[table])
+            self._direct[counter].add_bank(bank, image.cells[table], direct[table])
         return bank
 
     def bind(self, bank: Bank, registers: Mapping[str, Cells] | None = None) -> Runner:
@@ -135,14 +137,10 @@ class RunningSegment:
     def counters(self) -> dict[str, Counts]:
         """The (packets, bytes) of every cell that has counted, by array.
 
-        A direct counter has a cell for each match, whichever banks hold it: see `direct_cell`.
+        A direct counter has a cell for each `row_id`, whichever banks hold it.
         """
         arrays = self._counters | self._direct
         return {name: counts for name, held in arrays.items() if (counts := held.nonzero())}
-
-    def direct_cell(self, counter: str, match: tuple[Match, ...]) -> int | None:
-        """Matches are numbered in the order in which banks first held them."""
-        return self._direct[counter].cell(match) if counter in self._direct else None
 
     def _buffer(self, region: Region, bank: Bank, cells: Mapping[str, Cells]) -> mmap:
         match region.kind:

@@ -3,10 +3,8 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
-from tasuki.p4.entries import Match
-
-# An array's cell, or for a direct counter or meter the match of the entry that was hit.
-Cell = tuple[str, int | tuple[Match, ...]]
+# An array's cell, or for a direct counter or meter the `row_id` of the entry that was hit.
+Cell = tuple[str, int]
 
 
 @dataclass(slots=True)

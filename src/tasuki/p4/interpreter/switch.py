@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from random import Random
 
-from tasuki.p4.entries import Call, Entries, Entry
+from tasuki.p4.entries import Call, Entries, Entry, row_id
 from tasuki.p4.expressions import Field
 from tasuki.p4.interpreter.packet import GREEN, Packet
 from tasuki.p4.interpreter.parser import parse
@@ -150,9 +150,13 @@ class Interpreter:
         else:
             call = entry.calls[packet.calculate(table.selector) % len(entry.calls) if table.selector else 0]
             if table.direct_counter is not None:
-                self.state.count((table.direct_counter, entry.match), len(packet.frame))
+                self.state.count(
+                    (table.direct_counter, row_id(entry.match, entry.priority)), len(packet.frame)
+                )
             if table.direct_meter:
-                self.state.count((table.direct_meter.name, entry.match), len(packet.frame))
+                self.state.count(
+                    (table.direct_meter.name, row_id(entry.match, entry.priority)), len(packet.frame)
+                )
                 packet.put(table.direct_meter.target, GREEN)
         if call:
             packet.run(table.action(call.action).body, call.arguments)
