@@ -1,13 +1,20 @@
 """Damage is found and healed, and never spreads to a backup."""
 
+import json
 import sqlite3
 from contextlib import closing
 
 import pytest
 
+from tasuki import api
+from tasuki.client import Client
+from tasuki.cluster import running_cluster
 from tasuki.digests import digest
+from tasuki.fabric import dump_fabric, load_fabric
+from tests.cluster.test_old_state import mark_of
 from tests.cluster.test_up import tasuki
-from tests.support.cluster import body, running_rig
+from tests.support.cluster import FABRIC, Rig, body, running_rig
+from tests.support.waiting import eventually
 
 
 @pytest.fixture
@@ -56,3 +63,64 @@ def test_applying_the_same_deployment_again_heals_the_store(rig):
     assert store(rig, "verify").returncode == 1
     rig.deploy("app", 100)
     assert store(rig, "verify").returncode == 0
+
+
+@pytest.mark.parametrize(
+    ("change", "complaint"),
+    [
+        ("lacks a host", "which this fabric lacks"),
+        ("smaller budget", "the budget is 2"),
+        ("fewer stages", "stage"),
+    ],
+)
+def test_a_backup_that_does_not_fit_the_fabric_is_refused_with_reasons(rig, tmp_path, change, complaint):
+    assert store(rig, "backup", tmp_path / "file").returncode == 0
+    fabric = json.loads(dump_fabric(FABRIC))
+    if change == "lacks a host":
+        fabric = without(fabric, rig.client.deployment("app").hosts[0])
+    elif change == "smaller budget":
+        fabric["metadata_budget_bytes"] = 2
+    else:
+        for model in fabric["models"].values():
+            model["stages"] = 1
+    with (
+        running_cluster(load_fabric(fabric), tmp_path / "other"),
+        Client.from_state(tmp_path / "other") as client,
+    ):
+        refused = tasuki("store", "restore", tmp_path / "file", "--state", tmp_path / "other", "--yes")
+        assert (refused.returncode, "app, version 1" in refused.stderr) == (3, True)
+        assert complaint in refused.stderr
+        assert (client.cluster().epoch, client.deployments()) == (1, [])
+
+
+def without(fabric, switch):
+    endpoints = [e | {"switches": [s for s in e["switches"] if s != switch]} for e in fabric["endpoints"]]
+    return fabric | {
+        "switches": [each for each in fabric["switches"] if each["name"] != switch],
+        "links": [link for link in fabric["links"] if switch not in (link["a"], link["b"])],
+        "endpoints": endpoints,
+    }
+
+
+def test_a_backup_is_restored_onto_a_fabric_that_lacks_only_an_idle_switch(rig, tmp_path):
+    rig.client.drain("spare", api.MaintenanceRequest(switches=["pod0-leaf5"]))
+    eventually(lambda: rig.client.maintenance("spare").state == "ready")
+    assert store(rig, "backup", tmp_path / "file").returncode == 0
+    smaller = load_fabric(without(json.loads(dump_fabric(FABRIC)), "pod0-leaf5"))
+    with (
+        running_cluster(smaller, tmp_path / "other") as cluster,
+        Client.from_state(tmp_path / "other") as client,
+    ):
+        other = Rig(cluster, client)
+        assert store(other, "restore", tmp_path / "file", "--yes").returncode == 0
+        assert mark_of(other, "app", 100) == 7
+
+
+def test_a_restore_takes_a_running_cluster_back_to_the_backup(rig, tmp_path):
+    assert store(rig, "backup", tmp_path / "file").returncode == 0
+    rig.deploy("app", 100, mark=8, size=32)
+    rig.deploy("later", 200)
+    assert store(rig, "restore", tmp_path / "file", "--yes").returncode == 0
+    assert mark_of(rig, "app", 100) == 7
+    assert [each.name for each in rig.client.deployments()] == ["app"]
+    rig.deploy("later", 200)

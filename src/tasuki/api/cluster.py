@@ -28,6 +28,8 @@ class Cluster(Document):
     controllers: tuple[Controller, ...]
     frozen: str | None
     """Why nothing may change, if the store has fallen behind the switches."""
+    stopped: bool = False
+    """The operator has stopped it, so it carries no traffic."""
     switches: dict[SwitchState, int]
     endpoints_down: tuple[str, ...]
 

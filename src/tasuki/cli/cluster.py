@@ -5,7 +5,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from tasuki.cli.remote.options import remote
+
 if TYPE_CHECKING:
+    from tasuki.cli.remote.session import Session
     from tasuki.cluster.layout.blueprint import Blueprint
 
 PANEL = "Run a cluster"
@@ -13,7 +16,7 @@ PANEL = "Run a cluster"
 app = typer.Typer()
 node_app = typer.Typer(no_args_is_help=True, help="Start and stop single processes on this machine.")
 fabric_app = typer.Typer(no_args_is_help=True, help="Grow the running fabric.")
-cluster_app = typer.Typer(no_args_is_help=True, help="Prepare a cluster of several machines.")
+cluster_app = typer.Typer(no_args_is_help=True, help="Prepare, stop and start a cluster of several machines.")
 
 State = Annotated[
     Path, typer.Option("--state", envvar="TASUKI_STATE", metavar="DIR", help="The cluster's state folder.")
@@ -181,6 +184,32 @@ def init(
         typer.echo(
             f"  tasuki up --cluster {out.name} --machine {name} --state DIR  # {_census(blueprint, name)}"
         )
+
+
+@cluster_app.command("stop")
+@remote
+def stop_cluster(session: "Session") -> None:
+    """End all traffic and save every counter and register, so that all machines can be shut down.
+
+    On one machine, Ctrl-C does this by itself.
+
+    Example:
+      tasuki cluster stop
+    """
+    session.client.stop_cluster()
+    session.say({"stopped": True}, "All is saved. Traffic flows again once every machine has restarted.")
+
+
+@cluster_app.command("start")
+@remote
+def start_cluster(session: "Session") -> None:
+    """Carry traffic again after `cluster stop`, without waiting for every machine to restart.
+
+    Example:
+      tasuki cluster start
+    """
+    session.client.start_cluster()
+    session.say({"stopped": False}, "The deployments are being loaded.")
 
 
 def _hosts(options: list[str]) -> dict[str, str]:

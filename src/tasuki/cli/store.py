@@ -2,12 +2,14 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
 from tasuki.cli.cluster import State
+from tasuki.cli.exits import ExitCode
 from tasuki.errors import DamagedError, NotFoundError
 
 if TYPE_CHECKING:
@@ -89,15 +91,23 @@ def restore(
     """
     from tasuki import store
     from tasuki.control import recovery
+    from tasuki.fabric import load_fabric
 
-    copy = store.read_backup(file)
+    copy, fabric = store.read_backup(file), load_fabric(_blueprint(state).fabric)
     lost = recovery.losses(copy)
     if any(loss.vital for loss in lost):
         raise _damaged(f"{file} is incomplete, so nothing was restored.", lost, "Use an earlier backup.")
+    if reasons := recovery.misfits(copy, fabric):
+        typer.echo(f"{file} does not fit this cluster's fabric, so nothing was restored.", err=True)
+        for reason in reasons:
+            typer.echo(f"  {reason.message}", err=True)
+        typer.echo("Restore it onto the fabric that it was made on, and then change that.", err=True)
+        raise typer.Exit(ExitCode.REFUSED)
     _warn(lost)
     if not yes:
         typer.confirm("Whatever was acknowledged after this backup will be lost. Restore it?", abort=True)
-    _on_store(state, lambda opened: store.restore(opened, copy))
+    ledger_after = partial(recovery.ledger_after_restore, copy, fabric)
+    _on_store(state, lambda opened: store.restore(opened, copy, ledger_after))
     typer.echo(f"Restored {_summary(copy)} from {file}.")
 
 

@@ -208,6 +208,13 @@ class Client:
     def metrics(self) -> str:
         return self._transport.send(Request("GET", "/metrics", READ_TIMEOUT_S)).decode()
 
+    def stop_cluster(self) -> None:
+        """End all traffic, and return once every counter and register is saved."""
+        self._do("POST", "cluster", "stop")
+
+    def start_cluster(self) -> None:
+        self._do("POST", "cluster", "start")
+
     def tenants(self) -> list[api.Tenant]:
         return self._get(list[api.Tenant], "tenants")
 

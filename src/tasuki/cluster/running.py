@@ -124,7 +124,8 @@ def _running(arguments: Sequence[str], state: Path, *, restart: bool) -> Iterato
         try:
             yield RunningCluster(state)
         finally:
-            supervisor.terminate()
+            if supervisor.stdin:
+                supervisor.stdin.close()
 
 
 def _written_at_ns(path: Path) -> int | None:

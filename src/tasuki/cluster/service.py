@@ -1,6 +1,7 @@
 """The supervisor's process: it starts a machine's share, answers the operator, and stops when told."""
 
 import asyncio
+import itertools
 import signal
 import ssl
 import sys
@@ -11,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 import httpx
 import msgspec
+import structlog
 
 from tasuki import priorities
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
@@ -29,6 +31,10 @@ _POLL_S = 0.1
 _GROWTH_TIMEOUT_S = 120.0
 _TRIM_LOGS_EVERY_S = 60.0
 _LOG_TAIL_LINES = 12
+_PLANNED_STOP_S = 12.0
+"""Long enough to elect a leader, and for that one to wait for traffic to come to rest."""
+
+log = structlog.get_logger()
 
 Fit = Callable[[Blueprint, Fabric], Blueprint]
 """Extends a blueprint to a larger fabric."""
@@ -56,6 +62,8 @@ class Service:
         self._conduct = conduct
         self._fit = fit
         self._growing = asyncio.Lock()
+        self._is_ready = False
+        self._told_to_stop = asyncio.Event()
 
     def run(self, blueprint: Blueprint) -> None:
         members = _members(blueprint, self._machine, self._state)
@@ -67,7 +75,7 @@ class Service:
             raise errors.exceptions[0] from None
 
     async def _serve(self, blueprint: Blueprint, members: dict[str, "Member"]) -> None:
-        _stop_when_told(self._conduct)
+        self._listen_for_stop()
         async with AsyncExitStack() as stack:
             children = await stack.enter_async_context(open_nursery(self._state))
             for member in members.values():
@@ -91,9 +99,34 @@ class Service:
             with self._state.socket_path() as path:
                 stack.callback((await asyncio.start_unix_server(self._answer, path)).close)
             await self._announce(blueprint, tasks.create_task(self._get_ready(blueprint)))
-            while True:
-                await asyncio.to_thread(self._state.trim_logs)
-                await asyncio.sleep(_TRIM_LOGS_EVERY_S)
+            self._is_ready = True
+            tasks.create_task(self._trim_logs())
+            await self._told_to_stop.wait()
+            if len(blueprint.machines) == 1 and self._supervisor.runs(Role.ORCHESTRATOR):
+                await _save_what_switches_hold(self._supervisor.blueprint, self._state)
+            raise asyncio.CancelledError  # This ends every task and process, as a second signal does.
+
+    def _listen_for_stop(self) -> None:
+        """A signal begins a planned stop. One while starting, or a second, ends everything at once."""
+        loop, serving = asyncio.get_running_loop(), asyncio.current_task()
+
+        def stop() -> None:
+            if self._conduct.stop_with_stdin:
+                loop.remove_reader(sys.stdin)
+            if self._is_ready and not self._told_to_stop.is_set():
+                self._told_to_stop.set()
+            elif serving and not serving.cancelling():
+                serving.cancel()
+
+        for number in (signal.SIGINT, signal.SIGTERM):
+            loop.add_signal_handler(number, stop)
+        if self._conduct.stop_with_stdin:
+            loop.add_reader(sys.stdin, stop)
+
+    async def _trim_logs(self) -> None:
+        while True:
+            await asyncio.to_thread(self._state.trim_logs)
+            await asyncio.sleep(_TRIM_LOGS_EVERY_S)
 
     async def _get_ready(self, blueprint: Blueprint) -> None:
         if any(PLAIN_PEER_PORT in process.ports for process in blueprint.processes.values()):
@@ -159,19 +192,28 @@ def _members(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[str
     return {name: Member(name, blueprint, state) for name in names}
 
 
-def _stop_when_told(conduct: Conduct) -> None:
-    loop, task = asyncio.get_running_loop(), asyncio.current_task()
+async def _save_what_switches_hold(blueprint: Blueprint, state: StateFolder) -> None:
+    """Ask the leader for a planned stop. Without one in time, the stop is as a crash of every switch."""
+    headers = {"Authorization": f"Bearer {blueprint.operator_token}"}
+    try:
+        async with asyncio.timeout(_PLANNED_STOP_S), _http_client(blueprint, state) as client:
+            for url in itertools.cycle(blueprint.api_urls()):
+                with suppress(httpx.HTTPError):
+                    if (
+                        await client.post(f"{url}/v1/cluster/stop", headers=headers, timeout=None)
+                    ).is_success:
+                        return
+                await asyncio.sleep(_POLL_S)
+    except TimeoutError:
+        log.warning("no leader saved the registers and the latest counts", waited_s=_PLANNED_STOP_S)
 
-    def stop() -> None:
-        if conduct.stop_with_stdin:
-            loop.remove_reader(sys.stdin)
-        if task and not task.cancelling():
-            task.cancel()
 
-    for number in (signal.SIGINT, signal.SIGTERM):
-        loop.add_signal_handler(number, stop)
-    if conduct.stop_with_stdin:
-        loop.add_reader(sys.stdin, stop)
+def _http_client(blueprint: Blueprint, state: StateFolder) -> httpx.AsyncClient:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    if tls := blueprint.tls(state):
+        context.load_verify_locations(tls.authority)
+        context.load_cert_chain(tls.certificate, tls.key)
+    return httpx.AsyncClient(verify=context, trust_env=False)
 
 
 async def _wait_until_ready(blueprint: Blueprint, state: StateFolder) -> None:
@@ -183,11 +225,7 @@ async def _wait_until_ready(blueprint: Blueprint, state: StateFolder) -> None:
 async def _wait_for(
     enough: Callable[[list[bool]], bool], path: str, blueprint: Blueprint, state: StateFolder
 ) -> None:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    if tls := blueprint.tls(state):
-        context.load_verify_locations(tls.authority)
-        context.load_cert_chain(tls.certificate, tls.key)
-    async with httpx.AsyncClient(verify=context, trust_env=False) as client:
+    async with _http_client(blueprint, state) as client:
 
         async def answers(url: str) -> bool:
             try:
@@ -200,6 +238,6 @@ async def _wait_for(
 
 
 def _obituary(state: StateFolder, name: str) -> str:
-    log = state.log_file(name)
-    tail = log.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINES:] if log.exists() else []
-    return "\n".join([f"{name} ended while the cluster was starting. The end of {log}:", *tail])
+    file = state.log_file(name)
+    tail = file.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINES:] if file.exists() else []
+    return "\n".join([f"{name} ended while the cluster was starting. The end of {file}:", *tail])

@@ -21,9 +21,9 @@ from tasuki.control.domain import Fleet
 from tasuki.control.request import Request, read_request
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
-from tasuki.errors import DeposedError, UnavailableError
+from tasuki.errors import DeposedError, NotFoundError, UnavailableError
 from tasuki.fabric import Refusal
-from tasuki.forwarding import NodeReport
+from tasuki.forwarding import NodeReport, Preset, preset_of
 from tasuki.place import Network
 from tasuki.rollout import (
     Compiled,
@@ -32,6 +32,7 @@ from tasuki.rollout import (
     Freshness,
     Observer,
     PlaceJob,
+    ReadCellsJob,
     Reconciler,
     RouteBatch,
     Situation,
@@ -236,6 +237,8 @@ class Leader:
                 return await self.workers.place(order.job)
             case RouteBatch():
                 return await self.workers.route(order.job)
+            case ReadCellsJob(holders):
+                return await self._read_cells(holders)
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
                 return await self._compile(order.job, ticket.document, order.tenant)
@@ -248,6 +251,18 @@ class Leader:
             document = document or await self.read(job.name, await self.blobs.get(job.document), tenant)
         compiling = partial(compile_version, job, document.request, earlier, self._target_compiler)
         return await self.workers.run(compiling, tenant)
+
+    async def _read_cells(self, holders: Mapping[str, tuple[str, ...]]) -> dict[str, Preset]:
+        found: dict[str, Preset] = {}
+
+        async def read(register: str) -> None:
+            for switch in holders[register]:
+                with contextlib.suppress(NotFoundError, UnavailableError):
+                    found[register] = preset_of(await self.fleet.read_register(switch, register))
+                    return
+
+        await asyncio.gather(*map(read, holders))
+        return found
 
     async def _sweep(self) -> None:
         while True:

@@ -14,8 +14,12 @@ _TYPES = {
 _DECODERS = {name: msgspec.msgpack.Decoder(record) for name, (_, record) in _TYPES.items()}
 
 
+def serial_of(stored: Mapping[str, bytes]) -> int:
+    return int(stored.get(_SERIAL, 0))
+
+
 def load_state(stored: Mapping[str, bytes]) -> State:
-    state = State(serial=int(stored.get(_SERIAL, 0)))
+    state = State(serial=serial_of(stored))
     rows = [(*key.partition("/"), value) for key, value in stored.items() if "/" in key]
     for table, key, value in sorted((table, _TYPES[table][0](key), value) for table, _, key, value in rows):
         getattr(state, table)[key] = _DECODERS[table].decode(value)

@@ -1,10 +1,12 @@
-"""Whether a copy of the store is complete, in the operator's words."""
+"""Whether a copy of the store is complete and fits a fabric, and the ledger that restores it."""
 
-from collections.abc import Iterator
+import time
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from tasuki.control import ledger, schema
-from tasuki.rollout import State
+from tasuki.fabric import Fabric, Reason
+from tasuki.rollout import State, restoring
 from tasuki.store import Backup
 
 
@@ -25,6 +27,19 @@ def losses(copy: Backup) -> list[Loss]:
     """List what a copy should hold and does not. Damage to a blob that nothing names is no loss."""
     sound = copy.sound_blobs()
     return [loss for loss in _possible_losses(state_of(copy)) if loss.digest not in sound]
+
+
+def misfits(copy: Backup, fabric: Fabric) -> list[Reason]:
+    """List why a copy cannot be restored onto this fabric."""
+    return restoring.misfits(restoring.restored(state_of(copy), fabric, after_serial=0, now_s=0.0), fabric)
+
+
+def ledger_after_restore(copy: Backup, fabric: Fabric, replaced: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return the ledger that takes the place of `replaced`. Running nodes take it for a later one."""
+    saved = state_of(copy)
+    state = restoring.restored(saved, fabric, after_serial=ledger.serial_of(replaced), now_s=time.time())
+    values = {**schema.migrated(copy.values), **ledger.changes(saved, state)}
+    return {key: value for key, value in values.items() if value is not None}
 
 
 def _possible_losses(state: State) -> Iterator[Loss]:

@@ -36,8 +36,10 @@ from tasuki.forwarding.node import (
     NodeRoutes,
     Phase,
     Pipeline,
+    Preset,
     Progress,
     SenderRule,
+    preset_of,
 )
 
 __all__ = [
@@ -67,6 +69,7 @@ __all__ = [
     "Outbox",
     "Phase",
     "Pipeline",
+    "Preset",
     "Progress",
     "Register",
     "Resume",
@@ -74,4 +77,5 @@ __all__ = [
     "SenderRule",
     "TooBig",
     "check_routes",
+    "preset_of",
 ]

@@ -10,6 +10,13 @@ from tasuki.forwarding.entries import Entry, Register
 NOT_DROPS = ("entered", "delivered")
 """All other counts in a report are of drops."""
 
+Preset = Mapping[int, bytes]
+"""The cells that a register starts with, by index. Values are little-endian, since they may be very wide."""
+
+
+def preset_of(cells: Mapping[int, int]) -> Preset:
+    return {index: value.to_bytes(-(-value.bit_length() // 8), "little") for index, value in cells.items()}
+
 
 @dataclass(frozen=True, slots=True)
 class LoadedSegment:
@@ -53,6 +60,8 @@ class NodeRoutes:
     ports: tuple[Port, ...]
     tenant_mtu_bytes: int
     waits: tuple[tuple[int, int], ...] = ()
+    presets: Mapping[str, Preset] = field(default_factory=dict)
+    """By register. One that the node has already is left as it is."""
 
 
 @dataclass(frozen=True, slots=True)

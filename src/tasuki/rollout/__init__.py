@@ -3,6 +3,7 @@
 ```
 reconciler ─┬─ admission   an edit, up to its acknowledgement ── intent ── rehearsal
             ├─ upkeep      moves, better splits, shorter routes
+            ├─ stopping    a planned stop of the whole cluster ── restoring
             └─ planner ─┬─ switches      draining and reprogramming ── lifecycle
                         ├─ routes        who needs new routes, and which ── buffering
                         └─ generations   pending, committed, closed ── losses, accounts
@@ -11,11 +12,11 @@ reconciler ─┬─ admission   an edit, up to its acknowledgement ── inten
 They all read a `situation`: the stored `state`, the nodes' reports and the `policy`.
 """
 
-from tasuki.rollout import forecast, intent, reconciler, tenancy
+from tasuki.rollout import forecast, intent, reconciler, restoring, stopping, tenancy
 from tasuki.rollout.accounts import add_cells, owner_of, packet_counts
 from tasuki.rollout.admission import Caller, Proposal, Submission
 from tasuki.rollout.freshness import Freshness
-from tasuki.rollout.jobs import Compiled, CompileJob, PlaceJob, RouteBatch, RouteJob
+from tasuki.rollout.jobs import Compiled, CompileJob, PlaceJob, ReadCellsJob, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.losses import Damage
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
@@ -62,6 +63,7 @@ __all__ = [
     "PlaceJob",
     "Policy",
     "Proposal",
+    "ReadCellsJob",
     "Receipt",
     "Reconciler",
     "Release",
@@ -83,6 +85,8 @@ __all__ = [
     "owner_of",
     "packet_counts",
     "reconciler",
+    "restoring",
+    "stopping",
     "tenancy",
     "version_key",
     "waiting_for",

@@ -56,6 +56,15 @@ def absorb(state: State, node: str, report: NodeReport, before_restart: NodeRepo
     )
 
 
+def retire_node(state: State, node: str) -> None:
+    """Move the last counts of a node that has left the fabric to the totals."""
+    tally = state.tallies.pop(node)
+    for segment, arrays in tally.counters.items():
+        add_to_totals(state, owner_of(segment), counters=arrays)
+    for deployment, counts in tally.counts.items():
+        add_to_totals(state, deployment, counts=counts)
+
+
 def _last_counts(tally: Tally, before_restart: NodeReport | None) -> Mapping[str, Mapping[str, int]]:
     """Return the last counts of the tally's boot. Later ones than its own may have been shown already."""
     return before_restart.counts if before_restart and before_restart.boot == tally.boot else tally.counts
@@ -131,7 +140,7 @@ def book_lost_writes(situation: Situation, generation: Generation) -> None:
         for node in holders:
             if progress := situation.progress(node, generation):
                 doubtful |= progress.took_over | progress.incomplete
-    _book_registers(situation, generation, doubtful)
+    book_lost_registers(situation, generation, doubtful)
 
 
 def book_unheard_holders(situation: Situation, closed: Generation) -> None:
@@ -151,7 +160,7 @@ def book_unheard_holders(situation: Situation, closed: Generation) -> None:
         is_unfinished = owner in reported and owner not in finished
         if is_unfinished or (owner in cut_off and not finished.issuperset(standbys)):
             doubtful.add(register)
-    _book_registers(situation, closed, doubtful)
+    book_lost_registers(situation, closed, doubtful)
 
 
 def book_abandoned_cells(situation: Situation, old: Generation, new: Generation) -> None:
@@ -165,7 +174,7 @@ def book_abandoned_cells(situation: Situation, old: Generation, new: Generation)
                 situation.holds(holders[0], old) and _passes_on(new, holders[0], register.id)
             ):
                 abandoned.add(register.id)
-    _book_registers(situation, old, abandoned)
+    book_lost_registers(situation, old, abandoned)
 
 
 def _passes_on(new: Generation, owner: str, register: str) -> bool:
@@ -182,7 +191,8 @@ def _passes_on(new: Generation, owner: str, register: str) -> bool:
     return False
 
 
-def _book_registers(situation: Situation, generation: Generation, registers: set[str]) -> None:
+def book_lost_registers(situation: Situation, generation: Generation, registers: set[str]) -> None:
+    """Report, once for each generation, that these registers may have lost writes."""
     known = situation.state.generations[generation.number].doubtful
     if news := registers - known:
         situation.update_generation(generation, doubtful=known | news)

@@ -19,7 +19,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
         release = state.release(generation.release)
         for name in shares.keys() & generation.routing.entries.keys():
             if release and (generation.stage is not Stage.CLOSED or name in fabric.endpoints):
-                shares[name].append(_share(fabric, release, generation, name))
+                shares[name].append(_share(fabric, state, release, generation, name))
     configs, senders = {}, _sender_rules(state)
     for name, routes in shares.items():
         node = state.node(name)
@@ -67,7 +67,7 @@ def _sender_rules(state: State) -> tuple[SenderRule, ...]:
     return tuple(rules)
 
 
-def _share(fabric: Fabric, release: Release, generation: Generation, node: str) -> NodeRoutes:
+def _share(fabric: Fabric, state: State, release: Release, generation: Generation, node: str) -> NodeRoutes:
     """Return one node's part of a generation."""
     entries, chain = generation.routing.entries[node], release.chain
     peers: set[str] = set()
@@ -79,6 +79,10 @@ def _share(fabric: Fabric, release: Release, generation: Generation, node: str) 
             index = entry.action.segment
             segment = chain.segments[index]
             bindings[index] = Binding(segment.id, release.build.banks[index], segment.registers)
+    presets = {}
+    for register, holders in generation.routing.holders.items():
+        if node in holders and register in state.saved_cells and generation.stage is Stage.PENDING:
+            presets[register] = state.saved_cells[register]
     return NodeRoutes(
         deployment=generation.deployment,
         generation=generation.number,
@@ -88,4 +92,5 @@ def _share(fabric: Fabric, release: Release, generation: Generation, node: str) 
         ports=tuple(port for port in chain.service.ports if port.endpoint == node),
         tenant_mtu_bytes=fabric.mtu_bytes - chain.metadata_bytes,
         waits=tuple((wait.entry, wait.group) for wait in generation.waits if wait.node == node),
+        presets=presets,
     )

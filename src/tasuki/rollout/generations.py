@@ -10,7 +10,7 @@ from tasuki.forwarding import Phase
 from tasuki.rollout import accounts, losses
 from tasuki.rollout.routes import would_abandon_packets
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Generation, Stage, version_key
+from tasuki.rollout.state import Deployment, Generation, Stage, State, version_key
 
 
 def advance(situation: Situation, deployment: Deployment) -> None:
@@ -62,6 +62,7 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
         accounts.book_abandoned_cells(situation, current, pending)
     situation.update_generation(pending, stage=Stage.COMMITTED)
     situation.update_deployment(deployment, serving=pending.release)
+    forget_saved_cells(situation.state, deployment)
     release = situation.state.release(pending.release)
     if release and pending.release != deployment.serving:
         message = f"Traffic flips to version {release.version}, in generation {pending.number}."
@@ -69,6 +70,13 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
     if release and (stranded := pending.routing.stranded):
         message = f"{len(stranded)} pairs of ports have no path. {stranded[0].message}"
         situation.record("stranded", message, deployment=deployment.id, version=release.version)
+
+
+def forget_saved_cells(state: State, deployment: Deployment) -> None:
+    """Drop what a planned stop saved, once the switches have it or the deployment has no more use for it."""
+    for register in list(state.saved_cells):
+        if accounts.owner_of(register) == deployment.id:
+            del state.saved_cells[register]
 
 
 def _has_all_traffic(situation: Situation, current: Generation, older: list[Generation]) -> bool:

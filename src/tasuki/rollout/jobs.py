@@ -127,7 +127,14 @@ class RouteBatch:
         return {job.deployment: job.run(network, self.charges) for job in self.jobs}
 
 
-Job = CompileJob | PlaceJob | RouteBatch
+@dataclass(frozen=True, slots=True)
+class ReadCellsJob:
+    """Read each register from the first of its holders that answers. Gives the cells of those that did."""
+
+    holders: Mapping[str, tuple[str, ...]]
+
+
+Job = CompileJob | PlaceJob | RouteBatch | ReadCellsJob
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from itertools import islice
 
 from tasuki.forwarding import Pipeline
-from tasuki.rollout import accounts, buffering, generations, losses, routes, switches, upkeep
+from tasuki.rollout import accounts, buffering, generations, losses, routes, stopping, switches, upkeep
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.routes import Need
@@ -18,6 +18,8 @@ from tasuki.rollout.state import Generation, Stage, State, link_ends, link_name
 
 def step(given: Situation) -> Procedure[State]:
     """Decide the next state. It must be stored before any node hears of it."""
+    if given.state.is_stopped:
+        return stopping.resume(given) if stopping.has_restarted(given) else given.state
     situation = given.draft()
     _take_in_reports(situation, before=given.state)
     _hold_down_broken_links(situation)
@@ -175,6 +177,7 @@ def _forget(situation: Situation) -> None:
         for generation in remaining:
             del state.generations[generation.number]
         state.totals.pop(deployment.id, None)
+        generations.forget_saved_cells(state, deployment)
         state.versions = {key: v for key, v in state.versions.items() if v.deployment != deployment.id}
         situation.memory.routes.pop(deployment.id, None)
         situation.memory.moves.pop(deployment.id, None)

@@ -45,6 +45,8 @@ class Policy:
     """A harmless detour is kept this long, since the next wave may well need it again."""
     waves_to_wait_for_a_copy: int = 2
     """A release that could run on one copy waits this many reprogrammings for the others."""
+    stop_waits_s: float = 5.0
+    """A planned stop waits this long for traffic to come to rest, and then saves what there is."""
     retry_drain_s: float = 1.0
     """A blocked drain is tried again only once the facts have changed, and no sooner than this."""
     move_after_s: float = 3.0

@@ -20,7 +20,7 @@ from tasuki.errors import TasukiError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeConfig
 from tasuki.place import Network
-from tasuki.rollout import forecast, planner
+from tasuki.rollout import forecast, planner, stopping
 from tasuki.rollout.admission import Admission, Submission
 from tasuki.rollout.configs import changed_nodes, node_configs
 from tasuki.rollout.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit
@@ -63,7 +63,14 @@ class Change:
     decide: Callable[[Situation], State | Refusal]
 
 
-Request = Submit | DryRun | DryRunDrain | Change
+@dataclass(frozen=True, slots=True)
+class Stop:
+    """A planned stop of the whole cluster. Answered once all that the switches hold is saved."""
+
+    author: str
+
+
+Request = Submit | DryRun | DryRunDrain | Change | Stop
 
 
 # What goes in
@@ -262,11 +269,13 @@ class Reconciler:
                 return forecast.forecast_drain(self.situation(), name, switches, allow_drops=allow_drops)
             case Change(decide):
                 return commit(decide)
+            case Stop(author):
+                return stopping.stop(self.situation, author)
 
     def _work(self) -> None:
         """Run what can run, then either decide the requests that wait or take a step of the planner."""
         is_step_due = self._may_plan() and self._timing.due_s(self.situation()) <= self._now_s
-        if is_step_due:
+        if is_step_due and not self.state.is_stopped:
             for procedure in self._upkeep.due():
                 self._start(next(self._own_tickets), procedure)
         self._run_procedures()

@@ -408,21 +408,20 @@ def _job(situation: Situation, deployment: Deployment, release: Release) -> Rout
         hosts=situation.hosts(release),
         primary=release.placement.routes,
         outage=situation.outage(),
-        holders=_holders(situation, deployment),
+        holders=holders_of(situation, situation.state.current(deployment.id)),
         pickups=buffering.pickups(situation, deployment.id, release),
     )
 
 
-def _holders(situation: Situation, deployment: Deployment) -> dict[str, tuple[str, ...]]:
+def holders_of(situation: Situation, generation: Generation | None) -> dict[str, tuple[str, ...]]:
     """Find the live nodes that have each register's cells, the one with the latest writes first."""
-    current = situation.state.current(deployment.id)
-    if current is None:
+    if generation is None:
         return {}
     holders = {}
-    for register, nodes in current.routing.holders.items():
+    for register, nodes in generation.routing.holders.items():
         took_over, others = list[str](), list[str]()
         for node in nodes:
-            if progress := situation.heard(node, current):
+            if progress := situation.heard(node, generation):
                 (took_over if register in progress.took_over else others).append(node)
         holders[register] = (*took_over, *others)
     return holders

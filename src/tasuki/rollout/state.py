@@ -7,7 +7,7 @@ from functools import cached_property
 
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
-from tasuki.forwarding import Deliver, Pipeline, Run
+from tasuki.forwarding import Deliver, Pipeline, Preset, Run
 from tasuki.place import Chain, ChainSegment, Copy, Placed, Placement, Routing
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.retention import name_prefix, to_forget
@@ -159,6 +159,7 @@ class Node:
 
     `blocked` says why it cannot be drained, and `blocked_s` since when. A switch that is `recalled` is not
     under maintenance for the time being, although a request names it, and those are the reasons.
+    `stopped` is set on every node while the cluster is stopped.
     """
 
     boot: str = ""
@@ -167,6 +168,7 @@ class Node:
     blocked: tuple[Reason, ...] = ()
     blocked_s: float = 0.0
     recalled: tuple[Reason, ...] = ()
+    stopped: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -254,6 +256,7 @@ class State:
 
     `serial` is the last number given to anything, and the revision of every node's config.
     `hold_downs` has the links that broke between two live nodes, by `link_name`, and when they did.
+    `saved_cells` has the registers that a planned stop saved, until a generation has taken them over.
     """
 
     serial: int = 0
@@ -269,6 +272,11 @@ class State:
     tallies: dict[str, Tally] = field(default_factory=dict)
     totals: dict[str, Totals] = field(default_factory=dict)
     events: dict[int, Event] = field(default_factory=dict)
+    saved_cells: dict[str, Preset] = field(default_factory=dict)
+
+    @property
+    def is_stopped(self) -> bool:
+        return any(node.stopped for node in self.nodes.values())
 
     def draft(self) -> "State":
         return replace(self, **{name: getattr(self, name).copy() for name in TABLES})

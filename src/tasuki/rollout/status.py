@@ -54,6 +54,8 @@ def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: 
     target = situation.state.release(deployment.target)
     if target is None:
         return "its routes to close"
+    if situation.state.is_stopped:
+        return "the cluster to start again"
     if situation.state.is_held(deployment):
         return "someone to resume it"
     if lacking := _lacking(situation, target, naming_others=naming_others):

@@ -5,7 +5,7 @@ missing one, and whoever knows which blobs the ledger needs can tell whether the
 """
 
 import os
-from collections.abc import AsyncIterator, Iterator, Set
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Set
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from itertools import groupby
@@ -23,6 +23,8 @@ from tasuki.store.fence import HEAD_KEY, Head
 from tasuki.store.term import Term
 
 _MAGIC = b"tasuki backup 1\n"
+
+Values = Mapping[str, bytes]
 
 
 @dataclass(frozen=True, slots=True)
@@ -98,14 +100,21 @@ def read_backup(path: Path) -> Backup:
         raise DamagedError(f"The backup {path} is damaged: {error}.") from error
 
 
-async def restore(store: Store, backup: Backup) -> None:
-    """Depose the leader, replace the whole ledger in one commit, and resign."""
+async def restore(
+    store: Store, backup: Backup, ledger_after: Callable[[Values], Values] | None = None
+) -> None:
+    """Depose the leader, replace the whole ledger in one commit, and resign.
+
+    The new ledger is the backup's, or what `ledger_after` gives when it is shown the one to be replaced.
+    """
     async with _leading(store, above_epoch=backup.epoch) as term:
         for base, content in backup.contents():
             [name] = await term.put_blobs([content])
             if base:
                 await term.shrink_blobs([(base, name)])
-        await term.commit({**dict.fromkeys(await term.load()), **backup.values})
+        replaced = await term.load()
+        values = ledger_after(replaced) if ledger_after else backup.values
+        await term.commit({**dict.fromkeys(replaced), **values})
 
 
 async def repair(store: Store, backup: Backup, damaged: Set[str]) -> None:

@@ -86,6 +86,7 @@ def _cluster(cluster: api.Cluster, maintenance: Sequence[api.Maintenance]) -> Li
             "endpoints",
             (cluster.endpoints_down and plain(f"{few(cluster.endpoints_down)} down", "red")) or None,
         ),
+        ("stopped", plain("by the operator: it carries no traffic", "red") if cluster.stopped else None),
         ("frozen", cluster.frozen and plain(cluster.frozen, "red")),
         *(
             (

@@ -119,6 +119,10 @@ class Supervisor:
         child = self._nodes.get(device_id)
         return child.pid if child and child.running else None
 
+    def runs(self, role: Role) -> bool:
+        """Say whether any process of this role is alive here."""
+        return any(child.running and self._share[name].role is role for name, child in self._latest.items())
+
     def announce(self) -> None:
         """Write `cluster.json`, now and after every change."""
         self._announced = True

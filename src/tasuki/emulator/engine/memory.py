@@ -3,7 +3,7 @@
 import contextlib
 import mmap
 from array import array
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from tasuki.errors import InputError
 
@@ -88,6 +88,13 @@ class Cells:
 
     def nonzero(self) -> dict[int, int]:
         return {index: value for index in self._written() if (value := self[index])}
+
+    def preset(self, values: Mapping[int, bytes]) -> None:
+        """Sets cells to these little-endian values."""
+        records = bytearray()
+        for index, value in values.items():
+            records += index.to_bytes(_INDEX_BYTES, "little") + value.ljust(self._value_bytes, b"\0")
+        self.apply(bytes(records))
 
     def snapshot(self) -> bytes:
         """Records of every cell that was ever written."""

@@ -10,8 +10,9 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple, Protocol
 
 from tasuki.forwarding.entries import Export, Import, Register, Run
-from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.messages import Stamp
+from tasuki.forwarding.node import Preset
 
 UNUSED: Stamp = (0, 0)
 
@@ -19,6 +20,7 @@ UNUSED: Stamp = (0, 0)
 class Cells(Protocol):
     """An array that knows which of its cells have changed. The bytes mean nothing to the protocol."""
 
+    def preset(self, values: Preset, /) -> None: ...
     def snapshot(self) -> bytes: ...
     def take_changes(self) -> bytes: ...
     def apply(self, data: bytes, /, *, replace: bool = False) -> None: ...
@@ -74,8 +76,7 @@ class Registers:
         """Gives the cells that a new entry names, by the name of their array."""
         for register in vertex.registers:
             if register.id not in self._arrays:
-                cells = self._new_cells(register.width_bits, register.size)
-                self._arrays[register.id] = _Array(register, cells)
+                self._arrays[register.id] = self._new_array(register, vertex.generation)
             self._arrays[register.id].users.append(vertex)
         return {array.register.name: array.cells for array in self._arrays_of(vertex)}
 
@@ -137,6 +138,15 @@ class Registers:
     def are_whole(self, registers: tuple[Register, ...]) -> bool:
         """A witness has no registers, and vouches for none."""
         return bool(registers) and all(self._arrays[register.id].imported[1] for register in registers)
+
+    def _new_array(self, register: Register, generation: Generation) -> _Array:
+        """Owner and standby get the same preset, stamped as older than the generation's first write."""
+        array = _Array(register, self._new_cells(register.width_bits, register.size))
+        if preset := generation.routes.presets.get(register.id):
+            array.cells.preset(preset)
+            array.cells.take_changes()
+            array.stamp = (2 * generation.number, 0)
+        return array
 
     def _arrays_of(self, vertex: Vertex) -> list[_Array]:
         return [self._arrays[register.id] for register in vertex.registers if register.id in self._arrays]

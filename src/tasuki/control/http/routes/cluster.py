@@ -18,7 +18,7 @@ from tasuki.control.http.routes.deployments import list_deployments
 from tasuki.control.http.routes.fabric import list_switches
 from tasuki.control.http.routes.maintenance import list_maintenance
 from tasuki.errors import UnavailableError
-from tasuki.rollout import KEPT_EVENTS, tenancy
+from tasuki.rollout import KEPT_EVENTS, reconciler, stopping, tenancy
 
 router = APIRouter(prefix="/v1", tags=["cluster"], route_class=GuardedRoute)
 operator_router = APIRouter(prefix="/v1", tags=["cluster"], route_class=OperatorRoute)
@@ -39,9 +39,24 @@ async def get_cluster(context: Context) -> api.Cluster:
         orchestrators={name: str(address) for name, address in context.directory.orchestrators.items()},
         controllers=tuple(map(api.Controller.model_validate, leader.fleet.controllers())),
         frozen=leader.frozen,
+        stopped=situation.state.is_stopped,
         switches={state: states[state] for state in get_args(api.SwitchState)},
         endpoints_down=tuple(name for name in fabric.endpoints if not situation.up(name)),
     )
+
+
+@operator_router.post("/cluster/stop", status_code=204)
+async def stop_cluster(context: Context) -> None:
+    """End all traffic, and save every counter and register. Once answered, all machines may be shut down."""
+    await context.leader.ask(reconciler.Stop(context.caller.name))
+
+
+@operator_router.post("/cluster/start", status_code=204)
+async def start_cluster(context: Context) -> None:
+    """Carry traffic again after a stop. A cluster whose nodes have all restarted does so by itself."""
+    if context.state.is_stopped:
+        await stop_cluster(context)  # An earlier leader may have died halfway through.
+        await context.leader.change(lambda now: stopping.resume(now, context.caller.name))
 
 
 @router.get("/caller")

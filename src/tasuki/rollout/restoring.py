@@ -1,0 +1,75 @@
+"""Fits a state from a backup to the fabric that it is restored onto, or says why it does not fit.
+
+A backup says what was acknowledged. What it says of the nodes is out of date, so that part is dropped, and
+every deployment is loaded afresh.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+
+from tasuki.fabric import Fabric, Reason
+from tasuki.place import Network, gate
+from tasuki.rollout import accounts
+from tasuki.rollout.room import occupancy
+from tasuki.rollout.situation import Observed, Situation
+from tasuki.rollout.state import Event, Release, State
+from tasuki.rollout.stopping import not_serving
+
+
+def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -> State:
+    """Return the state to start from. No running node has seen a serial above `after_serial`."""
+    state = saved.draft()
+    state.serial = max(state.serial, after_serial)
+    for generation in state.generations.values():
+        if generation.lost:
+            accounts.add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
+    state.generations, state.nodes, state.hold_downs = {}, {}, {}
+    for deployment in saved.deployments.values():
+        state.deployments[deployment.id] = not_serving(deployment)
+    for node in saved.tallies.keys() - fabric.neighbours.keys():
+        accounts.retire_node(state, node)
+    for name, request in saved.maintenance.items():
+        switches = tuple(switch for switch in request.switches if switch in fabric.switches)
+        state.maintenance[name] = replace(request, switches=switches)
+    state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
+    return state
+
+
+def misfits(state: State, fabric: Fabric) -> list[Reason]:
+    """List why the deployments of a restored state could not run where they are placed."""
+    reasons = []
+    for deployment in state.deployments.values():
+        for release in state.releases_of(deployment):
+            reasons += _about(release, _missing_parts(release, fabric))
+    if reasons:
+        return reasons
+
+    # A version that a pause holds back may reuse its predecessor's room, so it is no neighbour of others.
+    running = state.draft()
+    for deployment in state.deployments.values():
+        first = deployment.interim or deployment.target
+        running.deployments[deployment.id] = replace(deployment, target=first, interim=None)
+    situation = Situation(Network(fabric), running, Observed(), 0.0)
+    for deployment in state.deployments.values():
+        others = occupancy(situation, besides=deployment.id)
+        for release in state.releases_of(deployment):
+            reasons += _about(release, gate(fabric, release.chain, release.placement, others))
+    return reasons
+
+
+def _missing_parts(release: Release, fabric: Fabric) -> Iterator[Reason]:
+    placement = release.placement
+    switches, links = {*release.switches, *placement.route_entries}, {*placement.load, *placement.spare_load}
+    for route in placement.routes:
+        switches.update(route.path)
+    endpoints = {port.endpoint for port in release.chain.service.ports}
+    missing = sorted(switches - fabric.switches.keys()) + sorted(endpoints - fabric.endpoints.keys())
+    if not missing:
+        missing = [f"a link from {a} to {b}" for a, b in sorted(links - fabric.capacity_mbps.keys())]
+    if missing:
+        yield Reason("no_path", f"It uses {', '.join(missing)}, which this fabric lacks.")
+
+
+def _about(release: Release, reasons: Iterable[Reason]) -> list[Reason]:
+    subject = f"{release.chain.name}, version {release.version}"
+    return [replace(reason, message=f"{subject}: {reason.message}") for reason in reasons]

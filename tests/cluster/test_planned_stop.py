@@ -1,0 +1,66 @@
+"""A planned stop loses no counter and no register, and invents no loss."""
+
+import signal
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.cluster.test_old_state import FRAME
+from tests.support.cluster import body, running_rig
+from tests.support.waiting import eventually
+
+
+def held_by(rig, name):
+    """Wait until it serves, and return all that it has counted and remembered."""
+    eventually(lambda: rig.client.registers(name))
+    shown = rig.client.deployment(name)
+    seen = sum(cell.packets for cell in rig.client.counters(name).arrays.get("ingress.seen", ()))
+    cells = rig.client.registers(name)[0].cells
+    return seen, cells, shown.entered, shown.delivered, shown.drops, shown.register_losses
+
+
+def test_a_stop_and_a_start_keep_counts_and_registers_and_a_paused_version(tmp_path):
+    with running_rig(tmp_path) as rig:
+        rig.deploy("app", 100)
+        rig.deploy("held", 200, mark=5)
+        rig.client.pause("held")
+        rig.client.apply("held", body(200, mark=6, size=32))
+        rig.send(100, FRAME, count=20)
+        rig.send(200, FRAME)
+        eventually(lambda: held_by(rig, "app")[0] == 20 and held_by(rig, "held")[0] == 1)
+    for _ in range(2):
+        with running_rig(tmp_path) as rig:
+            assert held_by(rig, "app") == (20, {3: 7}, 20, 20, {}, 0)
+            assert held_by(rig, "held") == (1, {3: 5}, 1, 1, {}, 0)
+            assert rig.client.deployment("held").live_version == 1
+
+
+def test_the_standby_has_the_saved_registers_too(tmp_path):
+    with running_rig(tmp_path) as rig:
+        rig.deploy("app", 100)
+        rig.send(100, FRAME)
+        eventually(lambda: rig.client.registers("app")[0].cells)
+    with running_rig(tmp_path) as rig:
+        eventually(lambda: rig.client.registers("app") and not rig.client.deployment("app").waiting_for)
+        owner = rig.client.registers("app")[0].owner
+        rig.cluster.stop(owner)
+        eventually(lambda: rig.client.routes("app").detoured)
+        assert rig.client.registers("app")[0].cells == {3: 7}
+
+
+def test_a_stop_under_traffic_accounts_for_every_packet_though_its_leader_dies(tmp_path):
+    with running_rig(tmp_path) as rig, ThreadPoolExecutor() as pool:
+        rig.deploy("app", 100)
+        rig.send(100, FRAME)
+        eventually(lambda: held_by(rig, "app")[0])
+        sending = pool.submit(lambda: [rig.send(100, FRAME, count=5) for _ in range(100)])
+        rig.client.stop_cluster()
+        sending.result()
+        rig.cluster.signal(signal.SIGKILL, rig.client.cluster().leader)
+        assert rig.client.deployment("app").waiting_for == "the cluster to start again"
+
+        rig.client.start_cluster()
+        seen, cells, entered, delivered, drops, register_losses = held_by(rig, "app")
+        assert (cells, delivered, register_losses) == ({3: 7}, seen, 0)
+        assert Counter(drops) == Counter(no_path=entered - delivered)  # What came after the stop.
+        rig.send(100, FRAME)
+        eventually(lambda: held_by(rig, "app")[0] == seen + 1)
