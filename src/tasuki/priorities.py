@@ -3,6 +3,9 @@
 Real switches take no processor time from their control plane, but a thousand emulated ones can take it all.
 So it goes far ahead where it may. Otherwise nodes fall back, and only a little, as other programs gain too.
 The numbers are steps of niceness, and journal/a-starved-control-plane.md has the others that were tried.
+
+Niceness only shares a core out, and a process that wakes still waits for its turn. So nodes also stay off
+a few cores altogether. That takes no privilege, and leaves the control plane a core to wake on.
 """
 
 import os
@@ -11,6 +14,8 @@ _CONTROL_AHEAD_BY = 15
 _NODES_BEHIND_BY = 5
 _SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
 _COMPILER_NICENESS = 19
+# One core in so many is kept from the nodes, up to a number that a control plane can use.
+_CORES_FOR_EACH_KEPT, _MOST_KEPT_CORES = 12, 4
 
 
 def go_before_nodes() -> int:
@@ -23,6 +28,13 @@ def go_before_nodes() -> int:
 
 def become_node(behind_by: int) -> None:
     os.nice(behind_by)
+    os.sched_setaffinity(0, cores_for_nodes(os.sched_getaffinity(0)))
+
+
+def cores_for_nodes(cores: set[int]) -> set[int]:
+    """Returns all but the first few. Everything else may run on any core, so none of them is wasted."""
+    kept = min(round(len(cores) / _CORES_FOR_EACH_KEPT), _MOST_KEPT_CORES)
+    return set(sorted(cores)[kept:])
 
 
 def become_solver() -> None:
