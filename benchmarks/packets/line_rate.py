@@ -152,7 +152,7 @@ def describe(account: Account) -> list[str]:
         *report.examples[:4],
         f"offered {report.offered_pps:,.0f} pps, sent {report.achieved_pps:,.0f} pps,"
         f" {report.seconds:.0f} s, mean {total.sent_bytes / total.sent:.0f} bytes,"
-        f" delay p50 {report.latency_ms(0.5):.0f} ms"
+        f" delay p50 {report.latency_ms(0.5):.1f} ms"
         f" p99 {report.latency_ms(0.99):.0f} ms, generator overflows {report.overflowed}",
         f"sent {total.sent:,}, right {total.right:,}, drops {json.dumps(account.drops_by_reason)}",
         f"wrong {total.wrong}, register slips {total.miscounted}, lost {account.lost},"

@@ -3,7 +3,7 @@
 python -m benchmarks.packets.links --pods 30 --pps 1000000     1,200 switches and 420 endpoints
 python -m benchmarks.packets.links --pods 2 --routes 1 --pps 100     the delay of a hop at light load
 
-No segment runs. `--rest-ms` replaces the adaptive rest between wake-ups with a fixed one. Linux only.
+No segment runs. `--batch-ms` has the endpoints gather batches for that long, whatever the load. Linux only.
 """
 
 import argparse
@@ -28,7 +28,7 @@ import uvloop
 
 from tasuki.emulator.engine import connected_socket, listening_socket, receive_datagrams, send_datagrams
 from tasuki.emulator.node import Node
-from tasuki.emulator.node.pace import Pace
+from tasuki.emulator.node.load import MachineLoad
 from tasuki.fabric import Fabric, Port
 from tasuki.forwarding import Deliver, Entry, Forward, Hop, Ingress, NodeRoutes
 from tasuki.forwarding.packets import RECORD_HEADER, VXLAN_HEADER_BYTES, record
@@ -81,6 +81,9 @@ def run_node(name: str, fabric: Fabric, directory: Directory, routes: list[NodeR
         await asyncio.sleep(start - 1 - time.monotonic())
         for share in routes:
             node.commit(share.deployment, (share.generation,))
+        while name in fabric.endpoints:  # as its reports would, which is when it looks at the load
+            node.counts()
+            await asyncio.sleep(0.5)
         await asyncio.Event().wait()
 
     uvloop.run(serve())
@@ -113,7 +116,8 @@ def run_host(index: int, flows: dict[int, tuple[str, float]], start: float, end:
 
 
 def cpu_s(pids: Iterable[int | None]) -> float:
-    return sum(int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) for pid in pids) / 1e9
+    threads = (thread for pid in pids for thread in Path(f"/proc/{pid}/task").iterdir())
+    return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
 
 
 def measure(fabric: Fabric, walks: Walks, pps: float, seconds: float) -> dict[str, float]:
@@ -167,10 +171,10 @@ def main() -> None:
     parser.add_argument("--routes", type=int, default=240)
     parser.add_argument("--pps", type=float, default=1e6)
     parser.add_argument("--seconds", type=float, default=8)
-    parser.add_argument("--rest-ms", type=float)
+    parser.add_argument("--batch-ms", type=float)
     args = parser.parse_args()
-    if args.rest_ms is not None:
-        Pace.rest_s = lambda *_: args.rest_ms / 1e3
+    if args.batch_ms is not None:
+        MachineLoad.batch_interval_s = lambda *_: args.batch_ms / 1e3
     configure_logging("links")
     fabric, rng = clos(pods=args.pods, racks=14, planes=8, spines=15, mbps=10_000), random.Random(1)
     walks = [random_walk(fabric, rng) for _ in range(args.routes)]

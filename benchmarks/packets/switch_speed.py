@@ -29,9 +29,8 @@ from tasuki.emulator.engine import (
     send_datagrams,
 )
 from tasuki.emulator.node import Node
-from tasuki.emulator.traffic.flows import vxlan_header
 from tasuki.forwarding import Deliver, Forward, Ingress, Phase, Run
-from tasuki.forwarding.packets import record
+from tasuki.forwarding.packets import record, vxlan_header
 from tasuki.logs import configure_logging
 from tasuki.split import Limits, Split, segment_entries, split
 from tasuki.workload import RMT
@@ -126,7 +125,6 @@ class Line:
         listening = context.Barrier(2)
         switch = context.Process(target=lambda: asyncio.run(self._serve(listening)), daemon=True)
         switch.start()
-        os.sched_setaffinity(switch.pid, {CORE})
         try:
             return asyncio.run(self._drive_watched(listening, switch.pid))
         finally:
@@ -146,6 +144,7 @@ class Line:
         return nodes
 
     async def _serve(self, listening: Barrier) -> None:
+        os.sched_setaffinity(0, {CORE})
         await self._start(["a"], listening)
         await asyncio.Event().wait()
 
@@ -153,16 +152,16 @@ class Line:
         """With a process probe, as in a cluster, or the switch is fenced whenever its one core is taken."""
         with process_probe_of(self._directory) as pids:
             pids["a"] = pid
-            return await self._drive(listening, Path(f"/proc/{pid}/schedstat"))
+            return await self._drive(listening, pid)
 
-    async def _drive(self, listening: Barrier, statistics_file: Path) -> float:
+    async def _drive(self, listening: Barrier, pid: int) -> float:
         nodes, frames = await self._start(["west", "b", "east"], listening), self._case.frames
         while any(node.progress()[1].phase < Phase.READY for node in nodes):  # noqa: ASYNC110
             await asyncio.sleep(0.01)
         nodes[0].commit("tenant", (1,))
         burst = b"".join(record(0, frames[number % len(frames)]) for number in range(BURST_PACKETS))
         with connected_socket(str(self._directory.nodes["west"].vxlan)) as host:
-            started_ns, sent, received = processor_ns(statistics_file), 0, 0
+            started_ns, sent, received = processor_ns(pid), 0, 0
             deadline = time.monotonic() + PATIENCE_S
             while received < OUR_PACKETS:
                 if time.monotonic() > deadline:
@@ -173,14 +172,15 @@ class Line:
                 await asyncio.sleep(0)
                 if arrived := receive_datagrams(self._sink, OUR_PACKETS)[1]:
                     received, deadline = received + arrived, time.monotonic() + PATIENCE_S
-        used_ns = processor_ns(statistics_file) - started_ns
+        used_ns = processor_ns(pid) - started_ns
         for node in nodes:
             node.close()
         return used_ns / received / 1e3
 
 
-def processor_ns(statistics_file: Path) -> int:
-    return int(statistics_file.read_text().split()[0])
+def processor_ns(pid: int) -> int:
+    threads = Path(f"/proc/{pid}/task").iterdir()
+    return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads)
 
 
 def spread(figures: list[float]) -> str:

@@ -6,9 +6,8 @@ from collections import defaultdict
 
 import pytest
 
-from tasuki.emulator.node.core import TICK_S
 from tasuki.errors import InputError
-from tasuki.forwarding import NO_DEPLOYMENT, Deliver, Forward, Ingress, Phase, Resume, Run
+from tasuki.forwarding import NO_DEPLOYMENT, TICK_S, Deliver, Forward, Ingress, Phase, Resume, Run
 from tasuki.forwarding.machine.traffic import TURN_BYTES
 from tasuki.forwarding.packets import record
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, square, stateful, stateless

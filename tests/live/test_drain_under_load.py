@@ -65,7 +65,7 @@ def overloaded_by_a_drain(state, *, declared_pps: float) -> int:
         assert client.maintenance("direct").state == "ready"
         sent = PPS * (1 + SECONDS)
         eventually(lambda: all(d.delivered + sum(d.drops.values()) == sent for d in client.deployments()))
-        assert {drops.reason for drops in client.drops()} <= {"link_overload"}
+        assert {drops.reason for drops in client.drops()} <= {"over_demand"}
         return sum(drops.packets for drops in client.drops())
 
 

@@ -8,7 +8,7 @@ west  │  X  │  east      The four switches are all joined to each other.
 from collections import defaultdict
 from itertools import combinations
 
-from tasuki.fabric import Endpoint, Fabric, Link, Port, Switch
+from tasuki.fabric import Demand, Endpoint, Fabric, Link, Port, Switch
 from tasuki.forwarding import (
     TO_STANDBY,
     Binding,
@@ -40,10 +40,11 @@ def square(*, mbps=1000.0):
 class Graph:
     """Built from the egress backwards: `add` gives the hop by which earlier entries reach the new one."""
 
-    def __init__(self, generation, *, registers=(), deliver_to=None):
+    def __init__(self, generation, *, registers=(), deliver_to=None, demand_pps=1e6):
         self.generation = generation
         self._binding = Binding("segment", f"bank{generation}", registers)
         self._ports = (Port(1, "west", VNI, deliver_to), Port(2, "east", VNI + 1, deliver_to))
+        self._demand = (Demand(1, 2, demand_pps, TENANT_MTU_BYTES),)
         self._entries = defaultdict(list)
         self._sources = defaultdict(list)
 
@@ -70,7 +71,17 @@ class Graph:
         first_tags = dict.fromkeys(self._entries, 100 * self.generation)
         ports = tuple(port for port in self._ports if port.endpoint == node)
         bindings = {0: self._binding}
-        return NodeRoutes("tenant", self.generation, entries, first_tags, bindings, ports, TENANT_MTU_BYTES)
+        return NodeRoutes(
+            "tenant",
+            self.generation,
+            entries,
+            first_tags,
+            bindings,
+            ports,
+            TENANT_MTU_BYTES,
+            demand=self._demand if node == "west" else (),
+            ingresses=("east", "west"),
+        )
 
 
 def stateless(generation, *, shares=(1.0,), **options):

@@ -12,7 +12,8 @@ import asyncio
 import contextlib
 import faulthandler
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager
 
 from tasuki.emulator.engine import count_ticks, note_progress
 
@@ -21,13 +22,23 @@ _TICK_CPU_S = 0.5
 
 
 @contextlib.contextmanager
-def dying_if_hung() -> Iterator[None]:
-    """Watches the running event loop. If it kills the process, the log shows where it hung."""
+def dying_if_hung(
+    turn: Callable[[], AbstractContextManager[None]] = contextlib.nullcontext,
+) -> Iterator[None]:
+    """Watches the running event loop. If it kills the process, the log shows where it hung.
+
+    `turn` waits for the node's datapath, so that the loop stops too if that thread hangs.
+    """
+
+    def show_progress() -> None:
+        with turn():
+            note_progress()
+
     faulthandler.register(signal.SIGALRM, chain=True)
     count_ticks(round(HUNG_AFTER_CPU_S / _TICK_CPU_S))
     signal.setitimer(signal.ITIMER_VIRTUAL, _TICK_CPU_S, _TICK_CPU_S)
     # A second timer has the loop show that it turns. It counts system time too, so it is never the slower.
-    asyncio.get_running_loop().add_signal_handler(signal.SIGPROF, note_progress)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGPROF, show_progress)
     signal.setitimer(signal.ITIMER_PROF, _TICK_CPU_S, _TICK_CPU_S)
     try:
         yield

@@ -39,7 +39,7 @@ def run_switch(
 ) -> None:
     """Starts empty, and runs until it is killed or hangs. A neighbour silent for `fence_s` counts as dead.
 
-    With `exact_timing` it never rests to gather a batch, and its links keep next to no unused capacity.
+    With `exact_timing` no batches are gathered, and links keep next to no unused capacity.
     Its segments are compiled to machine code if it has a `code_folder`, which other switches may share.
     """
     if name not in fabric.switches:
@@ -99,7 +99,7 @@ async def _serve_for_ever(
     async with serving(
         name, fabric, directory, fence_s=fence_s, exact_timing=exact_timing, code_folder=code_folder
     ) as device:
-        with dying_if_hung():
+        with dying_if_hung(device.node.exclusive):
             while await grown.wait():
                 grown.clear()
                 if reread:

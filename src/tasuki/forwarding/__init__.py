@@ -29,6 +29,7 @@ from tasuki.forwarding.machine import (
 from tasuki.forwarding.messages import Message
 from tasuki.forwarding.node import (
     NOT_DROPS,
+    TICK_S,
     Binding,
     LoadedSegment,
     NodeConfig,
@@ -45,6 +46,7 @@ from tasuki.forwarding.node import (
 __all__ = [
     "NOT_DROPS",
     "NO_DEPLOYMENT",
+    "TICK_S",
     "TO_STANDBY",
     "Action",
     "Batch",

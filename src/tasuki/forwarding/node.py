@@ -4,8 +4,11 @@ import enum
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from tasuki.fabric import Layout, Port, StageUse
+from tasuki.fabric import Demand, Layout, Port, StageUse
 from tasuki.forwarding.entries import Entry, Register
+
+TICK_S = 0.05
+"""How often a node sends its registers' changes, and so how far a standby may trail the owner."""
 
 NOT_DROPS = ("entered", "delivered")
 """All other counts in a report are of drops."""
@@ -50,6 +53,7 @@ class NodeRoutes:
 
     `first_tags` holds this node and those it sends to. `ports` are those of this endpoint. `waits` has the
     entry and the group of each group with no hops that buffers its packets for a later generation.
+    `demand` has the rows that start at `ports`, and `ingresses` the endpoints of all the deployment's ports.
     """
 
     deployment: str
@@ -62,6 +66,8 @@ class NodeRoutes:
     waits: tuple[tuple[int, int], ...] = ()
     presets: Mapping[str, Preset] = field(default_factory=dict)
     """By register. One that the node has already is left as it is."""
+    demand: tuple[Demand, ...] = ()
+    ingresses: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)

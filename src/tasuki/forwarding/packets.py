@@ -10,7 +10,7 @@ import struct
 from array import array
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
@@ -19,7 +19,8 @@ from tasuki.forwarding.flows import flow_hash
 
 RECORD_HEADER = struct.Struct("<HH")
 LARGEST_PACKET_BYTES = 0xFFFF
-TAGS = 1 << 8 * TAG_BYTES
+# A tag's top bit marks a packet that entered beyond its port's demand. The other bits name an entry.
+TAGS = EXCESS = 1 << 8 * TAG_BYTES - 1
 VXLAN_HEADER_BYTES = 8
 VXLAN_HAS_VNI = 0x08
 ETHERNET_HEADER_BYTES = 14
@@ -28,6 +29,8 @@ ETHERNET_HEADER_BYTES = 14
 ORIGIN_SHIFT = 16
 ORIGIN_BYTES = 4
 NO_TAG = -1
+# All other packets wait while segments run. So excess gets this long at a time, and no more.
+MOST_EXCESS_S = 0.1
 
 Records = bytes | bytearray | memoryview
 
@@ -56,7 +59,8 @@ class Event(enum.IntEnum):
     UNKNOWN_TAG = 7
     UNKNOWN_VNI = 8
     MALFORMED = 9
-    ARRIVED = 10
+    OVER_DEMAND = 10
+    ARRIVED = 11
     DEPARTED = ARRIVED + TAGS
 
 
@@ -129,11 +133,16 @@ def split_records(records: Records) -> Iterator[tuple[int, bytes]]:
 
 
 class PacketLoop:
-    def __init__(self, budget_bytes: int) -> None:
+    """`cpu_clock` gives the thread's processor time. The default never moves, so segments take no time."""
+
+    def __init__(self, budget_bytes: int, cpu_clock: Callable[[], float] = float) -> None:
+        self._cpu_clock = cpu_clock
+        self.excess_s = 0.0  # The time that segments have spent on excess since the outlets were emptied.
         self._most_carried_bytes = budget_bytes - TAG_BYTES
         self._rules: dict[int, Rule | None] = {}
         self._ingress: dict[int, IngressRule | None] = {}
-        self._outlets: dict[int, tuple[bytearray, array[int]]] = {}
+        self.outlets: dict[int, tuple[bytearray, array[int]]] = {}
+        self.ran = False  # Set when a segment runs.
         self._counts: Counter[tuple[int, int]] = Counter()
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None:
@@ -144,35 +153,39 @@ class PacketLoop:
 
     def process(self, link: int, records: Records, /) -> None:
         """Takes a batch that came over a link."""
-        for tag, packet in split_records(records):
+        for marked_tag, packet in split_records(records):
+            tag, mark = marked_tag & ~EXCESS, marked_tag & EXCESS
             rule = self._rules.get(tag)
-            if tag == NO_TAG:
+            if marked_tag == NO_TAG:
                 self._counts[NO_TAG, Event.MALFORMED] += 1
             elif rule is None or link not in rule.sources:
                 self._counts[NO_TAG, Event.UNKNOWN_TAG] += 1
             else:
                 self._counts[tag, Event.ARRIVED + link] += 1
-                self._pass(tag, rule, packet)
+                self._pass(tag, rule, packet, mark)
 
     def enter(self, datagrams: Records, /) -> None:
-        """Takes VXLAN datagrams from hosts, one to a record. Only the VNI decides their tag."""
-        for tag, datagram in split_records(datagrams):
+        """Takes VXLAN datagrams from hosts, one to a record. Only the VNI decides their tag.
+
+        A record's own tag is `EXCESS` or 0, and the packet keeps that mark from hop to hop.
+        """
+        for mark, datagram in split_records(datagrams):
             frame = datagram[VXLAN_HEADER_BYTES:]
-            if tag == NO_TAG or len(frame) < ETHERNET_HEADER_BYTES or not datagram[0] & VXLAN_HAS_VNI:
+            if mark == NO_TAG or len(frame) < ETHERNET_HEADER_BYTES or not datagram[0] & VXLAN_HAS_VNI:
                 self._counts[NO_TAG, Event.MALFORMED] += 1
             elif (rule := self._ingress.get(int.from_bytes(datagram[4:7], "big"))) is None:
                 self._counts[NO_TAG, Event.UNKNOWN_VNI] += 1
             else:
                 self._counts[rule.tag, Event.ENTERED] += 1
                 if len(frame) > rule.most_bytes:
-                    self._append(rule.tag, 0, Exit(rule.too_big, rule.tag), frame)
+                    self._append(rule.tag, 0, Exit(rule.too_big, rule.tag), frame, mark & EXCESS)
                 else:
                     group = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
-                    self._leave(rule.tag, group, rule.exits.get(group), frame)
+                    self._leave(rule.tag, group, rule.exits.get(group), frame, mark & EXCESS)
 
     def take(self) -> list[tuple[int, bytes, bytes]]:
         """Empties the outlets. For each that has packets: its number, their records, and their origins."""
-        outlets, self._outlets = self._outlets, {}
+        outlets, self.outlets, self.excess_s = self.outlets, {}, 0
         return [(outlet, bytes(records), origins.tobytes()) for outlet, (records, origins) in outlets.items()]
 
     def take_counts(self) -> list[tuple[int, int, int]]:
@@ -180,12 +193,18 @@ class PacketLoop:
         counts, self._counts = self._counts, Counter()
         return [(tag, event, count) for (tag, event), count in counts.items()]
 
-    def _pass(self, tag: int, rule: Rule, packet: bytes) -> None:
+    def _pass(self, tag: int, rule: Rule, packet: bytes, mark: int) -> None:
         if rule.runner is None:
-            self._leave(tag, 0, rule.exits.get(0), packet)
+            self._leave(tag, 0, rule.exits.get(0), packet, mark)
+            return
+        if mark and self.excess_s > MOST_EXCESS_S:
+            self._counts[tag, Event.OVER_DEMAND] += 1
             return
         self._counts[tag, Event.RAN] += 1
+        self.ran, started_s = True, self._cpu_clock()
         port, packet, carried_bytes = rule.runner.process(rule.in_port, packet)
+        if mark:
+            self.excess_s += self._cpu_clock() - started_s
         if port is None:
             self._counts[tag, Event.PROGRAM] += 1
         elif port not in rule.exits:
@@ -193,20 +212,20 @@ class PacketLoop:
         elif carried_bytes > self._most_carried_bytes:
             self._counts[tag, Event.OVER_BUDGET] += 1
         else:
-            self._leave(tag, port, rule.exits[port], packet)
+            self._leave(tag, port, rule.exits[port], packet, mark)
 
-    def _leave(self, tag: int, group: int, exit_: Exit | None, packet: bytes) -> None:
+    def _leave(self, tag: int, group: int, exit_: Exit | None, packet: bytes, mark: int) -> None:
         if exit_ is None:
             self._counts[tag, Event.NO_PATH] += 1
         elif len(packet) > exit_.most_bytes:
             self._counts[tag, Event.TOO_BIG] += 1
         else:
             self._counts[tag, Event.DEPARTED + exit_.outlet] += 1
-            self._append(tag, group, exit_, packet)
+            self._append(tag, group, exit_, packet, mark)
 
-    def _append(self, tag: int, group: int, exit_: Exit, packet: bytes) -> None:
-        if exit_.outlet not in self._outlets:
-            self._outlets[exit_.outlet] = bytearray(), array("I")
-        records, origins = self._outlets[exit_.outlet]
-        records += record(exit_.tag, packet)
+    def _append(self, tag: int, group: int, exit_: Exit, packet: bytes, mark: int) -> None:
+        if exit_.outlet not in self.outlets:
+            self.outlets[exit_.outlet] = bytearray(), array("I")
+        records, origins = self.outlets[exit_.outlet]
+        records += record(exit_.tag | mark, packet)
         origins.append(tag << ORIGIN_SHIFT | group)

@@ -83,14 +83,17 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
     for register, holders in generation.routing.holders.items():
         if node in holders and register in state.saved_cells and generation.stage is Stage.PENDING:
             presets[register] = state.saved_cells[register]
+    ports = {port.port: port for port in chain.service.ports if port.endpoint == node}
     return NodeRoutes(
         deployment=generation.deployment,
         generation=generation.number,
         entries=entries,
         first_tags={peer: generation.first_tags[peer] for peer in (node, *sorted(peers))},
         bindings=bindings,
-        ports=tuple(port for port in chain.service.ports if port.endpoint == node),
+        ports=tuple(ports.values()),
         tenant_mtu_bytes=fabric.mtu_bytes - chain.metadata_bytes,
         waits=tuple((wait.entry, wait.group) for wait in generation.waits if wait.node == node),
         presets=presets,
+        demand=tuple(row for row in chain.service.demand if row.from_port in ports),
+        ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),
     )

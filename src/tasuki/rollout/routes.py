@@ -8,8 +8,9 @@ import enum
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
-from tasuki.fabric import TAG_BYTES, Reason, Refusal
+from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase
+from tasuki.forwarding.packets import TAGS
 from tasuki.place import TOLERANCE_MBPS, Routing
 from tasuki.rollout import buffering
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
@@ -19,7 +20,6 @@ from tasuki.rollout.room import Charges, charges_of, others_of
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, link_ends
 
-TAGS = 1 << 8 * TAG_BYTES
 BANKS = 2
 FEWEST_SIDE_BY_SIDE = 3
 """Fewer deployments are routed sooner than they could be sent to workers."""

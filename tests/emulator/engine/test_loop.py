@@ -16,11 +16,12 @@ from tasuki.emulator.engine import (
     receive_datagrams,
     send_datagrams,
 )
-from tasuki.forwarding.packets import Exit, IngressRule, PacketLoop, Rule, record, split_records
+from tasuki.forwarding.packets import EXCESS, Exit, IngressRule, PacketLoop, Rule, record, split_records
 from tasuki.p4 import Entries
 from tests.support.programs.strange import strange_program
 
-TAGS = (0, 1, 2, 257, 513, 0xFFFF)
+TAGS = (0, 1, 2, 257, 513, 0x7FFF)
+MARKS = (0, 0, EXCESS)
 VNIS = (1, 257, 0xFFFFFF)
 
 
@@ -70,10 +71,13 @@ def drive(loop, seed):
                 rule = IngressRule(tag, bounds, draw_exits(random), random.choice([70, 1500]), 99)
                 loop.set_ingress(vni, rule if random.random() < 0.9 else None)
             case 2:
-                batch = b"".join(record(random.choice(TAGS), draw_frame(random)) for _ in range(20))
+                tags = [random.choice(TAGS) | random.choice(MARKS) for _ in range(20)]
+                batch = b"".join(record(tag, draw_frame(random)) for tag in tags)
                 loop.process(random.randrange(3), memoryview(batch)[:cut])
             case 3:
-                loop.enter(b"".join(record(0, draw_datagram(random)) for _ in range(20))[:cut])
+                loop.enter(
+                    b"".join(record(random.choice(MARKS), draw_datagram(random)) for _ in range(20))[:cut]
+                )
             case 4:
                 seen.append(loop.take())
             case 5:

@@ -5,12 +5,11 @@ import mmap
 import os
 from array import array
 from contextlib import suppress
-from itertools import accumulate
 from random import Random
 
 import pytest
 
-from tasuki.emulator.engine import NativeLoop, Runner, _native, record_starts
+from tasuki.emulator.engine import NativeLoop, Runner, _native
 from tasuki.emulator.engine._native import LANES, MAX_OUTPUT_BYTES, WORKSPACE_BYTES
 from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT, NOW, SLOT_COUNT, Opcode
 from tasuki.emulator.engine.codegen.program import Compiled
@@ -19,7 +18,7 @@ from tasuki.emulator.engine.jit.translate import translate
 from tasuki.emulator.engine.memory import zeroed
 from tasuki.emulator.engine.tables import Shape
 from tasuki.errors import UnsupportedError
-from tasuki.forwarding.packets import NO_TAG, Exit, Rule, record, split_records
+from tasuki.forwarding.packets import Exit, Rule, record
 
 EFFORT = int(os.environ.get("TASUKI_FUZZ", "1"))
 SLOTS_USED = 12
@@ -100,8 +99,7 @@ def test_no_code_or_bank_makes_the_machine_leave_its_memory(batch):
         )
         loop = NativeLoop(48)
         loop.set_rule(0, Rule(frozenset({0}), {0: Exit(1, 0)}, Runner(hostile)))
-        with suppress(IndexError):  # There is no such escape.
-            loop.process(0, records)
+        loop.process(0, records)
 
 
 def before_a_guard_page(length):
@@ -151,11 +149,3 @@ def test_machine_code_that_loops_or_writes_for_ever_drops_the_packet(body):
 def test_buffers_of_the_wrong_size_are_refused(wrong):
     with pytest.raises(ValueError, match="must"):
         machine([Opcode.END], **wrong)
-
-
-def test_only_whole_records_have_starts():
-    random = Random(0)
-    for _ in range(2000):
-        records = bytes(random.choices([0, 0, 0, 1, 5], k=random.randrange(40)))
-        sizes = [4 + len(packet) for tag, packet in split_records(records) if tag != NO_TAG]
-        assert list(record_starts(records)) == list(accumulate([0, *sizes]))[:-1]

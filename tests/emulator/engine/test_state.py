@@ -153,3 +153,27 @@ def test_a_bank_that_is_gone_leaves_its_counts_and_nothing_else():
     packets, octets = counts["hits"][1]
     assert segment.counters()["hits"] == counts["hits"] | {1: (packets + 50, octets + 50 * len(hit))}
     assert rows_counted() is None
+
+
+@pytest.mark.parametrize("width_bits", [1, 12, 64, 65, 200])
+def test_cells_move_in_bulk_as_a_dictionary_would_move_them_one_by_one(width_bits):
+    random, cells = Random(width_bits), Cells(width_bits, 77)
+    values, dirty = {}, set()
+
+    def records_of(indexes):
+        value_bytes = cells.record_bytes - 4
+        return [
+            index.to_bytes(4, "little") + values[index].to_bytes(value_bytes, "little") for index in indexes
+        ]
+
+    for _ in range(100):
+        replace, written = random.random() < 0.2, random.sample(range(77), random.randrange(9))
+        if replace:
+            values = dict.fromkeys(values, 0)
+        values |= {index: random.getrandbits(width_bits) for index in written}
+        dirty.update(values if replace else written)
+        cells.apply(b"".join(records_of(written)), replace=replace)
+        assert cells.snapshot() == b"".join(records_of([*sorted(values.keys() - dirty), *sorted(dirty)]))
+        if random.random() < 0.5:
+            assert cells.take_changes() == b"".join(records_of(sorted(dirty)))
+            dirty.clear()

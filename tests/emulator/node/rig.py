@@ -1,6 +1,7 @@
 """Real nodes on real sockets, in one event loop, with a host at each end."""
 
 import asyncio
+import contextlib
 import random
 import socket
 import struct
@@ -120,6 +121,14 @@ class Rig:
 
     def kill(self, name):
         self.nodes.pop(name).close()
+
+    @contextlib.contextmanager
+    def stopped(self, *names):
+        """Keeps these nodes' datapaths from running, as if they had no core."""
+        with contextlib.ExitStack() as turns:
+            for name in names:
+                turns.enter_context(self.nodes[name].exclusive())
+            yield
 
     def install(self, routes):
         for name in routes.keys() & self.nodes.keys():

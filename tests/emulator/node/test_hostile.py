@@ -11,11 +11,10 @@ import random
 
 import pytest
 
+from tasuki.emulator.datapath import frames
 from tasuki.emulator.engine import Cells
-from tasuki.emulator.node import frames
 from tasuki.emulator.node.handshake import Handshake
 from tasuki.emulator.node.icmp import answer_too_big
-from tasuki.emulator.node.links import MOST_STRANGERS
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, Batch, NodeMachine, Phase
 from tasuki.forwarding.machine.buffering import BUFFERING_TICKS
@@ -24,7 +23,6 @@ from tasuki.forwarding.packets import record
 from tests.emulator.node.rig import Packet, counting_segment
 from tests.support.graphs import COUNT, VNI, square, stateful, stateless
 from tests.support.network import datagram
-from tests.support.strangers import connect_as_stranger, has_ended, needs_root
 from tests.support.waiting import until
 
 INPUTS = int(os.environ.get("TASUKI_FUZZ_INPUTS", 3000))
@@ -112,19 +110,29 @@ def awake_machine(name):
     return machine
 
 
+def receive_frames(machine, neighbour, data):
+    stream = bytearray(data)
+    while len(stream) >= frames.HEADER.size:
+        kind, body = frames.split_frame(stream)
+        if body is None:
+            return
+        del stream[: frames.HEADER.size + len(body)]
+        if kind == frames.PACKETS:
+            machine.receive_packets(neighbour, body)
+        elif kind in (frames.MESSAGE, frames.WRITES):
+            machine.receive(neighbour, frames.decode_message(body))
+
+
 def test_a_garbled_stream_at_worst_ends_its_session_and_never_keeps_a_generation_open():
     rng = random.Random(3)
     for _ in range(INPUTS // 20):
         machine = awake_machine(name := rng.choice("abcd"))
         neighbours = square().neighbours[name]
         for _ in range(20):
-            neighbour, reader = rng.choice(neighbours), frames.FrameReader()
             with contextlib.suppress(InputError):
-                for kind, body in reader.feed(memoryview(mutated(frames.encode([random_item(rng)])[0], rng))):
-                    if kind == frames.PACKETS:
-                        machine.receive_packets(neighbour, body)
-                    elif kind == frames.MESSAGE:
-                        machine.receive(neighbour, frames.decode_message(body))
+                receive_frames(
+                    machine, rng.choice(neighbours), mutated(frames.encode([random_item(rng)])[0], rng)
+                )
             machine.advance()
         for neighbour in neighbours:
             machine.end_session(neighbour)
@@ -133,29 +141,3 @@ def test_a_garbled_stream_at_worst_ends_its_session_and_never_keeps_a_generation
         for _ in range(BUFFERING_TICKS if machine.progress()[1].buffered else 0):
             machine.tick()
         assert machine.progress()[1].phase == Phase.CLOSED
-
-
-def test_frames_survive_any_cutting_of_the_stream():
-    rng = random.Random(4)
-    items = [random_item(rng) for _ in range(300)]
-    stream, reader, found = memoryview(frames.encode(items)[0]), frames.FrameReader(), []
-    while stream:
-        size = rng.choice([1, 3, 50, 400])
-        for kind, body in reader.feed(stream[:size]):
-            found.append(Batch(bytes(body), b"") if kind == frames.PACKETS else frames.decode_message(body))
-        stream = stream[size:]
-    assert found == items
-
-
-@needs_root
-@pytest.mark.parametrize("kind", ["unix", "tcp"])
-async def test_a_strangers_idle_connections_neither_pile_up_nor_keep_a_neighbour_out(start_rig, kind):
-    rig = await start_rig()
-    link = rig.directory.nodes["b"].link
-    address = f"\0tasuki-link-{link}" if kind == "unix" else (link.host, link.port)
-    with contextlib.ExitStack() as held:
-        idle = [held.enter_context(connect_as_stranger(address)) for _ in range(MOST_STRANGERS + 50)]
-        await until(lambda: sum(map(has_ended, idle)) >= 50)
-        await rig.flip(stateless(1, deliver_to=rig.deliver_to))
-        await rig.traffic(3)
-        await rig.all_delivered()

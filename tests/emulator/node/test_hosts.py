@@ -77,8 +77,9 @@ async def test_hostile_datagrams_are_counted_and_go_nowhere(start_rig):
 async def test_what_the_kernel_drops_is_counted(start_rig):
     rig, datagrams = await start_rig(), 2500
     rig.host.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
-    for _ in range(datagrams):
-        rig.send_datagram(bytes(60_000))
+    with rig.stopped("west"):
+        for _ in range(datagrams):
+            rig.send_datagram(bytes(60_000))
     await until(lambda: rig.counts(NO_DEPLOYMENT).total() == datagrams)
     assert rig.counts(NO_DEPLOYMENT)["endpoint_overload"]
 
@@ -87,10 +88,11 @@ async def test_trains_that_the_kernel_drops_are_counted_packet_by_packet_against
     rig, trains = await start_rig(), 2500
     await rig.flip(stateless(1))
     train = record(0, Packet(0, 0).frame(1000)) * 60
-    with connected_socket(str(rig.directory.nodes["west"].vxlan)) as host:
+    with rig.stopped("west"), connected_socket(str(rig.directory.nodes["west"].vxlan)) as host:
         failed = sum(send_datagrams(host, datagram(VNI, b""), train) for _ in range(trains))
     rig.send_datagram(datagram(VNI + 7, Packet(0, 0).frame()))
-    await until(lambda: rig.counts()["entered"] + rig.counts()["endpoint_overload"] == trains * 60 - failed)
+    fates = ("entered", "endpoint_overload", "fabric_overload")
+    await until(lambda: sum(map(rig.counts().__getitem__, fates)) == trains * 60 - failed)
     assert rig.counts()["endpoint_overload"]
     await until(lambda: rig.counts(NO_DEPLOYMENT) == {"unknown_vni": 1})
 

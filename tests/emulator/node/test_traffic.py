@@ -1,6 +1,7 @@
 """Packets through nodes on real sockets, while generations change and switches fail."""
 
 import asyncio
+import contextlib
 import functools
 import multiprocessing
 import os
@@ -124,22 +125,31 @@ async def test_time_during_which_a_node_was_not_running_is_not_held_against_its_
     rig = await start_rig(fence_s=0.3)
     await rig.flip(stateless(1, deliver_to=rig.deliver_to))
     await asyncio.sleep(0.3)
-    rig.send(Packet(0, 0).frame())
-    while not rig.received:
-        await asyncio.sleep(0)
-        time.sleep(0.4 * (len(rig.counts()) == 1))  # noqa: ASYNC251
-        if any(progress.cut for progress in rig.progress(1).values()):
-            pytest.fail("a neighbour that never had a turn was fenced")
-        await asyncio.sleep(0.002)
+    # Each node on the way is kept from answering its probe, and then the prober is stopped as well.
+    with contextlib.ExitStack() as stops:
+        stop_of = {name: stops.enter_context(contextlib.ExitStack()) for name in ("a", "b", "east")}
+        for name, stop in stop_of.items():
+            stop.enter_context(rig.stopped(name))
+        rig.send(Packet(0, 0).frame())
+        for stop in stop_of.values():
+            await asyncio.sleep(0.06)
+            with rig.stopped(*rig.nodes):
+                time.sleep(0.4)  # noqa: ASYNC251
+            await asyncio.sleep(0.002)
+            stop.close()
+    await rig.all_delivered()
+    assert not any(progress.cut for progress in rig.progress(1).values())
 
 
 async def test_a_node_that_finds_its_session_ended_discards_what_it_had_not_read(start_rig):
     rig = await start_rig()
     await rig.flip(stateless(1, deliver_to=rig.deliver_to))
-    loop = asyncio.get_running_loop()
-    with rig.nodes["west"].tap("a", lambda *_: loop.call_soon(rig.nodes["west"].take_down)):
+    sent = []
+    with rig.stopped("a"), rig.nodes["west"].tap("a", lambda *packet: sent.append(packet)):
         await rig.traffic(1)
-        await until(lambda: rig.progress(1)["a"].cut)
+        await until(lambda: sent)
+        rig.nodes["west"].take_down()
+    await until(lambda: rig.progress(1)["a"].cut)
     assert rig.counts() == {"entered": 1}
 
 
@@ -207,5 +217,5 @@ async def test_a_tap_shows_the_tag_and_the_packet_both_ways(start_rig):
         await rig.traffic(1)
         await rig.all_delivered()
     packet = b"\x00\x64" + Packet(0, 0).frame()
-    assert seen == [(True, packet), (False, packet)]
+    assert sorted(seen) == [(False, packet), (True, packet)]
     assert not rig.counts(NO_DEPLOYMENT)

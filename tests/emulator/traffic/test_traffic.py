@@ -4,16 +4,25 @@ import select
 import threading
 import time
 from contextlib import contextmanager
+from dataclasses import replace
+from random import Random
 
 import pytest
 
-from tasuki.emulator.engine import connected_socket, listening_socket, receive_datagrams, send_datagrams
-from tasuki.emulator.traffic import Sample, Tally, Tenant, Traffic, Vectors
+from tasuki.emulator.engine import (
+    connected_socket,
+    listening_socket,
+    make_packets,
+    receive_datagrams,
+    send_datagrams,
+    sift_packets,
+)
+from tasuki.emulator.traffic import Sample, Tally, Tenant, Traffic, Vectors, packets
 from tasuki.emulator.traffic.checker import NOBODY, Checker
-from tasuki.emulator.traffic.flows import make_flows, vxlan_header
+from tasuki.emulator.traffic.flows import make_flows
 from tasuki.emulator.traffic.sender import Sender
 from tasuki.fabric import Demand, Port, Service
-from tasuki.forwarding.packets import record, split_records
+from tasuki.forwarding.packets import record, split_records, vxlan_header
 
 FLOWS, DROPPED_FLOW, COUNTER_AT, MEAN_BYTES = 6, 5, 20, 300
 
@@ -54,9 +63,9 @@ class Fabric:
 
 
 class Bench:
-    def __init__(self):
-        self.fabric, flows = Fabric(), make_flows([tenant()])
-        self.sender, self.checker = Sender(flows, self.fabric.vxlan), Checker([tenant()], flows)
+    def __init__(self, tenant):
+        self.fabric, flows = Fabric(), make_flows([tenant])
+        self.sender, self.checker = Sender(flows, self.fabric.vxlan), Checker([tenant], flows)
 
     def outputs(self):
         self.sender.send(0.05, 1)
@@ -69,7 +78,7 @@ class Bench:
 
 @pytest.fixture
 def bench():
-    bench = Bench()
+    bench = Bench(tenant())
     for _ in range(30):
         assert bench.check(bench.outputs()) == {}
     with bench.fabric.socket:
@@ -78,11 +87,12 @@ def bench():
 
 def test_flows_are_uneven_and_sizes_come_to_the_demands_mean(bench):
     sizes = {len(output) for _ in range(2000) for output in bench.outputs()}
-    sent = bench.sender.sent
+    (port,) = bench.sender.ports
+    sent = port.sources["sent"]
     assert len(sizes) == 3
     assert sent.sum() == pytest.approx(1000 * 0.05 * 2030, abs=FLOWS)
     assert sent.max() > 5 * sent.min()
-    assert bench.sender.sent_bytes.sum() / sent.sum() == pytest.approx(MEAN_BYTES, rel=0.1)
+    assert port.sources["sent_bytes"].sum() / sent.sum() - 8 == pytest.approx(MEAN_BYTES, rel=0.1)
 
 
 def test_no_train_holds_the_packets_of_two_ports():
@@ -186,3 +196,34 @@ def test_the_reports_of_a_sending_and_a_receiving_machine_add_up():
     assert total.droppable == fabric.counts[DROPPED_FLOW] > 0
     assert (total.sent, total.wrong, total.miscounted) == (sum(fabric.counts), 0, 0)
     assert total.lost({"program": total.droppable}) == 0
+
+
+def test_the_native_sender_makes_the_packets_that_its_twin_makes(bench):
+    (port,), random = bench.sender.ports, Random(1)
+    ours, theirs = port.sources.copy(), port.sources.copy()
+    for _ in range(50):
+        draws = (random.randrange(40), random.random(), random.random(), random.getrandbits(32), 3)
+        assert make_packets(ours, port.heads, *draws) == packets.make_packets(theirs, port.heads, *draws)
+    assert ours.tobytes() == theirs.tobytes()
+
+
+def test_the_native_checker_doubts_the_packets_that_its_twin_doubts(bench):
+    checker, random = bench.checker, Random(2)
+    ours, theirs = ((checker.sinks.copy(), checker.patterns, checker.latency.copy()) for _ in range(2))
+    for _ in range(60):
+        outputs = [bytearray(output) for output in bench.outputs()]
+        for output in random.sample(outputs, 9):
+            output[random.choice([-random.randint(1, 16), random.randrange(60)])] ^= 1 << random.randrange(8)
+        outputs += [*random.sample(outputs, 3), outputs[0][: random.randrange(40)]]
+        records, now_us = b"".join(record(0, output) for output in outputs), random.getrandbits(32)
+        assert sift_packets(records, *ours, now_us) == packets.sift_packets(records, *theirs, now_us)
+    assert [rows.tobytes() for rows in ours] == [rows.tobytes() for rows in theirs]
+
+
+def test_a_counter_that_flows_share_may_hold_anything():
+    shared = replace(tenant(), vectors=replace(vectors(1), counter_is_shared=True))
+    bench = Bench(shared)
+    with bench.fabric.socket:
+        for _ in range(3):
+            bench.fabric.counts[0] += 7
+            assert bench.check(bench.outputs()) == {}

@@ -1,9 +1,7 @@
 """When a node reports: at once for what a rollout waits on, soon for drops, and now and then for counts."""
 
 import asyncio
-from collections.abc import Callable, Mapping
-
-from tasuki.forwarding import NOT_DROPS
+from collections.abc import Callable
 
 # Drops may be 5 s behind, of which a controller that falls silent takes over two. A report costs as much as
 # several wake-ups for packets, so a node that has dropped nothing keeps its counts for a few looks.
@@ -14,9 +12,9 @@ _MOST_LOOKS = 4
 class Reporter:
     """Tells its listener that a report is due. With no traffic it keeps no timer."""
 
-    def __init__(self, counts: Callable[[], Mapping[str, Mapping[str, int]]]) -> None:
+    def __init__(self, count_drops: Callable[[], int]) -> None:
         self.listener: Callable[[], None] | None = None
-        self._counts = counts
+        self._count_drops = count_drops
         self._drops = 0
         self._timer: asyncio.TimerHandle | None = None
 
@@ -35,8 +33,7 @@ class Reporter:
         self._timer = asyncio.get_running_loop().call_later(_LOOK_EVERY_S, self._look, looks_left - 1)
 
     def _look(self, looks_left: int) -> None:
-        rows = self._counts().values()
-        drops = sum(packets for row in rows for reason, packets in row.items() if reason not in NOT_DROPS)
+        drops = self._count_drops()
         if looks_left and drops == self._drops:
             self._look_later(looks_left)
         else:

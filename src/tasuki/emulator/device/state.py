@@ -1,7 +1,7 @@
 """What a node holds, and the two ways to change it: a write, and reprogramming.
 
 A change is loaded and checked first, off the event loop and touching nothing. It is then applied in one
-turn of the loop, by steps that cannot fail. So it is all or nothing, and no packet sees half of it.
+turn of the node, by steps that cannot fail. So it is all or nothing, and no packet sees half of it.
 """
 
 import asyncio
@@ -51,7 +51,7 @@ class Device:
         code_folder: Path | None = None,
     ) -> None:
         self.name = name
-        self.reporter = Reporter(lambda: self.node.counts())
+        self.reporter = Reporter(lambda: self.node.count_drops())
         self.readers = OneAtATime()
         self.tables = Tables()
         self.routes: dict[int, NodeRoutes] = {}
@@ -64,7 +64,7 @@ class Device:
             on_traffic=self.reporter.counts_changed,
             fence_s=fence_s,
             catch_up_s=EXACT_CATCH_UP_S if exact_timing else CATCH_UP_S,
-            may_rest=not exact_timing,
+            may_batch=not exact_timing,
         )
         self._model = fabric.switches[name].model if name in fabric.switches else None
         self._loader = Loader(_LINGER_S + (self._model.reprogram_ms / 1000 if self._model else 0))
@@ -91,6 +91,11 @@ class Device:
             return Inventory(self._boot, self._revision, number, frozenset(self.routes), banks)
 
     def report(self) -> NodeReport:
+        """Packets stand still meanwhile, so that its counts and balances agree."""
+        with self.node.exclusive():
+            return self._report()
+
+    def _report(self) -> NodeReport:
         running = self.node.open_segments()
         self._idle_counters = {
             name: self._idle_counters[name] if name in self._idle_counters else held.engine.counters()
@@ -135,7 +140,8 @@ class Device:
                 authorise()
                 self.node.restrict_senders(change.senders)
             before, self.tables, self.routes = self.routes, tables, routes
-            apply_routes(self.node, change, before, routes)
+            with self.node.exclusive():
+                apply_routes(self.node, change, before, routes)
             self._revision, self._rejected = change.revision, None
             if change.add_banks or change.remove_banks:
                 shrink_soon()

@@ -14,13 +14,12 @@ native                   the C behind them
 ```
 """
 
-from tasuki.emulator.engine._native import count_ticks, note_progress
+from tasuki.emulator.engine._native import count_ticks, make_packets, note_progress, sift_packets
 from tasuki.emulator.engine.datagrams import (
     connected_socket,
     listening_socket,
     overflow_count,
     receive_datagrams,
-    record_starts,
     send_datagrams,
 )
 from tasuki.emulator.engine.jit import CodeCache
@@ -52,9 +51,10 @@ __all__ = [
     "connected_socket",
     "count_ticks",
     "listening_socket",
+    "make_packets",
     "note_progress",
     "overflow_count",
     "receive_datagrams",
-    "record_starts",
     "send_datagrams",
+    "sift_packets",
 ]

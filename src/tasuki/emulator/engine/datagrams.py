@@ -45,11 +45,6 @@ def overflow_count(sock: socket.socket) -> int:
     return int(_MEMINFO.unpack(sock.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO.size))[0])
 
 
-def record_starts(records: bytes | bytearray) -> memoryview:
-    """Where each whole record starts, as 32-bit words."""
-    return memoryview(_native.record_starts(records)).cast("I")
-
-
 def receive_datagrams(sock: socket.socket, enough: int) -> tuple[bytes, int]:
     """The datagrams that are waiting, as records, and how many they are. It stops soon after `enough`."""
     return _native.receive_datagrams(sock.fileno(), enough)

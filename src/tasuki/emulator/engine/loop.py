@@ -18,6 +18,10 @@ class NativeLoop:
         self._loop = _native.Loop(budget_bytes - TAG_BYTES)
         self._earlier_counts: list[tuple[int, int, int]] = []
 
+    def start_datapath(self, fence_s: float) -> _native.Datapath:
+        """Starts a thread on this loop, which from then on may be used only under the datapath's lock."""
+        return _native.Datapath(self._loop, fence_s)
+
     def set_rule(self, tag: int, rule: Rule | None, /) -> None:
         self._earlier_counts += self._loop.remove(tag)
         if rule is None:

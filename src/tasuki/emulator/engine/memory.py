@@ -5,6 +5,7 @@ import mmap
 from array import array
 from collections.abc import Iterator, Mapping
 
+from tasuki.emulator.engine import _native
 from tasuki.errors import InputError
 
 WORD_BYTES = 8
@@ -61,6 +62,7 @@ class Cells:
         self.values = zeroed(size * words_for(width_bits))
         self.marks = zeroed(_HEAD_WORDS + -(-size // WORD_BYTES))
         self._head = memoryview(self.marks).cast("Q")
+        self._cell_marks = memoryview(self.marks)[_HEAD_BYTES : _HEAD_BYTES + size]
         self._stride = words_for(width_bits) * WORD_BYTES
         self._value_bytes = -(-width_bits // 8)
 
@@ -97,44 +99,28 @@ class Cells:
         self.apply(bytes(records))
 
     def snapshot(self) -> bytes:
-        """Records of every cell that was ever written."""
-        return b"".join(map(self._record, self._written()))
+        """Returns records of every cell that was ever written."""
+        return self._collect(_CLEAN, _CLEAN) + self._collect(_DIRTY, _DIRTY)
 
     def take_changes(self) -> bytes:
-        """Records of the cells written or applied since the last call."""
+        """Returns records of the cells written or applied since the last call."""
         if not self.changed:
             return b""
         self._head[_CHANGED] = 0
-        dirty = list(self._marked(_DIRTY))
-        for index in dirty:
-            self.marks[_HEAD_BYTES + index] = _CLEAN[0]
-        return b"".join(map(self._record, dirty))
+        return self._collect(_DIRTY, _CLEAN)
 
     def apply(self, records: bytes, *, replace: bool = False) -> None:
-        """With `replace`, as for a snapshot, every other cell becomes 0."""
-        step = self.record_bytes
-        starts = range(0, len(records), step)
-        indexes = [int.from_bytes(records[at : at + _INDEX_BYTES], "little") for at in starts]
-        if len(records) % step or max(indexes, default=-1) >= self.size:
+        """Stores the records' values. With `replace`, as for a snapshot, every other cell becomes 0."""
+        if not _native.apply_cells(self.values, self._cell_marks, self._value_bytes, records, replace):
             raise InputError(f"These are not records of {self.size} cells of {self.width_bits} bits.")
-        if replace:
-            for index in self._written():
-                self._store(index, bytes(self._value_bytes))
-        for at, index in zip(starts, indexes, strict=True):
-            self._store(index, records[at + _INDEX_BYTES : at + step])
+        self._head[_CHANGED] = 1
+
+    def _collect(self, mark: bytes, new_mark: bytes) -> bytes:
+        return _native.collect_cells(self.values, self._cell_marks, self._value_bytes, mark[0], new_mark[0])
 
     def _value(self, index: int) -> bytes:
         start = index * self._stride
         return self.values[start : start + self._value_bytes]
-
-    def _record(self, index: int) -> bytes:
-        return index.to_bytes(_INDEX_BYTES, "little") + self._value(index)
-
-    def _store(self, index: int, value: bytes) -> None:
-        start = index * self._stride
-        self.values[start : start + self._value_bytes] = value
-        self.marks[_HEAD_BYTES + index] = _DIRTY[0]
-        self._head[_CHANGED] = 1
 
     def _written(self) -> list[int]:
         return sorted([*self._marked(_DIRTY), *self._marked(_CLEAN)])

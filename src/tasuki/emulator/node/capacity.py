@@ -1,6 +1,7 @@
-"""How much one direction of a link may carry."""
+"""How much one direction of a link may carry, and how much may wait for it."""
 
 import math
+from dataclasses import dataclass
 
 CATCH_UP_S = 1.0
 EXACT_CATCH_UP_S = 0.001  # The event loop's timers are no finer.
@@ -32,45 +33,28 @@ class Backlog:
         return SHORT_QUEUE_BYTES if now - self._deep_since > STANDING_S else MOST_QUEUED_BYTES
 
 
+@dataclass(frozen=True, slots=True)
 class Capacity:
-    """No limit, as on an uplink. Only what waits for a silent neighbour is bounded."""
-
-    queue_bytes: float = 0
-
-    def credit_bytes(self, now: float, *, stalled: bool) -> float:
-        """`stalled` says that packets have been waiting ever since the last call."""
-        return MOST_QUEUED_BYTES
-
-    def spend(self, size_bytes: int) -> None:
-        pass
-
-    def wait_s(self) -> float:
-        """How long until there is credit again."""
-        return 0
-
-
-class TokenBucket(Capacity):
-    """Keeps up to `catch_up_s` of unused capacity.
+    """A token bucket that keeps up to `depth_bytes` of unused capacity, and the queue behind it.
 
     A process that is scheduled late sends a burst that real hardware would have spread out. The lull
     before such a burst has earned the credit for it, so only a lasting overload queues, and then drops.
     While packets wait for a slow neighbour, all the capacity that they could not use is kept.
     """
 
-    def __init__(self, mbps: float, catch_up_s: float, now: float) -> None:
-        self._bytes_per_s = mbps * 1e6 / 8
-        self._most_bytes = self._credit_bytes = self._bytes_per_s * catch_up_s
-        self._at = now
-        self.queue_bytes = max(self._bytes_per_s * QUEUE_S, _SMALLEST_QUEUE_BYTES)
+    bytes_per_s: float
+    depth_bytes: float
+    queue_bytes: float
 
-    def credit_bytes(self, now: float, *, stalled: bool) -> float:
-        earned_bytes = self._credit_bytes + (now - self._at) * self._bytes_per_s
-        self._credit_bytes = earned_bytes if stalled else min(earned_bytes, self._most_bytes)
-        self._at = now
-        return self._credit_bytes
+    @property
+    def reserve_bytes(self) -> float:
+        """The credit that excess must leave. So it gets half of bucket and queue together, and no more."""
+        return (self.depth_bytes - self.queue_bytes) / 2
 
-    def spend(self, size_bytes: int) -> None:
-        self._credit_bytes -= size_bytes
 
-    def wait_s(self) -> float:
-        return max(1 - self._credit_bytes, 0) / self._bytes_per_s
+def capacity_of(mbps: float | None, catch_up_s: float) -> Capacity:
+    """With no `mbps`, as on an uplink, only what waits for a silent neighbour is bounded."""
+    if mbps is None:
+        return Capacity(1e18, MOST_QUEUED_BYTES, 0)
+    bytes_per_s = mbps * 1e6 / 8
+    return Capacity(bytes_per_s, bytes_per_s * catch_up_s, max(bytes_per_s * QUEUE_S, _SMALLEST_QUEUE_BYTES))

@@ -1,24 +1,41 @@
-"""A running node."""
+"""A running node: the forwarding machine on the event loop, and the datapath on a thread beside it.
+
+The two take turns. In Python's turn it takes the datapath's lock, gives the machine what has happened, does
+whatever it came for, carries out what the machine then has to say, and lets the packets move again.
+"""
 
 import asyncio
 import contextlib
+import os
+import sys
+import time
 from collections.abc import Callable, Iterator, Mapping
 from typing import cast
 
-from tasuki.emulator.engine import Cells, NativeLoop
+from tasuki.emulator.datapath import NewDatapath, Upcall, native_datapath
+from tasuki.emulator.engine import Cells
 from tasuki.emulator.node.capacity import CATCH_UP_S
 from tasuki.emulator.node.hosts import Hosts
 from tasuki.emulator.node.link import FENCE_S
 from tasuki.emulator.node.links import Links
-from tasuki.emulator.node.poller import Poller
+from tasuki.emulator.node.load import MachineLoad
+from tasuki.emulator.node.overload import NoticeListener, heaviest, send_notices
 from tasuki.errors import NotFoundError
 from tasuki.fabric import TAG_BYTES, Fabric
-from tasuki.forwarding import Binding, Changed, HangUp, NodeMachine, NodeRoutes, Progress, SenderRule
-from tasuki.forwarding.packets import Loop, Records, Runner, split_records
+from tasuki.forwarding import (
+    NOT_DROPS,
+    TICK_S,
+    Binding,
+    Changed,
+    HangUp,
+    NodeMachine,
+    NodeRoutes,
+    Progress,
+    SenderRule,
+)
+from tasuki.forwarding.packets import EXCESS, Runner, split_records
 from tasuki.wire.directory import Directory
 
-# How far a standby's registers may trail the owner's.
-TICK_S = 0.05
 # How often a lost neighbour is dialled again.
 RETRY_S = 0.2
 
@@ -27,7 +44,7 @@ class Node:
     """A switch's or an endpoint's data plane. Use it on its event loop only, and only after `start`.
 
     `on_change` is called soon after any generation's progress changes in more than its counts, and
-    `on_traffic` whenever the counts may differ from those last read.
+    `on_traffic` once the counts may differ from those that `counts` last returned.
     """
 
     def __init__(
@@ -41,62 +58,93 @@ class Node:
         on_traffic: Callable[[], None] = lambda: None,
         fence_s: float = FENCE_S,
         catch_up_s: float = CATCH_UP_S,
-        may_rest: bool = True,
-        new_loop: Callable[[int], Loop] = NativeLoop,
+        may_batch: bool = True,
+        new_datapath: NewDatapath = native_datapath,
     ) -> None:
         self.name = name
         self._fabric, self._directory = fabric, directory
         self._on_change, self._on_traffic = on_change, on_traffic
-        self._fence_s, self._catch_up_s, self._may_rest = fence_s, catch_up_s, may_rest
-        self._machine = NodeMachine(name, fabric, segments=segments, new_cells=Cells, new_loop=new_loop)
+        self._fence_s, self._catch_up_s, self._may_batch = fence_s, catch_up_s, may_batch
+        self._datapath, packet_loop = new_datapath(fabric.metadata_budget_bytes, fence_s)
+        self._machine = NodeMachine(
+            name, fabric, segments=segments, new_cells=Cells, new_loop=lambda _: packet_loop
+        )
+        self._load = MachineLoad(time.monotonic())
         self._hosts: Hosts | None = None
+        self._notices: NoticeListener | None = None
+        self._has_lock = self._has_announced_traffic = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
         self._next_tick: asyncio.TimerHandle | None = None
         self._next_retry: asyncio.TimerHandle | None = None
 
     async def start(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._poller = Poller(self._pump, may_rest=self._may_rest)
-        self._links = Links(
-            self.name,
-            self._fabric,
-            self._directory,
-            self._machine,
-            self._poller,
-            pump=self._pump,
-            fence_s=self._fence_s,
-            catch_up_s=self._catch_up_s,
-        )
-        if vxlan := self._directory.nodes[self.name].vxlan:
-            self._hosts = Hosts(vxlan, self._machine, self._poller)
+        self._loop.add_reader(self._datapath.doorbell(), self._answer_doorbell)
+        with self._locked():
+            self._links = Links(
+                self.name,
+                self._fabric,
+                self._directory,
+                self._machine,
+                self._datapath,
+                turn=self.exclusive,
+                load=self._load,
+                fence_s=self._fence_s,
+                catch_up_s=self._catch_up_s,
+            )
+            if vxlan := self._directory.nodes[self.name].vxlan:
+                self._hosts = Hosts(vxlan, self._machine, self._datapath, self.exclusive)
+                self._notices = NoticeListener(self.name, self._directory, self._slow_down)
 
     def close(self) -> None:
         """Stops at once, as a crash would."""
+        self._is_closed = True
+        self._loop.remove_reader(self._datapath.doorbell())
+        self._datapath.stop()
         for pending in (self._next_turn, self._next_tick, self._next_retry):
             if pending:
                 pending.cancel()
-        self._links.close()
-        self._poller.close()
-        if self._hosts:
-            self._hosts.close()
+        with self._locked():
+            for part in (self._links, self._hosts, self._notices):
+                if part:
+                    part.close()
+
+    @contextlib.contextmanager
+    def exclusive(self) -> Iterator[None]:
+        """Takes a turn, during which no packet moves. Turns may be nested, and must not await."""
+        is_outermost = not self._has_lock
+        with self._locked():
+            if is_outermost and not self._is_closed:
+                self._take_upcalls()
+            try:
+                yield
+            finally:
+                if not self._is_closed:
+                    self._carry_out()
+
+    # From the controller
 
     def add_links(self, fabric: Fabric, directory: Directory) -> None:
         """Takes on the links that it has gained in a larger fabric, while traffic flows."""
-        self._machine.add_links(fabric)
-        self._links.add_links(fabric, directory)
+        with self.exclusive():
+            self._directory = directory
+            self._machine.add_links(fabric)
+            self._links.add_links(fabric, directory)
 
     def install(self, routes: NodeRoutes) -> None:
         """Raises InputError, and changes nothing, if the routes cannot be followed here."""
-        self._machine.install(routes)
-        self._after_change()
+        with self.exclusive():
+            self._machine.install(routes)
+            self._follow_ports()
 
     def remove(self, generation: int) -> None:
-        self._machine.remove(generation)
-        self._after_change()
+        with self.exclusive():
+            self._machine.remove(generation)
+            self._follow_ports()
 
     def commit(self, deployment: str, generations: tuple[int, ...]) -> None:
-        self._machine.commit(deployment, generations)
-        self._pump()
+        with self.exclusive():
+            self._machine.commit(deployment, generations)
 
     def forget(self, deployment: str) -> None:
         self._machine.forget(deployment)
@@ -108,27 +156,33 @@ class Node:
 
     def take_down(self) -> None:
         """Ends every session, refuses new ones, and forgets routes and cells. Counts survive."""
-        self._links.in_service = False
-        self._machine.reset()
-        self._after_change()
+        with self.exclusive():
+            self._links.in_service = False
+            self._machine.reset()
+            self._follow_ports()
 
     def bring_up(self) -> None:
         self._links.in_service = True
 
+    # For reports
+
     def progress(self) -> dict[int, Progress]:
-        progress = self._machine.progress()
-        self._pump()
-        return progress
+        with self.exclusive():
+            return self._machine.progress()
 
     def once_admitted(self) -> dict[int, Mapping[str, int]]:
         return self._machine.once_admitted()
 
     def counts(self) -> dict[str, dict[str, int]]:
-        if self._hosts:
-            self._hosts.count_overflow()
-        counts = self._machine.counts()
-        self._pump()
-        return counts
+        with self.exclusive():
+            self._has_announced_traffic = False
+            return self._read_counts()
+
+    def count_drops(self) -> int:
+        """Returns how many packets it has dropped in all. Unlike `counts`, this asks for no `on_traffic`."""
+        with self.exclusive():
+            rows = self._read_counts().values()
+        return sum(packets for row in rows for reason, packets in row.items() if reason not in NOT_DROPS)
 
     def open_segments(self) -> set[str]:
         """The segments that an entry which has not closed can run."""
@@ -139,28 +193,80 @@ class Node:
 
     @contextlib.contextmanager
     def tap(self, neighbour: str, callback: Callable[[bool, bytes], None]) -> Iterator[None]:
-        """Shows each packet on a link, its tag in front, and whether this node sent it."""
+        """Shows each packet on a link, its entry's tag in front, and whether this node sent it."""
         if (link := self._links.by_neighbour.get(neighbour)) is None:
             raise NotFoundError(f"{self.name} has no link to {neighbour}.")
 
-        def show(sent: bool, records: Records) -> None:
+        def show(sent: bool, records: bytes) -> None:
             for tag, packet in split_records(records):
                 if tag >= 0:
-                    callback(sent, tag.to_bytes(TAG_BYTES, "big") + packet)
+                    callback(sent, (tag & ~EXCESS).to_bytes(TAG_BYTES, "big") + packet)
 
-        link.taps.append(show)
+        with self.exclusive():
+            link.taps.append(show)
+            link.update_attention()
         try:
             yield
         finally:
-            link.taps.remove(show)
+            with self.exclusive():
+                link.taps.remove(show)
+                link.update_attention()
 
-    def _after_change(self) -> None:
-        self._pump()
+    def _read_counts(self) -> dict[str, dict[str, int]]:
+        if self._hosts:
+            self._hosts.collect_counts()
+            if self._may_batch:  # Counts are read twice a second while packets flow, which is often enough.
+                self._datapath.set_batch_interval(self._load.batch_interval_s(time.monotonic()))
+        return self._machine.counts()
+
+    def _follow_ports(self) -> None:
         if self._hosts:
             self._hosts.follow_ports()
 
-    def _pump(self) -> None:
-        """Carries out whatever the machine has to say."""
+    # Turns
+
+    @contextlib.contextmanager
+    def _locked(self) -> Iterator[None]:
+        if self._has_lock:
+            yield
+            return
+        self._datapath.lock()
+        self._has_lock = True
+        try:
+            yield
+        finally:
+            self._has_lock = False
+            self._datapath.unlock(self._awaited_activity())
+
+    def _awaited_activity(self) -> int:
+        """Packets wake Python only if no timer is running that will look at them anyway."""
+        awaited = 0 if self._has_announced_traffic else Upcall.MOVED
+        if self._machine.holds_registers and not self._next_tick:
+            awaited |= Upcall.SEGMENT_RAN
+        return awaited
+
+    def _answer_doorbell(self) -> None:
+        with contextlib.suppress(BlockingIOError):
+            os.eventfd_read(self._datapath.doorbell())
+        with self.exclusive():
+            pass
+
+    def _take_upcalls(self) -> None:
+        while upcalls := self._datapath.take_upcalls():
+            for kind, subject, body in upcalls:
+                if kind <= Upcall.SEGMENT_RAN:
+                    self._machine.note_traffic(ran=kind == Upcall.SEGMENT_RAN)
+                elif kind == Upcall.OVERLOADED:
+                    send_notices(self._directory, heaviest(self._machine.take_arrivals()), subject / 1000)
+                elif kind == Upcall.UNREACHABLE and self._hosts:
+                    self._hosts.count_unreachable(subject, int.from_bytes(body, sys.byteorder))
+                else:
+                    self._links.handle(kind, subject, body)
+        if not self._machine.settled:
+            self._carry_out()
+
+    def _carry_out(self) -> None:
+        """Does whatever the machine has to say, and sets the timers that it needs."""
         while True:
             for notice in self._machine.advance():
                 if isinstance(notice, Changed):
@@ -172,26 +278,36 @@ class Node:
             self._links.flush()
             if self._machine.settled:
                 break
-        if self._machine.counts_moved:
+        if self._hosts:
+            self._hosts.follow_deliveries()
+        if self._machine.counts_moved and not self._has_announced_traffic:
+            self._has_announced_traffic = True
             self._on_traffic()
         if self._machine.needs_turn and not self._next_turn:
-            self._next_turn = self._loop.call_soon(self._turn)
+            self._next_turn = self._loop.call_soon(self._go_on)
         if not self._next_tick and self._machine.needs_tick:
             self._next_tick = self._loop.call_later(TICK_S, self._tick)
         if not self._next_retry and self._machine.needs_retry:
             self._next_retry = self._loop.call_later(RETRY_S, self._retry)
 
-    def _turn(self) -> None:
-        self._next_turn = None
-        self._machine.next_turn()
-        self._pump()
+    def _go_on(self) -> None:
+        with self.exclusive():
+            self._next_turn = None
+            self._machine.next_turn()
 
     def _retry(self) -> None:
-        self._next_retry = None
-        self._machine.retry()
-        self._pump()
+        with self.exclusive():
+            self._next_retry = None
+            self._machine.retry()
 
     def _tick(self) -> None:
-        self._next_tick = None
-        self._machine.tick()
-        self._pump()
+        with self.exclusive():
+            # While segments run it goes on ticking, which spares the wake-up that would start it again.
+            is_busy = self._machine.needs_tick
+            self._machine.tick()
+            self._next_tick = self._loop.call_later(TICK_S, self._tick) if is_busy else None
+
+    def _slow_down(self, notices: Mapping[str, float]) -> None:
+        if self._hosts:
+            with self.exclusive():
+                self._hosts.slow_down(notices)

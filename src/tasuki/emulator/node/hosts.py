@@ -1,40 +1,90 @@
-"""An endpoint's side towards its hosts: VXLAN (RFC 7348), one packet to a datagram."""
+"""An endpoint's side towards its hosts: VXLAN (RFC 7348), one packet to a datagram.
 
+The datapath reads, polices and delivers. This tells it of sockets and ports, and takes its counts.
+"""
+
+import asyncio
+import contextlib
 import functools
 import socket
+import time
+import zlib
+from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager
 
-from tasuki.emulator.engine import connected_socket, receive_datagrams, send_datagrams
+from tasuki.emulator.datapath import Datapath, TrafficClass
+from tasuki.emulator.engine import connected_socket, send_datagrams
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
-from tasuki.emulator.node.poller import Poller
+from tasuki.emulator.node.load import LONGEST_BATCH_S
+from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Policer, policer_of
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, NodeMachine, SenderRule, TooBig
 from tasuki.forwarding.packets import record, split_records, vxlan_header
 from tasuki.wire.directory import Address
 
-_MOST_DATAGRAMS = 2048
-
 _socket_to = functools.lru_cache(maxsize=256)(connected_socket)
 
 
 class Hosts:
-    def __init__(self, address: Address, machine: NodeMachine, poller: Poller) -> None:
-        self._machine, self._poller = machine, poller
-        self._deployments: dict[int, str] = {}
+    """Methods need the datapath's lock, which `turn` takes."""
+
+    def __init__(
+        self,
+        address: Address,
+        machine: NodeMachine,
+        datapath: Datapath,
+        turn: Callable[[], AbstractContextManager[None]],
+    ) -> None:
+        self._machine, self._datapath, self._turn = machine, datapath, turn
         self._intake = Intake(address)
-        self._watch(self._intake.sockets)
+        self._policers: dict[int, Policer] = {}
+        self._deployments: dict[int, str] = {}
+        self._deliveries: dict[int, Port] = {}
+        self._delivery_sockets: list[socket.socket] = []  # Kept open for as long as the datapath uses them.
+        self._measured_at = time.monotonic()
+        self._admitted: dict[int, list[int]] = {}
+        self._shedding: set[tuple[int, TrafficClass]] = set()
+        self._next_step: asyncio.TimerHandle | None = None
+        self._watch_intake()
 
     def close(self) -> None:
+        if self._next_step:
+            self._next_step.cancel()
         for sock in self._intake.sockets:
             sock.close()
 
     def follow_ports(self) -> None:
         """To be called when generations have come or gone."""
-        if (deployments := self._machine.deployments_by_vni()) != self._deployments:
-            self.count_overflow()
-            self._deployments, watched = deployments, len(self._intake.sockets)
+        self.collect_counts()
+        routes_by_vni = self._machine.routes_by_vni()
+        for vni in self._policers.keys() - routes_by_vni.keys():
+            self._datapath.remove_policer(vni)
+        earlier, self._policers = self._policers, {}
+        for vni, routes in routes_by_vni.items():
+            policer = self._policers[vni] = policer_of(routes, vni)
+            if vni in earlier and earlier[vni].deployment == policer.deployment:
+                policer.limits = earlier[vni].limits
+            self._set_policer(vni)
+        deployments = {vni: policer.deployment for vni, policer in self._policers.items()}
+        if deployments != self._deployments:
+            self._deployments = deployments
             self._intake.steer(deployments)
-            self._watch(self._intake.sockets[watched:])
+            self._watch_intake()
+
+    def follow_deliveries(self) -> None:
+        """Has the datapath send what the machine delivers. What has no socket comes to `send`."""
+        if self._machine.deliveries == self._deliveries:
+            return
+        self._deliveries, self._delivery_sockets = dict(self._machine.deliveries), []
+        self._datapath.clear_deliveries()
+        for outlet, port in self._deliveries.items():
+            if port.deliver_to is None:
+                self._datapath.add_delivery(outlet, -1, port.vni)
+                continue
+            with contextlib.suppress(OSError, UnicodeError):
+                self._delivery_sockets.append(sock := _socket_to(port.deliver_to))
+                self._datapath.add_delivery(outlet, sock.fileno(), port.vni)
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
         self._intake.restrict_senders(rules)
@@ -44,29 +94,74 @@ class Hosts:
             answers = (answer_too_big(f, notice.tenant_mtu_bytes) for _, f in split_records(notice.records))
             _send(notice.port, b"".join(record(0, answer) for answer in answers if answer))
         elif failed := _send(notice.port, notice.records):
-            deployment = self._deployments.get(notice.port.vni, NO_DEPLOYMENT)
-            self._machine.count_outside(deployment, "host_unreachable", failed)
+            self.count_unreachable(notice.port.vni, failed)
 
-    def count_overflow(self) -> None:
+    def count_unreachable(self, vni: int, packets: int) -> None:
+        self._machine.count_outside(self._deployments.get(vni, NO_DEPLOYMENT), "host_unreachable", packets)
+
+    def collect_counts(self) -> None:
+        """Counts what was dropped before it could enter, by the kernel or by a policer."""
         for deployment, packets in self._intake.overflows():
             self._machine.count_outside(deployment, "endpoint_overload", packets)
+        for vni, admitted, shed in self._datapath.take_policed():
+            totals = self._admitted.setdefault(vni, [0, 0])
+            for kind in TrafficClass:
+                totals[kind] += admitted[kind]
+                if shed[kind]:
+                    self._machine.count_outside(self._deployments[vni], DROP_REASONS[kind], shed[kind])
+                    self._shedding.add((vni, kind))
+        self._measure_rates()
 
-    def _watch(self, sockets: list[socket.socket]) -> None:
-        for sock in sockets:
-            self._poller.add(sock.fileno(), functools.partial(self._serve, sock))
+    def slow_down(self, notices: Mapping[str, float]) -> None:
+        """Lowers the limits of the deployments that have overloaded a node."""
+        self.collect_counts()
+        for vni, policer in self._policers.items():
+            if policer.deployment in notices:
+                policer.slow_down(notices[policer.deployment])
+                self._set_policer(vni)
+        self._step_later()
 
-    def _serve(self, sock: socket.socket, _events: int, _now: float) -> bool:
-        records, count = receive_datagrams(sock, _MOST_DATAGRAMS)
-        self._machine.enter(records)
-        return count >= _MOST_DATAGRAMS
+    def _measure_rates(self) -> None:
+        now = time.monotonic()
+        if (window_s := now - self._measured_at) < STEP_S:
+            return
+        for vni, policer in self._policers.items():
+            for limit, packets in zip(policer.limits, self._admitted.get(vni, (0, 0)), strict=True):
+                limit.admitted_pps = packets / window_s
+        self._measured_at, self._admitted = now, {}
+
+    def _step_later(self) -> None:
+        if not self._next_step and any(policer.is_limiting for policer in self._policers.values()):
+            self._next_step = asyncio.get_running_loop().call_later(STEP_S, self._step)
+
+    def _step(self) -> None:
+        self._next_step = None
+        with self._turn():
+            self.collect_counts()
+            for vni, policer in self._policers.items():
+                for kind in TrafficClass:
+                    policer.limits[kind].step(has_shed=(vni, kind) in self._shedding)
+                self._set_policer(vni)
+            self._shedding.clear()
+            self._step_later()
+
+    def _set_policer(self, vni: int) -> None:
+        policer = self._policers[vni]
+        within, beyond = policer.limits
+        self._datapath.set_policer(vni, policer.packets, policer.bytes_, within.rate, beyond.rate)
+
+    def _watch_intake(self) -> None:
+        """All ports of a deployment get one phase, so that their batches merge where their routes meet."""
+        for sock, deployment in self._intake.owners():
+            phase_s = zlib.crc32(deployment.encode()) / (1 << 32) * LONGEST_BATCH_S
+            self._datapath.set_intake(sock.fileno(), phase_s)
 
 
 def _send(port: Port, records: bytes) -> int:
-    """Gives how many could not be sent."""
+    """Returns how many could not be sent."""
     if port.deliver_to is None:
         return 0
-    header = vxlan_header(port.vni)
     try:
-        return send_datagrams(_socket_to(port.deliver_to), header, records)
+        return send_datagrams(_socket_to(port.deliver_to), vxlan_header(port.vni), records)
     except (OSError, UnicodeError):
         return sum(1 for _ in split_records(records))

@@ -5,26 +5,27 @@ Of two neighbours only the one with the lower name opens sessions, so two dials 
 """
 
 import asyncio
-import functools
 import socket
 import time
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 
 import structlog
 
-from tasuki.emulator.node.capacity import Capacity, TokenBucket
+from tasuki.emulator.datapath import Datapath, Upcall, frames
+from tasuki.emulator.node.capacity import capacity_of
 from tasuki.emulator.node.handshake import Handshake, listen, prepare
-from tasuki.emulator.node.link import SESSION_ERRORS, Link
-from tasuki.emulator.node.poller import Poller
+from tasuki.emulator.node.link import Link
+from tasuki.emulator.node.load import MachineLoad
+from tasuki.errors import InputError
 from tasuki.fabric import Fabric
-from tasuki.forwarding import NodeMachine, Outbox
+from tasuki.forwarding import NodeMachine
 from tasuki.wire.directory import Directory
 from tasuki.wire.listener import Listener
 from tasuki.wire.peers import Origin
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 
 _CHECKS_PER_FENCE = 6
-_WATCHES_PER_FENCE = 2
 # A dial takes several turns of both processes, where a probe takes one.
 _FENCES_PER_DIAL = 3
 # With no word of it, a silent neighbour of a full machine most likely waits for a core too.
@@ -38,30 +39,35 @@ _log = structlog.get_logger()
 
 
 class Links:
+    """Methods need the datapath's lock. Timers and tasks take it with `turn`."""
+
     def __init__(
         self,
         name: str,
         fabric: Fabric,
         directory: Directory,
         machine: NodeMachine,
-        poller: Poller,
+        datapath: Datapath,
         *,
-        pump: Callable[[], None],
+        turn: Callable[[], AbstractContextManager[None]],
+        load: MachineLoad,
         fence_s: float,
         catch_up_s: float,
     ) -> None:
-        """`pump` is called after events that did not come through the poller."""
         self.in_service = True
         self.by_neighbour: dict[str, Link] = {}
-        self._name, self._machine, self._poller, self._pump = name, machine, poller, pump
+        self._by_number: dict[int, Link] = {}
+        self._name, self._machine, self._datapath = name, machine, datapath
+        self._turn, self._load = turn, load
         self._fence_s, self._catch_up_s = fence_s, catch_up_s
         self._loop = asyncio.get_running_loop()
         self._process_states = ProcessStates(directory)
         self.add_links(fabric, directory)
         self._dials: dict[str, asyncio.Task[None]] = {}
-        self._asked: set[Link] = set()
+        self._watched: frozenset[str] = frozenset()
+        # For how many checks this process has watched a probe or a dial go unanswered.
+        self._silent_checks: dict[Link, int] = {}
         self._next_check: asyncio.TimerHandle | None = None
-        self._next_watch: asyncio.TimerHandle | None = None
         self._next_credit: asyncio.TimerHandle | None = None
         sockets = listen(directory.nodes[name].link)
         self._listener = Listener(sockets, self._answer, most_strangers=MOST_STRANGERS)
@@ -71,17 +77,14 @@ class Links:
         self._process_states.directory = directory
         for neighbour in fabric.neighbours[self._name]:
             if neighbour not in self.by_neighbour:
-                mbps = fabric.capacity_mbps.get((self._name, neighbour))
-                capacity = (
-                    Capacity() if mbps is None else TokenBucket(mbps, self._catch_up_s, time.monotonic())
-                )
-                link = Link(neighbour, self._machine, self._poller, capacity, self._fence_s)
-                self.by_neighbour[neighbour] = link
+                capacity = capacity_of(fabric.capacity_mbps.get((self._name, neighbour)), self._catch_up_s)
+                link = Link(neighbour, self._machine, self._datapath, capacity)
+                self.by_neighbour[neighbour] = self._by_number[link.number] = link
 
     def close(self) -> None:
         self._listener.close()
         self._process_states.close()
-        for pending in (self._next_check, self._next_watch, self._next_credit):
+        for pending in (self._next_check, self._next_credit):
             if pending:
                 pending.cancel()
         for neighbour in self.by_neighbour:
@@ -91,104 +94,108 @@ class Links:
         """Closes the link, and leaves the machine alone."""
         if dial := self._dials.pop(neighbour, None):
             dial.cancel()
-        self.by_neighbour[neighbour].end()
+        link = self.by_neighbour[neighbour]
+        link.end()
+        self._silent_checks.pop(link, None)
 
-    def flush(self) -> None:
-        if self._machine.waiting:
-            now = time.monotonic()
-            for neighbour, outbox in list(self._machine.waiting.items()):
-                self._flush(self.by_neighbour[neighbour], outbox, now)
-        if self._asked:
-            self._asked = {link for link in self._asked if link.silent_s is not None}
-            if self._asked and not self._next_check:
-                self._next_check = self._loop.call_later(self._fence_s / _CHECKS_PER_FENCE, self._check)
-            elif not self._asked and self._next_check:
-                self._next_check.cancel()
-                self._next_check = None
-        if not self._next_watch and self._machine.awaited:
-            self._next_watch = self._loop.call_later(self._fence_s / _WATCHES_PER_FENCE, self._watch)
+    # From the datapath
 
-    def _flush(self, link: Link, outbox: Outbox, now: float) -> None:
-        if link.session is None:
-            self._dial(link)
-            return
+    def handle(self, kind: int, number: int, body: bytes) -> None:
+        """Takes an upcall about a link."""
+        link = self._by_number[number]
+        if kind == Upcall.SHED:
+            self._machine.count_excess(link.neighbour, body)
+        elif kind in (Upcall.SENT, Upcall.RECEIVED):
+            link.show(body, sent=kind == Upcall.SENT)
+        elif link.session is None:
+            return  # An earlier upcall of the same list has ended it.
+        elif kind == Upcall.MESSAGE:
+            self._receive(link, body)
+        elif kind == Upcall.ENDED:
+            self._fail(link, "the neighbour ended the session, or garbled it")
+        elif kind == Upcall.SILENT:
+            self._silent_checks[link] = 1
+            self._dead_interval(link)  # This asks the neighbour's machine, which needs time to answer.
+        elif kind == Upcall.HEARD:
+            self._silent_checks.pop(link, None)
+
+    def _receive(self, link: Link, body: bytes) -> None:
         try:
-            wait_s = link.flush(link.session, outbox, now)
-        except SESSION_ERRORS as error:
+            self._machine.receive(link.neighbour, frames.decode_message(body))
+        except InputError as error:
             self._fail(link, error)
-            return
-        if wait_s and not self._next_credit:
-            self._next_credit = self._loop.call_later(max(wait_s, _SHORTEST_WAIT_S), self._on_credit)
-        if link.silent_s is not None:
-            self._asked.add(link)
-
-    def _on_credit(self) -> None:
-        self._next_credit = None
-        self._pump()
-
-    def _serve(self, link: Link, session: socket.socket, events: int, now: float) -> bool:
-        try:
-            return link.serve(session, events, now)
-        except SESSION_ERRORS as error:
-            self._fail(link, error)
-            return False
 
     def _fail(self, link: Link, reason: object) -> None:
         _log.debug("session ended", neighbour=link.neighbour, reason=str(reason))
         self.hang_up(link.neighbour)
         self._machine.end_session(link.neighbour)
 
+    # From the machine
+
+    def flush(self) -> None:
+        """Sends what the outboxes hold, as far as it may go. The datapath will not pass the rest."""
+        to_flush = list(self._machine.waiting)
+        while to_flush:
+            link = self.by_neighbour[to_flush.pop()]
+            try:
+                self._flush(link)
+            except OSError as error:
+                self._fail(link, error)
+                to_flush = list(self._machine.waiting)  # Its packets have gone to other outboxes.
+        self._follow_awaited()
+        if self._silent_checks and not self._next_check:
+            self._next_check = self._loop.call_later(self._fence_s / _CHECKS_PER_FENCE, self._check)
+
+    def _flush(self, link: Link) -> None:
+        if link.session is None:
+            self._dial(link)
+            return
+        wait_s = link.flush(self._machine.waiting[link.neighbour], time.monotonic())
+        if wait_s and not self._next_credit:
+            self._next_credit = self._loop.call_later(max(wait_s, _SHORTEST_WAIT_S), self._on_credit)
+
+    def _on_credit(self) -> None:
+        with self._turn():
+            self._next_credit = None
+
     # Fencing
 
-    def _watch(self) -> None:
-        """Probes the idle links whose silence matters. One end's probe serves both."""
-        self._next_watch = None
-        lately = time.monotonic() - self._fence_s / _WATCHES_PER_FENCE / 2
-        for neighbour in self._machine.awaited:
+    def _follow_awaited(self) -> None:
+        """Has the datapath probe the idle links whose silence matters."""
+        if (awaited := self._machine.awaited) is self._watched:
+            return
+        for neighbour in awaited ^ self._watched:
             link = self.by_neighbour[neighbour]
-            if link.session and link.heard_at < lately:
-                self._probe(link, link.session)
-        self._pump()
+            link.watched = neighbour in awaited
+            link.update_attention()
+        self._watched = awaited
 
     def _check(self) -> None:
         """Silence is counted in checks, not read off the clock: a process that was not running made none."""
-        self._next_check = None
-        check_s = self._fence_s / _CHECKS_PER_FENCE
-        for link in list(self._asked):
-            if link.silent_s is not None:
-                link.silent_s += check_s
-                if link.silent_s + check_s / 2 > self._fence_s * self._dead_interval(link):
-                    self._fence(link)
-        self._pump()
+        with self._turn():
+            self._datapath.poll()  # An answer may be waiting for a thread that has had no core.
+        with self._turn():
+            self._next_check = None
+            for link in list(self._silent_checks):
+                self._silent_checks[link] += 1
+                if self._silent_checks[link] >= _CHECKS_PER_FENCE * self._dead_interval(link):
+                    _log.warning("fenced a silent neighbour", neighbour=link.neighbour)
+                    self._fail(link, "silence")
 
     def _dead_interval(self, link: Link) -> int:
         """In fence times."""
         process_state = self._process_states.of(link.neighbour)
         if process_state is ProcessState.WORKING:
             return _FENCES_WHEN_WORKING
-        full = process_state is ProcessState.UNKNOWN and self._poller.pace.is_machine_full(time.monotonic())
+        full = process_state is ProcessState.UNKNOWN and self._load.is_full(time.monotonic())
         return (_FENCES_WHEN_FULL if full else 1) * (1 if link.session else _FENCES_PER_DIAL)
-
-    def _fence(self, link: Link) -> None:
-        self._poller.poll()  # The answer may be waiting.
-        if link.silent_s:
-            _log.warning("fenced a silent neighbour", neighbour=link.neighbour)
-            self._fail(link, "silence")
-
-    def _probe(self, link: Link, session: socket.socket) -> None:
-        try:
-            link.probe(session, time.monotonic())
-        except SESSION_ERRORS as error:
-            self._fail(link, error)
-        self._asked.add(link)
 
     # Opening sessions
 
     def _dial(self, link: Link) -> None:
         if link.neighbour not in self._dials:
-            link.silent_s = 0
+            self._silent_checks[link] = 0
             self._dials[link.neighbour] = self._loop.create_task(self._keep_dialling(link))
-            self._asked.add(link)
 
     async def _keep_dialling(self, link: Link) -> None:
         while link.session is None:
@@ -199,14 +206,15 @@ class Links:
                 # A failure says nothing about a generation that was installed after the dial began.
                 if self._queued(link) > queued:
                     continue
-                self._fail(link, error)
-                break
+                with self._turn():
+                    self._fail(link, error)
+                return
             if self._name < link.neighbour:
-                self._begin(link, connection)
-            else:
-                connection.close()
-                await asyncio.sleep(self._fence_s / _CHECKS_PER_FENCE)
-        self._pump()
+                with self._turn():
+                    self._begin(link, connection)
+                return
+            connection.close()
+            await asyncio.sleep(self._fence_s / _CHECKS_PER_FENCE)
 
     def _queued(self, link: Link) -> int:
         outbox = self._machine.waiting.get(link.neighbour)
@@ -219,13 +227,13 @@ class Links:
             link = self.by_neighbour[await self._handshake.answer(connection)]
             if not self.in_service:
                 return
-            if link.neighbour < self._name:
-                self._begin(link, socket.socket(fileno=connection.detach()))
-            elif link.session:
-                self._probe(link, link.session)  # If the session is stale, a later knock finds it gone.
-            else:
-                self._dial(link)
-        self._pump()
+            with self._turn():
+                if link.neighbour < self._name:
+                    self._begin(link, socket.socket(fileno=connection.detach()))
+                elif link.session:
+                    self._datapath.probe(link.number)  # If the session is stale, a later knock finds it gone.
+                else:
+                    self._dial(link)
 
     def _begin(self, link: Link, session: socket.socket) -> None:
         if link.session:
@@ -234,4 +242,3 @@ class Links:
         session.setblocking(False)
         prepare(session)
         link.begin(session)
-        self._poller.add(session.fileno(), functools.partial(self._serve, link, session))

@@ -1,20 +1,11 @@
 """Turns demand into flows of uneven rates and sizes. Every machine works out the same ones."""
 
 import random
-import struct
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-import numpy as np
-
 from tasuki.emulator.traffic.tenants import MARK_BYTES, Sample, Tenant
 from tasuki.fabric import Demand, Port
-from tasuki.forwarding.packets import VXLAN_HAS_VNI
-
-MARK = np.dtype(
-    [("flow", "<u4"), ("sequence", "<u4"), ("sent_us", "<u4"), ("oldest_version", "<u2"), ("size", "<u2")]
-)
-"""What a sender writes in a frame's last bytes, so that any machine can judge it on its own."""
 
 SIZES = 3
 """A flow's frames come as recorded, in the demand's mean size, or large."""
@@ -36,10 +27,6 @@ class Flow:
     frame: bytes
     padding_bytes: tuple[int, ...]
     size_shares: tuple[float, ...]
-
-
-def vxlan_header(vni: int) -> bytes:
-    return struct.pack("!II", VXLAN_HAS_VNI << 24, vni << 8)
 
 
 def make_flows(tenants: Sequence[Tenant]) -> list[Flow]:

@@ -1,20 +1,22 @@
-"""Sends each flow's packets as they fall due, a tick's worth at a time."""
+"""Sends each port's packets as they fall due, a tick's worth at a time."""
 
+import random
 import time
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
+from socket import socket
 
 import numpy as np
-from numpy.typing import NDArray
 
-from tasuki.emulator.engine import connected_socket, send_datagrams
-from tasuki.emulator.traffic.flows import MARK, SIZES, Flow, vxlan_header
-from tasuki.emulator.traffic.tenants import MARK_BYTES, padded
-from tasuki.forwarding.packets import RECORD_HEADER, VXLAN_HEADER_BYTES, record
+from tasuki.emulator.engine import connected_socket, make_packets, send_datagrams
+from tasuki.emulator.traffic.flows import Flow
+from tasuki.emulator.traffic.packets import SOURCE, Rows
+from tasuki.emulator.traffic.tenants import MARK_BYTES
+from tasuki.forwarding.packets import VXLAN_HEADER_BYTES, vxlan_header
 
 # A sender that is later than this gives up on the rest, which shows as offered and not sent.
 _MOST_BACKLOG_S = 0.5
-
-Numbers = NDArray[np.int64]
+_MOST_AT_ONCE = 1024
 
 
 def now_us() -> int:
@@ -22,64 +24,71 @@ def now_us() -> int:
     return time.time_ns() // 1000 % (1 << 32)
 
 
+class PortSender:
+    """The flows of one port. Its packets of one tick have one size, and go as trains."""
+
+    def __init__(self, flows: Sequence[Flow], sock: socket, rng: random.Random) -> None:
+        flows = sorted(flows, key=lambda flow: len(flow.frame))  # Only packets of one length form a train.
+        self.tenant = flows[0].tenant
+        self.samples = np.array([flow.sample for flow in flows])
+        self.oldest_version = 1
+        self._socket, self._rng = sock, rng
+        self._pps = sum(flow.pps for flow in flows)
+        self._credit = rng.random()
+        heads = [vxlan_header(flow.port.vni) + flow.frame[:-MARK_BYTES] for flow in flows]
+        self.heads = b"".join(heads)
+        self.sources: Rows = np.zeros(len(flows), SOURCE)
+        self.sources["until"] = np.cumsum([flow.pps for flow in flows]) / (self._pps or 1)
+        self.sources["size_bounds"] = np.cumsum([flow.size_shares for flow in flows], axis=1)[:, :-1]
+        self.sources["number"] = [flow.number for flow in flows]
+        self.sources["length"] = [len(head) for head in heads]
+        self.sources["start"] = np.cumsum(self.sources["length"]) - self.sources["length"]
+        self.sources["padding_bytes"] = [flow.padding_bytes for flow in flows]
+
+    def send(self, seconds: float) -> int:
+        """Sends what falls due in so long at the demand's rate, and returns how many could not be sent."""
+        self._credit += self._pps * seconds
+        failed = 0
+        while count := min(int(self._credit), _MOST_AT_ONCE):
+            self._credit -= count
+            offset, size_draw = self._rng.random(), self._rng.random()
+            records = make_packets(
+                self.sources, self.heads, count, offset, size_draw, now_us(), self.oldest_version
+            )
+            failed += send_datagrams(self._socket, b"", records)
+        return failed
+
+
 class Sender:
-    """Arrays are by position in `flows`. A port's packets of one tick have one size, and go as a train."""
+    """No train mixes ports, since the kernel takes all of one for its first datagram's tenant."""
 
     def __init__(self, flows: Sequence[Flow], vxlan: Mapping[str, str]) -> None:
-        self.flows = sorted(flows, key=lambda flow: (flow.port.endpoint, flow.port.vni))
-        self.sent = np.zeros(len(flows), np.int64)
-        self.sent_bytes = np.zeros(len(flows), np.int64)
         self.failed = 0
-        self._random = np.random.default_rng(0)
-        self._pps = np.array([flow.pps for flow in self.flows], np.float64)
-        self._credit = self._random.random(len(flows))
-        self._numbers = np.array([flow.number for flow in self.flows], np.int64)
-        self._oldest_version = np.ones(len(flows), np.int64)
-        self._size_bounds = np.cumsum(
-            [flow.size_shares for flow in self.flows] or np.empty((0, SIZES)), axis=1
-        )[:, :-1]
-        self._ports = np.unique([flow.port.vni for flow in self.flows], return_inverse=True)[1]
-        endpoints, self._endpoints = np.unique([f.port.endpoint for f in self.flows], return_inverse=True)
-        self._sockets = [connected_socket(vxlan[endpoint]) for endpoint in endpoints]
-        records = [
-            record(0, vxlan_header(flow.port.vni) + padded(flow.frame, padding))
-            for flow in self.flows
-            for padding in flow.padding_bytes
-        ]
-        self._lengths = np.array([len(one) for one in records], np.int64).reshape(-1, SIZES)
-        widest = int(self._lengths.max(initial=1))
-        joined = b"".join(one.ljust(widest, b"\0") for one in records)
-        self._templates = np.frombuffer(joined, np.uint8).reshape(-1, SIZES, widest)
+        sockets = {name: connected_socket(vxlan[name]) for name in {flow.port.endpoint for flow in flows}}
+        by_vni = defaultdict(list)
+        for flow in flows:
+            by_vni[flow.port.vni].append(flow)
+        rng = random.Random(0)
+        self.ports = [PortSender(some, sockets[some[0].port.endpoint], rng) for some in by_vni.values()]
 
     def require(self, tenant: str, version: int) -> None:
-        self._oldest_version[[at for at, flow in enumerate(self.flows) if flow.tenant == tenant]] = version
+        for port in self.ports:
+            if port.tenant == tenant:
+                port.oldest_version = version
 
     def send(self, elapsed_s: float, scale: float) -> None:
-        self._credit += self._pps * (scale * min(elapsed_s, _MOST_BACKLOG_S))
-        due = self._credit.astype(np.int64)
-        self._credit -= due
-        draws = self._random.random(len(self.flows))[self._ports]
-        sizes = (draws[:, None] >= self._size_bounds).sum(axis=1)
-        lengths = self._lengths[np.arange(len(sizes)), sizes]
-        for length in np.unique(lengths[due > 0]).tolist():
-            flows = np.flatnonzero((lengths == length) & (due > 0))
-            self._send_of_length(flows, due[flows], sizes, length)
-        self.sent += due
-        self.sent_bytes += due * (lengths - RECORD_HEADER.size - VXLAN_HEADER_BYTES)
+        for port in self.ports:
+            self.failed += port.send(scale * min(elapsed_s, _MOST_BACKLOG_S))
 
-    def _send_of_length(self, flows: Numbers, counts: Numbers, sizes: Numbers, length: int) -> None:
-        ends = np.cumsum(counts)
-        records = np.repeat(self._templates[flows, sizes[flows], :length], counts, axis=0)
-        marks = records[:, -MARK_BYTES:].view(MARK)[:, 0]
-        marks["flow"] = np.repeat(self._numbers[flows], counts)
-        marks["sequence"] = np.repeat(self.sent[flows] - (ends - counts), counts) + np.arange(len(records))
-        marks["oldest_version"] = np.repeat(self._oldest_version[flows], counts)
-        marks["size"] = np.repeat(sizes[flows], counts)
-        marks["sent_us"] = now_us()
-        # No train may mix ports, since the kernel takes all of one for its first datagram's tenant.
-        endpoints, ports = self._endpoints[flows], self._ports[flows]
-        last = np.append(ports[1:] != ports[:-1], True)
-        start = 0
-        for endpoint, end in zip(endpoints[last].tolist(), ends[last].tolist(), strict=True):
-            self.failed += send_datagrams(self._sockets[endpoint], b"", records[start:end].tobytes())
-            start = end
+    def counts(self, tenant: str, droppable: Rows) -> Counter[str]:
+        """Returns a tenant's part of a `Tally`. `droppable` says of each sample whether it may be dropped."""
+        counts: Counter[str] = Counter()
+        for port in self.ports:
+            if port.tenant == tenant:
+                sent = port.sources["sent"]
+                counts["sent"] += int(sent.sum())
+                counts["sent_bytes"] += int(
+                    port.sources["sent_bytes"].sum() - sent.sum() * VXLAN_HEADER_BYTES
+                )
+                counts["droppable"] += int(sent[droppable[port.samples]].sum())
+        return counts

@@ -54,8 +54,8 @@ class Tally:
 class Report:
     """`seconds` is how long packets were sent. `overflowed` counts the generator's own failures to keep up.
 
-    `latency` counts packets by the logarithm of their delay, which includes up to a tick in the generator,
-    and between machines the difference of their clocks. `examples` describe the first wrong packets.
+    `latency` counts packets by the logarithm of their delay, which between machines includes the
+    difference of their clocks. `examples` describe the first wrong packets.
     """
 
     seconds: float = 0
@@ -102,5 +102,5 @@ class Report:
             f"{self.seconds:5.0f} s  offered {(now.offered - then.offered) / elapsed_s:>9,.0f} pps"
             f"  sent {(now.sent - then.sent) / elapsed_s:>9,.0f}"
             f"  right {(now.right - then.right) / elapsed_s:>9,.0f}"
-            f"  median {latency.latency_ms(0.5):4.0f} ms  wrong so far {now.wrong:,}"
+            f"  median {latency.latency_ms(0.5):5.1f} ms  wrong so far {now.wrong:,}"
         )

@@ -16,7 +16,7 @@ from tasuki.fabric import Fabric, Service, dump_service, load_service, parse_doc
 MARK_BYTES = 16
 """A sample's last bytes are payload that its program neither reads nor sums, so the sender may use them."""
 
-_PADDING = bytes(range(256)) * 256
+PADDING = bytes(range(256)) * 256
 _PROBE_PADDING_BYTES = 777
 
 
@@ -55,7 +55,7 @@ class Tenant:
 
 
 def padded(frame: bytes, padding_bytes: int) -> bytes:
-    return frame[:-MARK_BYTES] + _PADDING[:padding_bytes] + frame[-MARK_BYTES:]
+    return frame[:-MARK_BYTES] + PADDING[:padding_bytes] + frame[-MARK_BYTES:]
 
 
 class _Packet(msgspec.Struct):

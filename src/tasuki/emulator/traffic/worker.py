@@ -16,8 +16,10 @@ from tasuki.emulator.traffic.tally import Report, Tally
 from tasuki.emulator.traffic.tenants import Tenant, Vectors
 
 TICK_S = 0.01
+# Checking goes first, since what overflows a socket cannot be counted. A late tick only sends more.
+_LATEST_TICK_S = 0.1
 # Few enough that a batch stays in the processor's cache while it is checked.
-_DATAGRAMS_PER_CHECK = 2048
+_DATAGRAMS_PER_CHECK = 512
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,34 +60,29 @@ class Worker:
         self._sender.require(tenant, version)
 
     def serve(self, parent: Connection) -> None:
-        """A command is a function of this worker, and is answered with its result."""
+        """Sends once a tick, and checks in between. A command is a function of this worker."""
+        self._readable.register(parent, select.POLLIN)
         while True:
             self._send()
-            next_tick = self._ticked_at + TICK_S
-            while self._receive() and time.monotonic() < next_tick + TICK_S:
-                pass
-            while parent.poll(max(0, next_tick - time.monotonic())):
-                command: Callable[[Worker], object] = parent.recv()
-                parent.send(command(self))
+            while ready := self._readable.poll(max(self._ticked_at + TICK_S - time.monotonic(), 0) * 1000):
+                for number, _ in ready:
+                    if number in self._sinks:
+                        self._checker.check(receive_datagrams(self._sinks[number], _DATAGRAMS_PER_CHECK)[0])
+                    else:
+                        command: Callable[[Worker], object] = parent.recv()
+                        parent.send(command(self))
+                if time.monotonic() > self._ticked_at + _LATEST_TICK_S:
+                    break
 
     def report(self) -> Report:
+        sender, checker = self._sender, self._checker
         counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
         for tenant in self._share.tenants:
             driven = {port.port for port in tenant.service.ports if port.endpoint in self._share.vxlan}
             pps = sum(demand.pps for demand in tenant.service.demand if demand.from_port in driven)
+            counts[tenant.name] = sender.counts(tenant.name, checker.droppable(tenant.name))
             counts[tenant.name]["offered"] = round(pps * self._scaled_seconds)
-        sender, checker = self._sender, self._checker
-        for flow, sent, sent_bytes in zip(
-            sender.flows, sender.sent.tolist(), sender.sent_bytes.tolist(), strict=True
-        ):
-            counts[flow.tenant]["sent"] += sent
-            counts[flow.tenant]["sent_bytes"] += sent_bytes
-            if any(
-                vectors.samples[flow.sample].out is None for vectors in checker.versions[flow.tenant].values()
-            ):
-                counts[flow.tenant]["droppable"] += sent
-        for flow in checker.flows.values():
-            counts[flow.tenant]["right"] += int(checker.right[flow.number])
+            counts[tenant.name]["right"] = checker.right(tenant.name)
         for (name, kind), count in checker.faults.items():
             counts[name][kind] += count
         return Report(
@@ -103,20 +100,6 @@ class Worker:
             self._seconds += elapsed_s
             self._scaled_seconds += elapsed_s * self._scale
             self._sender.send(elapsed_s, self._scale)
-
-    def _receive(self) -> bool:
-        """Says whether more may be waiting."""
-        batch, count, more = [], 0, False
-        ready = self._readable.poll(0)
-        for position, (number, _) in enumerate(ready, 1):
-            records, received = receive_datagrams(self._sinks[number], _DATAGRAMS_PER_CHECK)
-            batch.append(records)
-            count += received
-            more |= received >= _DATAGRAMS_PER_CHECK
-            if count >= _DATAGRAMS_PER_CHECK or (count and position == len(ready)):
-                self._checker.check(b"".join(batch))
-                batch, count = [], 0
-        return more
 
 
 def work(share: Share, parent: Connection) -> None:

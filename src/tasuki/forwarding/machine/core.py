@@ -10,7 +10,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from tasuki.fabric import TAG_BYTES, Fabric
+from tasuki.fabric import TAG_BYTES, Fabric, Port
 from tasuki.forwarding.entries import Run
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
@@ -159,11 +159,16 @@ class NodeMachine:
 
     def receive_packets(self, neighbour: str, records: Records) -> None:
         self._traffic.loop.process(self._traffic.links[neighbour], records)
-        self._traffic.unstamped = self._traffic.uncounted = True
+        self.note_traffic(ran=True)
 
     def enter(self, datagrams: Records) -> None:
         self._traffic.loop.enter(datagrams)
+        self.note_traffic(ran=False)
+
+    def note_traffic(self, *, ran: bool) -> None:
+        """Packets have passed through the loop. `ran` says that they may have written to registers."""
         self._traffic.uncounted = True
+        self._traffic.unstamped |= ran
 
     def receive(self, neighbour: str, message: Message) -> None:
         """A message that fits no open edge is ignored: its generation may just have been removed."""
@@ -245,6 +250,24 @@ class NodeMachine:
         self._traffic.shed(neighbour, keep_bytes)
         self._closing.examine(self._closing.behind_packets)
 
+    def count_excess(self, neighbour: str, origins: bytes) -> None:
+        """Packets beyond their demand have been taken out of a link's outlet, and dropped."""
+        self._traffic.count_unsent(neighbour, Batch(b"", origins), "over_demand")
+
+    @property
+    def link_numbers(self) -> Mapping[str, int]:
+        """Each neighbour's link, which is also the number of its outlet."""
+        return self._traffic.links
+
+    @property
+    def deliveries(self) -> Mapping[int, Port]:
+        """The outlets whose packets are counted as delivered, and need only be sent to a port's host."""
+        return self._traffic.deliveries
+
+    @property
+    def holds_registers(self) -> bool:
+        return bool(self._registers)
+
     @property
     def settled(self) -> bool:
         closing, traffic = self._closing, self._traffic
@@ -300,14 +323,24 @@ class NodeMachine:
         """For drops before a packet has entered a generation, or after it has left."""
         self._traffic.counts[deployment][reason] += packets
 
-    def deployments_by_vni(self) -> dict[int, str]:
-        """For this endpoint's ports in every installed generation. The newest has the last word."""
+    def routes_by_vni(self) -> dict[int, NodeRoutes]:
+        """Returns the newest installed routes that have each of this endpoint's ports."""
         return {
-            port.vni: generation.routes.deployment
+            port.vni: generation.routes
             for _, generation in sorted(self._generations.items())
             for port in generation.routes.ports
             if port.endpoint == self._name
         }
+
+    def take_arrivals(self) -> list[tuple[NodeRoutes, int]]:
+        """Returns each generation that has had packets here since the last call, and how many."""
+        self._closing.account()
+        arrivals = []
+        for generation in self._generations.values():
+            if generation.arrivals:
+                arrivals.append((generation.routes, generation.arrivals))
+                generation.arrivals = 0
+        return arrivals
 
     def open_segments(self) -> set[str]:
         return {

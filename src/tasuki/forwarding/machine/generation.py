@@ -131,7 +131,7 @@ class Generation:
         self.unconfirmed = set(self.outbound)
         self.cut: set[str] = set()
         self.awake = self.superseded = False
-        self.balance = 0
+        self.balance = self.arrivals = 0
         self.admitted: Counter[str] = Counter()
         self.net_sent: Counter[str] = Counter()
         self.took_over: set[str] = set()

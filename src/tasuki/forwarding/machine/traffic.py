@@ -33,7 +33,9 @@ TURN_BYTES = 2 << 20
 
 # Outlets below this are links. The one at `_OWN + tag` keeps an entry's packets on this node.
 _OWN = TAGS
-_NO_ROUTE = _OWN + TAGS
+# The one at `_HOSTS + tag` takes a `Deliver` entry's packets out of the fabric.
+_HOSTS = _OWN + TAGS
+_NO_ROUTE = _HOSTS + TAGS
 # The link by which held packets come back into the loop.
 _RELEASED = 0
 
@@ -66,6 +68,7 @@ class Traffic:
         self.vertices: dict[int, Vertex] = {}
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self.for_hosts: list[Delivery | TooBig] = []
+        self.deliveries: dict[int, Port] = {}
         self.buffer = PacketBuffer()
         # The segments whose standby here has been sent its first packets.
         self.to_claim: list[tuple[Generation, int]] = []
@@ -92,8 +95,11 @@ class Traffic:
         sources = frozenset([_RELEASED, *(self.links[sender] for sender in senders)])
         if isinstance(action, Ingress):
             self._set_entrance(vertex, action)
-        elif vertex.holding or vertex.is_deposed or isinstance(action, Deliver):
+        elif vertex.holding or vertex.is_deposed:
             self.loop.set_rule(vertex.tag, Rule(sources, {0: Exit(_OWN + vertex.tag, vertex.tag)}))
+        elif isinstance(action, Deliver):
+            self.deliveries[_HOSTS + vertex.tag] = _port(vertex, action.port)
+            self.loop.set_rule(vertex.tag, Rule(sources, {0: Exit(_HOSTS + vertex.tag, vertex.tag)}))
         elif not isinstance(action, Export | Import):
             in_port = action.in_port if isinstance(action, Run) else 0
             self.loop.set_rule(vertex.tag, Rule(sources, self._exits(vertex), vertex.runner, in_port))
@@ -174,6 +180,7 @@ class Traffic:
         for vni in [vni for vni, entrance in self._entrances.items() if entrance is vertex]:
             self.loop.set_ingress(vni, None)
             del self._entrances[vni]
+        self.deliveries.pop(_HOSTS + vertex.tag, None)
         self.buffer.forget(vertex)
         self._held_bytes -= sum(len(batch.records) for batch in vertex.held)
         del self.vertices[vertex.tag]
@@ -187,15 +194,15 @@ class Traffic:
             if outlet == _NO_ROUTE:
                 self._reroute([Batch(records, origins)])
                 continue
+            if outlet >= _HOSTS:
+                self.for_hosts.append(Delivery(self.deliveries[outlet], records))
+                continue
             vertex, packets = self.vertices[outlet - _OWN], len(origins) // ORIGIN_BYTES
             action = vertex.entry.action
             if vertex.holding:
                 self._hold(vertex, Batch(records, origins))
             elif vertex.is_deposed:
                 self._pass_to_standby(vertex, [packet for _, packet in split_records(records)])
-            elif isinstance(action, Deliver):
-                self._count_out(vertex.tag, "delivered", packets)
-                self.for_hosts.append(Delivery(_port(vertex, action.port), records))
             elif isinstance(action, Ingress):
                 self._count_out(vertex.tag, "too_big", packets)
                 mtu_bytes = vertex.generation.routes.tenant_mtu_bytes
@@ -210,12 +217,16 @@ class Traffic:
             elif event == Event.ENTERED:
                 self._book(self.vertices[tag], count)
                 self.counts[self.vertices[tag].generation.routes.deployment]["entered"] += count
+                self.vertices[tag].generation.arrivals += count
+            elif event - Event.DEPARTED in self.deliveries:
+                self._count_out(tag, "delivered", count)
             elif event >= Event.DEPARTED:
                 if neighbour := self._neighbours.get(event - Event.DEPARTED):
                     self._cross(tag, neighbour, count)
             elif event >= Event.ARRIVED:
                 if neighbour := self._neighbours.get(event - Event.ARRIVED):
                     self._cross(tag, neighbour, -count)
+                    self.vertices[tag].generation.arrivals += count
                     if neighbour in self.endpoints:
                         self.vertices[tag].generation.admitted[neighbour] += count
             else:
@@ -224,9 +235,13 @@ class Traffic:
 
     def shed(self, neighbour: str, keep_bytes: float) -> None:
         for batch in self.outboxes[neighbour].shed(keep_bytes):
-            for tag, count in Counter(batch.tags()).items():
-                self._cross(tag, neighbour, -count)
-                self._count_out(tag, "link_overload", count)
+            self.count_unsent(neighbour, batch, "link_overload")
+
+    def count_unsent(self, neighbour: str, batch: Batch, reason: str) -> None:
+        """Counts as dropped some packets that had left the loop for a link."""
+        for tag, count in Counter(batch.tags()).items():
+            self._cross(tag, neighbour, -count)
+            self._count_out(tag, reason, count)
 
     def take_backups(self, neighbour: str) -> None:
         """Sends the packets that a dead link never took along the next hop of their groups."""

@@ -7,55 +7,46 @@
 #include <netinet/udp.h>
 #include <sys/socket.h>
 
-enum { MESSAGES_AT_ONCE = 16, MOST_SEGMENTS = 64, MOST_TRAIN_BYTES = 65000 };
+enum { MOST_SEGMENTS = 64, MOST_TRAIN_BYTES = 65000 };
 
 typedef union {
     struct cmsghdr header;
     char bytes[CMSG_SPACE(sizeof(int))];
 } Control;
 
-/* How many datagrams the message held, or -1. */
-static Py_ssize_t append_segments(Growing *records, struct mmsghdr *message) {
+/* Returns how many datagrams the message held. */
+static size_t split_train(struct mmsghdr *message, DatagramHandler handle, void *context) {
     Frame rest = {message->msg_hdr.msg_iov->iov_base, message->msg_len};
     int size = LARGEST_PACKET_BYTES;
     struct cmsghdr *control = CMSG_FIRSTHDR(&message->msg_hdr);
     if (control && control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO)
         memcpy(&size, CMSG_DATA(control), sizeof size);
-    Py_ssize_t count = 0;
+    size_t count = 0;
     do {
-        if (!append_record(records, 0, slice(rest, 0, size)))
-            return -1;
+        handle(context, slice(rest, 0, size));
         count++;
     } while ((rest = from(rest, size)).length);
     return count;
 }
 
-PyObject *receive_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    static u8 buffers[MESSAGES_AT_ONCE][LARGEST_PACKET_BYTES]; /* The GIL guards it. */
-    int socket;
-    Py_ssize_t most, count = 0;
-    if (!PyArg_ParseTuple(arguments, "in", &socket, &most))
-        return NULL;
-    Growing records = {0};
-    for (int received = MESSAGES_AT_ONCE; received == MESSAGES_AT_ONCE && count < most;) {
-        struct mmsghdr messages[MESSAGES_AT_ONCE];
-        struct iovec parts[MESSAGES_AT_ONCE];
-        Control controls[MESSAGES_AT_ONCE];
-        for (int i = 0; i < MESSAGES_AT_ONCE; i++) {
-            parts[i] = (struct iovec){buffers[i], sizeof buffers[i]};
+/* Hands on the datagrams that are waiting, and returns how many. It stops soon after `enough`. */
+size_t read_datagrams(int socket, DatagramSlots *slots, size_t enough, DatagramHandler handle, void *context) {
+    size_t count = 0;
+    for (int received = DATAGRAMS_AT_ONCE; received == DATAGRAMS_AT_ONCE && count < enough;) {
+        struct mmsghdr messages[DATAGRAMS_AT_ONCE];
+        struct iovec parts[DATAGRAMS_AT_ONCE];
+        Control controls[DATAGRAMS_AT_ONCE];
+        for (int i = 0; i < DATAGRAMS_AT_ONCE; i++) {
+            parts[i] = (struct iovec){slots->slots[i], LARGEST_PACKET_BYTES};
             messages[i].msg_hdr = (struct msghdr){
                 .msg_iov = &parts[i], .msg_iovlen = 1,
                 .msg_control = &controls[i], .msg_controllen = sizeof(Control)};
         }
-        received = recvmmsg(socket, messages, MESSAGES_AT_ONCE, MSG_DONTWAIT, NULL);
-        for (int i = 0; i < received; i++) {
-            Py_ssize_t segments = append_segments(&records, &messages[i]);
-            if (segments < 0)
-                return NULL;
-            count += segments;
-        }
+        received = recvmmsg(socket, messages, DATAGRAMS_AT_ONCE, MSG_DONTWAIT, NULL);
+        for (int i = 0; i < received; i++)
+            count += split_train(&messages[i], handle, context);
     }
-    return Py_BuildValue("Nn", finish(&records), count);
+    return count;
 }
 
 /* Sends `count` datagrams of one size, each two parts. Returns how many of them could not be sent. */
@@ -81,14 +72,12 @@ static size_t send_train(int socket, struct iovec *parts, size_t count) {
     return failed;
 }
 
-PyObject *send_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    int socket;
-    Frame header, rest, packet;
-    if (!PyArg_ParseTuple(arguments, "iy#y#", &socket, &header.bytes, &header.length, &rest.bytes, &rest.length))
-        return NULL;
+/* Sends each packet behind `header`. Returns how many could not be sent. */
+size_t write_datagrams(int socket, Frame header, Frame records) {
     struct iovec parts[2 * MOST_SEGMENTS];
     size_t count = 0, failed = 0;
-    for (u16 tag; next_record(&rest, &tag, &packet); count++) {
+    Frame packet;
+    for (u16 tag; next_record(&records, &tag, &packet); count++) {
         size_t size = header.length + packet.length;
         bool joins = count && size && packet.length == parts[1].iov_len;
         if (count && (!joins || count == MOST_SEGMENTS || (count + 1) * size > MOST_TRAIN_BYTES)) {
@@ -98,5 +87,32 @@ PyObject *send_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
         parts[2 * count] = (struct iovec){(void *)header.bytes, header.length};
         parts[2 * count + 1] = (struct iovec){(void *)packet.bytes, packet.length};
     }
-    return PyLong_FromSize_t(failed + (count ? send_train(socket, parts, count) : 0));
+    return failed + (count ? send_train(socket, parts, count) : 0);
+}
+
+/* What Python sees */
+
+static void keep_as_record(void *records, Frame datagram) {
+    append_record(records, 0, datagram);
+}
+
+PyObject *receive_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    static DatagramSlots slots; /* The GIL guards both. */
+    static Buffer records;
+    int socket;
+    Py_ssize_t enough;
+    if (!PyArg_ParseTuple(arguments, "in", &socket, &enough))
+        return NULL;
+    records.used = 0;
+    size_t count = read_datagrams(socket, &slots, enough, keep_as_record, &records);
+    return Py_BuildValue("Nn", PyBytes_FromStringAndSize((char *)records.bytes, records.used), count);
+}
+
+PyObject *send_datagrams(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    int socket;
+    Frame header, records;
+    if (!PyArg_ParseTuple(arguments, "iy#y#", &socket, &header.bytes, &header.length, &records.bytes,
+                          &records.length))
+        return NULL;
+    return PyLong_FromSize_t(write_datagrams(socket, header, records));
 }

@@ -1,43 +1,10 @@
 /* The twin of tasuki.forwarding.packets.PacketLoop, which is the one to read first. */
-#include "records.h"
+#include "loop.h"
 
-enum {
-    ENTERED, RAN, PROGRAM, NO_SUCH_PORT, NO_PATH, TOO_BIG, OVER_BUDGET, UNKNOWN_TAG, UNKNOWN_VNI, MALFORMED,
-    ARRIVED, EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + (1 << 16),
-};
-enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, BUCKET_COUNT = 256 };
-enum { VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08, ETHERNET_HEADER_BYTES = 14 };
-
-typedef int64_t i64;
-
-/* ../loop.py packs these as 64-bit words. `place` is where the outlet was last found. */
-typedef struct {
-    i64 group, outlet, tag, most_bytes, place, departures;
-} Exit;
-
-/* For a tag, `numbers` are the links that may send it. For a VNI, they are the bounds between its groups. */
-typedef struct Rule {
-    struct Rule *next, *next_counted;
-    Machine *machine;
-    i64 key, tag, in_port, *numbers;
-    Exit too_big, *exits;
-    size_t number_count, exit_count;
-    bool counted;
-    u64 counts[EVENT_COUNT], *arrivals; /* `arrivals` has one for each link in `numbers`. */
-} Rule;
-
-typedef struct {
-    i64 number;
-    Growing records, origins;
-} Outlet;
-
-typedef struct {
-    PyObject_HEAD
-    i64 most_carried_bytes;
-    Rule *buckets[BUCKET_COUNT], *counted, untagged;
-    Outlet *outlets;
-    size_t outlet_count;
-} Loop;
+enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14 };
+/* An outlet that has grown beyond this gives its memory back, so that a node is small again after a burst. */
+enum { LARGEST_KEPT_BYTES = 2 << 20 };
+static const double MOST_EXCESS_S = 0.1;
 
 static inline Rule **find_rule(Loop *self, i64 key) {
     Rule **place = &self->buckets[(u64)key % BUCKET_COUNT];
@@ -54,10 +21,9 @@ static inline void mark_counted(Loop *self, Rule *rule) {
     }
 }
 
-static inline bool count(Loop *self, Rule *rule, int event) {
+static inline void count(Loop *self, Rule *rule, int event) {
     mark_counted(self, rule);
     rule->counts[event]++;
-    return true;
 }
 
 static inline Exit *find_exit(Rule *rule, i64 group) {
@@ -67,77 +33,89 @@ static inline Exit *find_exit(Rule *rule, i64 group) {
     return NULL;
 }
 
-static inline Outlet *find_outlet(Loop *self, Exit *exit) {
-    size_t place = exit->place;
-    if (place < self->outlet_count && self->outlets[place].number == exit->outlet)
-        return &self->outlets[place];
-    for (place = 0; place < self->outlet_count && self->outlets[place].number != exit->outlet;)
+static Outlet *open_outlet(Loop *self, Exit *exit) {
+    size_t place = 0;
+    while (place < self->outlet_count && self->outlets[place].number != exit->outlet)
         place++;
-    if (place == self->outlet_count) {
-        Outlet *outlets = PyMem_Realloc(self->outlets, (place + 1) * sizeof *outlets);
-        if (!outlets)
-            return (Outlet *)PyErr_NoMemory();
-        self->outlets = outlets;
-        self->outlets[self->outlet_count++] = (Outlet){.number = exit->outlet};
+    if (place == self->outlet_room) {
+        self->outlets = resized(self->outlets, ++self->outlet_room * sizeof(Outlet));
+        self->outlets[place] = (Outlet){0};
     }
+    if (place == self->outlet_count)
+        self->outlets[self->outlet_count++].number = exit->outlet;
     exit->place = place;
     return &self->outlets[place];
 }
 
-static inline bool append(Loop *self, Rule *rule, Exit *exit, Frame packet) {
-    Outlet *outlet = find_outlet(self, exit);
+void loop_clear_outlet(Loop *self, Outlet *outlet) {
+    Outlet cleared = *outlet;
+    if (cleared.records.room > LARGEST_KEPT_BYTES) {
+        release(&cleared.records);
+        release(&cleared.origins);
+    }
+    cleared.records.used = cleared.origins.used = cleared.excess_bytes = 0;
+    *outlet = self->outlets[--self->outlet_count];
+    self->outlets[self->outlet_count] = cleared;
+}
+
+static inline void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 mark) {
+    size_t place = exit->place;
+    bool is_open = place < self->outlet_count && self->outlets[place].number == exit->outlet;
+    Outlet *outlet = is_open ? &self->outlets[place] : open_outlet(self, exit);
     u32 origin = (u32)rule->tag << 16 | (u16)exit->group;
-    return outlet && append_record(&outlet->records, exit->tag, packet) && append_word(&outlet->origins, origin);
+    append_record(&outlet->records, exit->tag | mark, packet);
+    append(&outlet->origins, &origin, sizeof origin);
+    if (mark)
+        outlet->excess_bytes += RECORD_HEADER_BYTES + packet.length;
 }
 
-static inline bool leave(Loop *self, Rule *rule, Exit *exit, Frame packet) {
+static inline void leave(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 mark) {
     if (!exit || exit->outlet == NO_OUTLET)
-        return count(self, rule, NO_PATH);
-    if ((i64)packet.length > Py_MIN(exit->most_bytes, LARGEST_PACKET_BYTES))
-        return count(self, rule, TOO_BIG);
-    mark_counted(self, rule);
-    exit->departures++;
-    return append(self, rule, exit, packet);
+        count(self, rule, NO_PATH);
+    else if ((i64)packet.length > Py_MIN(exit->most_bytes, LARGEST_PACKET_BYTES))
+        count(self, rule, TOO_BIG);
+    else {
+        exit->departures++;
+        put_out(self, rule, exit, packet, mark);
+    }
 }
 
-static inline bool leave_segment(Loop *self, Rule *rule, Packet packet) {
+static inline void leave_segment(Loop *self, Rule *rule, Packet packet, u16 mark) {
+    Exit *exit = find_exit(rule, packet.port);
     count(self, rule, RAN);
     if (packet.port == NO_PORT)
-        return count(self, rule, PROGRAM);
-    Exit *exit = find_exit(rule, packet.port);
-    if (!exit)
-        return count(self, rule, NO_SUCH_PORT);
-    if ((i64)packet.carried_bytes > self->most_carried_bytes)
-        return count(self, rule, OVER_BUDGET);
-    return leave(self, rule, exit, packet.frame);
+        count(self, rule, PROGRAM);
+    else if (!exit)
+        count(self, rule, NO_SUCH_PORT);
+    else if ((i64)packet.carried_bytes > self->most_carried_bytes)
+        count(self, rule, OVER_BUDGET);
+    else
+        leave(self, rule, exit, packet.frame, mark);
 }
 
 /* Packets that came one after another for one machine. */
 typedef struct {
     Packet packets[LANES];
     Rule *rules[LANES];
-    size_t count;
-    u64 now_us;
+    u16 marks[LANES];
+    size_t count, excess_count;
 } Gathered;
 
-static bool run(Loop *self, Gathered *gathered) {
-    size_t count = gathered->count;
-    gathered->count = 0;
-    bool fine = !count || machine_run(gathered->rules[0]->machine, gathered->packets, count, gathered->now_us);
-    for (size_t lane = 0; fine && lane < count; lane++)
-        fine = leave_segment(self, gathered->rules[lane], gathered->packets[lane]);
-    return fine;
+static double cpu_clock(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+    return now.tv_sec + now.tv_nsec * 1e-9;
 }
 
-static inline bool pass(Loop *self, Rule *rule, Frame frame, Gathered *gathered) {
-    bool joins = gathered->count && gathered->count < LANES && gathered->rules[0]->machine == rule->machine;
-    if (!joins && !run(self, gathered))
-        return false;
-    if (!rule->machine)
-        return leave(self, rule, find_exit(rule, 0), frame);
-    gathered->packets[gathered->count] = (Packet){.port = rule->in_port, .frame = frame};
-    gathered->rules[gathered->count++] = rule;
-    return true;
+static void run(Loop *self, Gathered *gathered, u64 now_us) {
+    double started_s = gathered->excess_count ? cpu_clock() : 0;
+    machine_run(gathered->rules[0]->machine, gathered->packets, gathered->count, now_us);
+    if (gathered->excess_count)
+        self->excess_s += cpu_clock() - started_s;
+    for (size_t lane = 0; lane < gathered->count; lane++)
+        leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->marks[lane]);
+    gathered->count = gathered->excess_count = 0;
+    self->ran = true;
 }
 
 static inline bool admit(Loop *self, Rule *rule, i64 link) {
@@ -150,78 +128,107 @@ static inline bool admit(Loop *self, Rule *rule, i64 link) {
     return false;
 }
 
-static inline bool enter(Loop *self, Frame datagram) {
+void loop_process(Loop *self, i64 link, Frame records) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    const u64 now_us = now.tv_sec * 1000000 + now.tv_nsec / 1000;
+    Gathered gathered;
+    gathered.count = gathered.excess_count = 0;
+    Frame frame;
+    for (u16 tag; next_record(&records, &tag, &frame);) {
+        Rule *rule = *find_rule(self, tag & ~EXCESS);
+        if (!admit(self, rule, link)) {
+            count(self, &self->untagged, UNKNOWN_TAG);
+            continue;
+        }
+        if (gathered.count && (gathered.count == LANES || gathered.rules[0]->machine != rule->machine))
+            run(self, &gathered, now_us);
+        if (!rule->machine) {
+            leave(self, rule, find_exit(rule, 0), frame, tag & EXCESS);
+            continue;
+        }
+        if (tag & EXCESS && self->excess_s > MOST_EXCESS_S) {
+            count(self, rule, OVER_DEMAND);
+            continue;
+        }
+        gathered.excess_count += tag >= EXCESS;
+        gathered.packets[gathered.count] = (Packet){.port = rule->in_port, .frame = frame};
+        gathered.marks[gathered.count] = tag & EXCESS;
+        gathered.rules[gathered.count++] = rule;
+    }
+    if (gathered.count)
+        run(self, &gathered, now_us);
+    if (records.length)
+        count(self, &self->untagged, MALFORMED);
+}
+
+void loop_enter(Loop *self, Frame datagram, u16 mark) {
     Frame frame = from(datagram, VXLAN_HEADER_BYTES);
-    const u8 *header = datagram.bytes;
-    if (frame.length < ETHERNET_HEADER_BYTES || !(header[0] & VXLAN_HAS_VNI))
-        return count(self, &self->untagged, MALFORMED);
-    Rule *rule = *find_rule(self, VNI_KEY | header[4] << 16 | header[5] << 8 | header[6]);
-    if (!rule)
-        return count(self, &self->untagged, UNKNOWN_VNI);
+    bool is_vxlan = frame.length >= ETHERNET_HEADER_BYTES && datagram.bytes[0] & VXLAN_HAS_VNI;
+    Rule *rule = is_vxlan ? *find_rule(self, VNI_KEY | vni_of(datagram)) : NULL;
+    if (!rule) {
+        count(self, &self->untagged, is_vxlan ? UNKNOWN_VNI : MALFORMED);
+        return;
+    }
     count(self, rule, ENTERED);
-    if ((i64)frame.length > rule->too_big.most_bytes)
-        return append(self, rule, &rule->too_big, frame);
+    if ((i64)frame.length > rule->too_big.most_bytes) {
+        put_out(self, rule, &rule->too_big, frame, mark);
+        return;
+    }
     size_t group = 0;
     for (u32 hash = rule->number_count ? flow_hash(frame) : 0; group < rule->number_count; group++)
         if (rule->numbers[group] > hash)
             break;
-    return leave(self, rule, find_exit(rule, group), frame);
+    leave(self, rule, find_exit(rule, group), frame, mark);
 }
 
-static PyObject *end_batch(Loop *self, Py_buffer *records, Frame rest, bool fine) {
-    if (fine && rest.length)
-        count(self, &self->untagged, MALFORMED);
-    PyBuffer_Release(records);
-    return fine ? Py_NewRef(Py_None) : NULL;
+/* What Python sees */
+
+bool loop_is_ours(Loop *self) {
+    if (self->in_thread)
+        PyErr_SetString(PyExc_RuntimeError, "the datapath's lock must be held");
+    return !self->in_thread;
 }
 
-static PyObject *loop_process(Loop *self, PyObject *arguments) {
+static PyObject *process(Loop *self, PyObject *arguments) {
     i64 link;
     Py_buffer records;
-    if (!PyArg_ParseTuple(arguments, "Ly*", &link, &records))
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "Ly*", &link, &records))
         return NULL;
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    Gathered gathered = {.now_us = now.tv_sec * 1000000 + now.tv_nsec / 1000};
-    Frame rest = {records.buf, records.len}, frame;
-    bool fine = true;
-    for (u16 tag; fine && next_record(&rest, &tag, &frame);) {
-        Rule *rule = *find_rule(self, tag);
-        bool admitted = admit(self, rule, link);
-        fine = admitted ? pass(self, rule, frame, &gathered) : count(self, &self->untagged, UNKNOWN_TAG);
-    }
-    return end_batch(self, &records, rest, fine && run(self, &gathered));
+    loop_process(self, link, (Frame){records.buf, records.len});
+    PyBuffer_Release(&records);
+    Py_RETURN_NONE;
 }
 
-static PyObject *loop_enter(Loop *self, PyObject *source) {
+static PyObject *enter(Loop *self, PyObject *source) {
     Py_buffer records;
-    if (PyObject_GetBuffer(source, &records, PyBUF_SIMPLE) < 0)
+    if (!loop_is_ours(self) || PyObject_GetBuffer(source, &records, PyBUF_SIMPLE) < 0)
         return NULL;
     Frame rest = {records.buf, records.len}, datagram;
-    bool fine = true;
-    for (u16 tag; fine && next_record(&rest, &tag, &datagram);)
-        fine = enter(self, datagram);
-    return end_batch(self, &records, rest, fine);
-}
-
-/* Takes over the reference to `item`. On a failure the list is dropped, and stays NULL. */
-static void add_to(PyObject **list, PyObject *item) {
-    if (!item || (*list && PyList_Append(*list, item) < 0))
-        Py_CLEAR(*list);
-    Py_XDECREF(item);
+    for (u16 tag; next_record(&rest, &tag, &datagram);)
+        loop_enter(self, datagram, tag & EXCESS);
+    if (rest.length)
+        count(self, &self->untagged, MALFORMED);
+    PyBuffer_Release(&records);
+    Py_RETURN_NONE;
 }
 
 static PyObject *loop_take(Loop *self, PyObject *Py_UNUSED(nothing)) {
+    if (!loop_is_ours(self))
+        return NULL;
     PyObject *taken = PyList_New(0);
-    for (size_t i = 0; i < self->outlet_count; i++) {
-        Outlet *outlet = &self->outlets[i];
-        add_to(&taken, Py_BuildValue("LNN", outlet->number, finish(&outlet->records), finish(&outlet->origins)));
+    self->excess_s = 0;
+    for (Outlet *outlet = self->outlets; self->outlet_count; outlet++, self->outlet_count--) {
+        PyObject *records = bytes_of(&outlet->records), *origins = bytes_of(&outlet->origins);
+        add_to(&taken, Py_BuildValue("LNN", outlet->number, records, origins));
+        outlet->excess_bytes = 0;
     }
-    self->outlet_count = 0;
     return taken;
 }
 
 static PyObject *loop_take_counts(Loop *self, PyObject *Py_UNUSED(nothing)) {
+    if (!loop_is_ours(self))
+        return NULL;
     PyObject *taken = PyList_New(0);
     for (Rule *rule; (rule = self->counted); self->counted = rule->next_counted) {
         for (int event = 0; event < EVENT_COUNT; event++)
@@ -248,10 +255,10 @@ static void drop_rule(Rule **place) {
 
 /* Its counts would go with it, so all counts are taken first, and returned. */
 static PyObject *loop_remove(Loop *self, PyObject *key) {
-    Rule **place = find_rule(self, PyLong_AsLongLong(key));
+    i64 number = PyLong_AsLongLong(key);
     PyObject *counts = PyErr_Occurred() ? NULL : loop_take_counts(self, NULL);
-    if (counts && *place)
-        drop_rule(place);
+    if (counts && *find_rule(self, number))
+        drop_rule(find_rule(self, number));
     return counts;
 }
 
@@ -260,7 +267,8 @@ static PyObject *loop_add(Loop *self, PyObject *arguments) {
     PyObject *machine;
     const char *numbers, *exits;
     Py_ssize_t numbers_bytes, exits_bytes;
-    if (!PyArg_ParseTuple(arguments, "LLy#y#OLLL", &head.key, &head.tag, &numbers, &numbers_bytes, &exits,
+    if (!loop_is_ours(self) ||
+        !PyArg_ParseTuple(arguments, "LLy#y#OLLL", &head.key, &head.tag, &numbers, &numbers_bytes, &exits,
                           &exits_bytes, &machine, &head.in_port, &head.too_big.outlet, &head.too_big.most_bytes))
         return NULL;
     if (machine != Py_None && !Py_IS_TYPE(machine, &MachineType))
@@ -291,11 +299,11 @@ static void loop_dealloc(Loop *self) {
     for (size_t i = 0; i < BUCKET_COUNT; i++)
         while (self->buckets[i])
             drop_rule(&self->buckets[i]);
-    for (size_t i = 0; i < self->outlet_count; i++) {
-        Py_XDECREF(self->outlets[i].records.bytes);
-        Py_XDECREF(self->outlets[i].origins.bytes);
+    for (size_t i = 0; i < self->outlet_room; i++) {
+        release(&self->outlets[i].records);
+        release(&self->outlets[i].origins);
     }
-    PyMem_Free(self->outlets);
+    free(self->outlets);
     Py_TYPE(self)->tp_free(self);
 }
 
@@ -309,8 +317,8 @@ PyTypeObject LoopType = {
     .tp_methods = (PyMethodDef[]){
         {"add", (PyCFunction)loop_add, METH_VARARGS, NULL},
         {"remove", (PyCFunction)loop_remove, METH_O, NULL},
-        {"process", (PyCFunction)loop_process, METH_VARARGS, NULL},
-        {"enter", (PyCFunction)loop_enter, METH_O, NULL},
+        {"process", (PyCFunction)process, METH_VARARGS, NULL},
+        {"enter", (PyCFunction)enter, METH_O, NULL},
         {"take", (PyCFunction)loop_take, METH_NOARGS, NULL},
         {"take_counts", (PyCFunction)loop_take_counts, METH_NOARGS, NULL},
         {0},

@@ -152,14 +152,18 @@ static inline u64 draw(Machine *self) {
     return mix(mix(0, self->random += 0x2545F4914F6CDD1Du), 1);
 }
 
+/* Calls back into Python. An exception drops the packet, as nobody could catch it on the datapath's thread. */
 static bool escape(Machine *self, u16 number, Frame input, u64 *result) {
-    PyObject *function = PyErr_Occurred() ? NULL : PyTuple_GetItem(self->escapes, number);
+    PyGILState_STATE gil = PyGILState_Ensure();
+    PyObject *function = PyTuple_GetItem(self->escapes, number);
     PyObject *value = function ? PyObject_CallFunction(function, "y#", input.bytes, input.length) : NULL;
-    if (!value)
-        return false;
-    *result = PyLong_AsUnsignedLongLongMask(value);
-    Py_DECREF(value);
-    return !PyErr_Occurred();
+    if (value)
+        *result = PyLong_AsUnsignedLongLongMask(value);
+    Py_XDECREF(value);
+    bool fine = !PyErr_Occurred();
+    PyErr_Clear();
+    PyGILState_Release(gil);
+    return fine;
 }
 
 /* Lanes part at jumps. Those furthest behind run first, so the others are met where they wait. */
@@ -372,7 +376,7 @@ static void run_machine_code(Machine *self, Entry *entry, Packet *packets, size_
     }
 }
 
-bool machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
+void machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
     Entry *entry = self->machine_code->entry;
     for (size_t lane = 0; lane < count; lane++)
         entry = packets[lane].frame.length > MAX_OUTPUT_BYTES ? NULL : entry; /* `input` could not hold it */
@@ -381,5 +385,4 @@ bool machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
     else
         run_bytecode(self, packets, count, now_us);
     ticks_without_progress = 0;
-    return !PyErr_Occurred();
 }

@@ -136,8 +136,8 @@ typedef struct {
 
 extern PyTypeObject MachineType;
 
-/* The outcome is as if the packets ran one after another. False means that a Python exception is set. */
-bool machine_run(Machine *, Packet *packets, size_t count, u64 now_us);
+/* The outcome is as if the packets ran one after another. The caller need not hold the GIL. */
+void machine_run(Machine *, Packet *packets, size_t count, u64 now_us);
 
 /* False means that the bank holds no such table. */
 bool open_table(Table *, Bank, u64 number, Shape);

@@ -130,9 +130,9 @@ static void machine_dealloc(Machine *self) {
 static PyObject *machine_process(Machine *self, PyObject *arguments) {
     u64 now_us;
     Packet packet;
-    if (!PyArg_ParseTuple(arguments, "Ky#K", &packet.port, &packet.frame.bytes, &packet.frame.length, &now_us) ||
-        !machine_run(self, &packet, 1, now_us))
+    if (!PyArg_ParseTuple(arguments, "Ky#K", &packet.port, &packet.frame.bytes, &packet.frame.length, &now_us))
         return NULL;
+    machine_run(self, &packet, 1, now_us);
     return Py_BuildValue("Ky#K", packet.port, packet.frame.bytes, packet.frame.length, packet.carried_bytes);
 }
 
@@ -145,30 +145,19 @@ PyTypeObject MachineType = {
     .tp_methods = (PyMethodDef[]){{"process", (PyCFunction)machine_process, METH_VARARGS, NULL}, {0}},
 };
 
-static PyObject *record_starts(PyObject *Py_UNUSED(module), PyObject *source) {
-    Py_buffer records;
-    if (PyObject_GetBuffer(source, &records, PyBUF_SIMPLE) < 0)
-        return NULL;
-    Growing starts = {0};
-    Frame rest = {records.buf, records.len}, packet;
-    u16 tag;
-    bool fine = true;
-    for (u32 start = 0; fine && next_record(&rest, &tag, &packet); start = records.len - rest.length)
-        fine = append_word(&starts, start);
-    PyBuffer_Release(&records);
-    return fine ? finish(&starts) : NULL;
-}
-
 static PyModuleDef definition = {
     PyModuleDef_HEAD_INIT,
     .m_name = "_native",
     .m_size = -1,
     .m_methods = (PyMethodDef[]){
+        {"apply_cells", apply_cells, METH_VARARGS, NULL},
+        {"collect_cells", collect_cells, METH_VARARGS, NULL},
         {"count_ticks", count_ticks, METH_VARARGS, NULL},
+        {"make_packets", make_packets, METH_VARARGS, NULL},
         {"note_progress", note_progress, METH_NOARGS, NULL},
         {"receive_datagrams", receive_datagrams, METH_VARARGS, NULL},
-        {"record_starts", record_starts, METH_O, NULL},
         {"send_datagrams", send_datagrams, METH_VARARGS, NULL},
+        {"sift_packets", sift_packets, METH_VARARGS, NULL},
         {0},
     },
 };
@@ -176,6 +165,7 @@ static PyModuleDef definition = {
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && (PyModule_AddType(module, &MachineType) < 0 || PyModule_AddType(module, &LoopType) < 0 ||
+                   PyModule_AddType(module, &DatapathType) < 0 ||
                    PyModule_AddType(module, &MachineCodeType) < 0 ||
                    PyModule_AddIntConstant(module, "LANES", LANES) < 0 ||
                    PyModule_AddIntConstant(module, "MAX_OUTPUT_BYTES", MAX_OUTPUT_BYTES) < 0 ||

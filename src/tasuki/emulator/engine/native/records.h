@@ -1,14 +1,17 @@
-/* Packets back to back, each after its length and its tag, as in tasuki.forwarding.packets. */
+/* Packets back to back, each after its length and its tag, as in tasuki.forwarding.packets.
+ * Nothing here needs the GIL, but for `bytes_of` and `add_to`. */
 #pragma once
 #include "machine.h"
 
-enum { RECORD_HEADER_BYTES = 4, LARGEST_PACKET_BYTES = 0xFFFF };
+enum { RECORD_HEADER_BYTES = 4, LARGEST_PACKET_BYTES = 0xFFFF, EXCESS = 0x8000 };
 
-/* A bytes object that is still being written. */
+typedef int64_t i64;
+
+/* Bytes that are still being written. */
 typedef struct {
-    PyObject *bytes;
-    size_t used;
-} Growing;
+    u8 *bytes;
+    size_t used, room;
+} Buffer;
 
 static inline Frame from(Frame frame, size_t start) {
     return start < frame.length ? (Frame){frame.bytes + start, frame.length - start} : (Frame){frame.bytes, 0};
@@ -32,43 +35,85 @@ static inline bool next_record(Frame *rest, u16 *tag, Frame *packet) {
     return true;
 }
 
-/* Makes room for `length` more bytes. NULL means that memory ran out, and what it held is gone. */
-static inline u8 *grow(Growing *self, size_t length) {
-    size_t needed = self->used + length, room = 2 * needed + 256;
-    if (!self->bytes)
-        self->bytes = PyBytes_FromStringAndSize(NULL, room);
-    else if (needed > (size_t)PyBytes_GET_SIZE(self->bytes))
-        _PyBytes_Resize(&self->bytes, room);
-    self->used = self->bytes ? needed : 0;
-    return self->bytes ? (u8 *)PyBytes_AS_STRING(self->bytes) + needed - length : NULL;
+/* A node without memory can no longer account for its packets. So it crashes, which its neighbours can. */
+static inline void *resized(void *memory, size_t size) {
+    if (!(memory = realloc(memory, size)))
+        abort();
+    return memory;
 }
 
-static inline bool append_record(Growing *self, u16 tag, Frame packet) {
+/* Makes room for `length` more bytes, and returns where they go. */
+static inline u8 *reserve(Buffer *self, size_t length) {
+    if (self->used + length >= self->room) {
+        self->room = 2 * self->used + length + 256;
+        self->bytes = resized(self->bytes, self->room);
+    }
+    return self->bytes + self->used;
+}
+
+static inline void append(Buffer *self, const void *bytes, size_t length) {
+    if (length)
+        memcpy(reserve(self, length), bytes, length);
+    self->used += length;
+}
+
+static inline void append_record(Buffer *self, u16 tag, Frame packet) {
     u8 header[] = {packet.length, packet.length >> 8, tag, tag >> 8};
-    u8 *at = grow(self, sizeof header + packet.length);
-    if (at)
-        memcpy(mempcpy(at, header, sizeof header), packet.bytes, packet.length);
-    return at;
+    append(self, header, sizeof header);
+    append(self, packet.bytes, packet.length);
 }
 
-static inline bool append_word(Growing *self, u32 word) {
-    u8 *at = grow(self, sizeof word);
-    if (at)
-        memcpy(at, &word, sizeof word);
-    return at;
+static inline Frame contents(Buffer buffer) {
+    return (Frame){buffer.bytes, buffer.used};
 }
 
-/* Gives the bytes away, and starts again empty. */
-static inline PyObject *finish(Growing *self) {
-    Growing taken = *self;
-    *self = (Growing){0};
-    if (!taken.bytes)
-        return PyBytes_FromStringAndSize(NULL, 0);
-    _PyBytes_Resize(&taken.bytes, taken.used);
-    return taken.bytes;
+static inline void release(Buffer *self) {
+    free(self->bytes);
+    *self = (Buffer){0};
 }
 
-extern PyTypeObject LoopType;
+/* Removes the first bytes. A buffer that is left empty gives its memory back. */
+static inline void discard(Buffer *self, size_t length) {
+    if (length == self->used)
+        release(self);
+    else if (length)
+        memmove(self->bytes, self->bytes + length, self->used -= length);
+}
+
+/* Turns a buffer into a Python object, and leaves it empty. */
+static inline PyObject *bytes_of(Buffer *self) {
+    PyObject *bytes = PyBytes_FromStringAndSize((char *)self->bytes, self->used);
+    release(self);
+    return bytes;
+}
+
+/* Takes over the reference to `item`. On a failure the list is dropped, and stays NULL. */
+static inline void add_to(PyObject **list, PyObject *item) {
+    if (!item || (*list && PyList_Append(*list, item) < 0))
+        Py_CLEAR(*list);
+    Py_XDECREF(item);
+}
+
+/* flows.c */
+u32 flow_hash(Frame);
+
+/* datagrams.c */
+enum { DATAGRAMS_AT_ONCE = 32, DATAGRAM_SLOT_BYTES = LARGEST_PACKET_BYTES + 1 + 320 };
+typedef struct {
+    u8 slots[DATAGRAMS_AT_ONCE][DATAGRAM_SLOT_BYTES]; /* An odd size spreads them over the cache. */
+} DatagramSlots;
+typedef void (*DatagramHandler)(void *context, Frame datagram);
+size_t read_datagrams(int socket, DatagramSlots *, size_t enough, DatagramHandler, void *context);
+size_t write_datagrams(int socket, Frame header, Frame records);
 PyObject *receive_datagrams(PyObject *module, PyObject *arguments);
 PyObject *send_datagrams(PyObject *module, PyObject *arguments);
-u32 flow_hash(Frame);
+
+/* traffic.c */
+PyObject *make_packets(PyObject *module, PyObject *arguments);
+PyObject *sift_packets(PyObject *module, PyObject *arguments);
+
+/* cells.c */
+PyObject *collect_cells(PyObject *module, PyObject *arguments);
+PyObject *apply_cells(PyObject *module, PyObject *arguments);
+
+extern PyTypeObject LoopType, DatapathType;

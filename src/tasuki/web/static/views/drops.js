@@ -22,6 +22,8 @@ const MEANINGS = new Map(
     unknown_tag: "Its routes were gone.",
     malformed: "Not VXLAN, or cut short.",
     endpoint_overload: "Hosts sent faster than their endpoint could read.",
+    over_demand: "Beyond its declared demand, with no capacity to spare.",
+    fabric_overload: "Shed where it entered, since a switch could not keep up.",
   }),
 );
 

@@ -1,0 +1,46 @@
+"""The thread that moves a node's packets, so that Python sees only control events.
+
+It reads links and hosts' sockets, passes what it reads through the packet loop, and sends what comes out. It
+also answers and sends probes. It decides nothing: rules, holds, backups and fences are the forwarding
+machine's, and whatever is not routine goes up to Python as an *upcall*, or stays in the loop's outlets.
+
+The machine stays right beside it for three reasons.
+
+- One lock covers the loop and all else here, and Python holds it whenever it uses the machine. So the machine
+  never sees a packet half way, just as when it runs alone in the simulator.
+- A packet that cannot be sent yet stays in its outlet. There the machine finds it, before it closes an entry
+  or turns to a backup, and moves it to the link's outbox. Nothing is sent past an outbox that is not empty.
+- A message holds up the packets behind it on its link until Python has handled it. Only register writes do
+  not, since no packet may use a register before the `Close` that follows them.
+
+```
+interface              what a node asks of a datapath: start here
+frames                 the byte stream of a session
+thread, links, hosts   a datapath in Python: the twins of the C files in engine/native, which nodes run
+shared                 what those three have in common
+```
+"""
+
+import time
+from collections.abc import Callable
+
+from tasuki.emulator.datapath.interface import Datapath, Rate, TrafficClass, Upcall
+from tasuki.emulator.datapath.thread import PythonDatapath
+from tasuki.emulator.engine import NativeLoop
+from tasuki.forwarding.packets import Loop, PacketLoop
+
+NewDatapath = Callable[[int, float], tuple[Datapath, Loop]]
+"""Is given the metadata budget in bytes and the fence time. Returns a running datapath and its loop."""
+
+
+def native_datapath(budget_bytes: int, fence_s: float) -> tuple[Datapath, Loop]:
+    loop = NativeLoop(budget_bytes)
+    return loop.start_datapath(fence_s), loop
+
+
+def python_datapath(budget_bytes: int, fence_s: float) -> tuple[Datapath, Loop]:
+    loop = PacketLoop(budget_bytes, time.thread_time)
+    return PythonDatapath(loop, fence_s), loop
+
+
+__all__ = ["Datapath", "NewDatapath", "Rate", "TrafficClass", "Upcall", "native_datapath", "python_datapath"]

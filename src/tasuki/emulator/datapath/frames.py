@@ -1,0 +1,53 @@
+"""The byte stream of a session: frames of a kind and a length."""
+
+import struct
+
+import msgspec
+
+from tasuki.errors import InputError
+from tasuki.fabric import TAG_BYTES
+from tasuki.forwarding import Batch, Message
+from tasuki.forwarding.messages import Writes
+from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
+
+PACKETS, MESSAGE, PROBE, ALIVE, WRITES = range(5)
+"""`WRITES` is a message too, but one that the packets behind it may overtake."""
+
+HEADER = struct.Struct("<BI")
+LENGTH_BYTES = RECORD_HEADER.size - TAG_BYTES
+_LARGEST_FRAME_BYTES = 1 << 28
+
+PROBE_FRAME, ALIVE_FRAME = HEADER.pack(PROBE, 0), HEADER.pack(ALIVE, 0)
+_encode = msgspec.msgpack.Encoder().encode
+_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+
+
+def encode(items: list[Batch | Message]) -> tuple[bytes, int]:
+    """The frames, and how many bytes a real link would carry for them: it needs no lengths."""
+    parts: list[bytes] = []
+    charged_bytes = 0
+    for item in items:
+        if isinstance(item, Batch):
+            kind, body = PACKETS, item.records
+            charged_bytes -= len(item.origins) // ORIGIN_BYTES * LENGTH_BYTES
+        else:
+            kind, body = WRITES if isinstance(item, Writes) else MESSAGE, _encode(item)
+        parts += (HEADER.pack(kind, len(body)), body)
+        charged_bytes += len(body)
+    return b"".join(parts), charged_bytes
+
+
+def decode_message(body: bytes) -> Message:
+    try:
+        return _decoder.decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"A neighbour sent a message that cannot be read: {error}.") from error
+
+
+def split_frame(stream: bytearray) -> tuple[int, bytes | None]:
+    """Returns the first frame's kind, and its body unless that is cut short. Its header must be whole."""
+    kind, length = HEADER.unpack_from(stream)
+    if kind > WRITES or length > _LARGEST_FRAME_BYTES:
+        raise InputError(f"A neighbour sent a frame of kind {kind} and {length} bytes.")
+    end = HEADER.size + length
+    return kind, bytes(stream[HEADER.size : end]) if end <= len(stream) else None

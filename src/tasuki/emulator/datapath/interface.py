@@ -1,0 +1,108 @@
+"""What a node asks of a datapath, and what it is told. Links have the numbers that the machine gave them."""
+
+import enum
+from typing import NamedTuple, Protocol
+
+
+class Upcall(enum.IntEnum):
+    """An event for Python. Each comes with a subject, which is a link unless said otherwise, and a body."""
+
+    MOVED = 1
+    """Packets have come in. This and the next have no subject, and are also the bits of `wake_on`."""
+    SEGMENT_RAN = 2
+    MESSAGE = 3
+    """The body is a neighbour's message."""
+    ENDED = 4
+    """The session has died, and what had not been read of it is discarded."""
+    SILENT = 5
+    """A probe has had no answer for a sixth of the fence time."""
+    HEARD = 6
+    """A link that was `SILENT` has spoken."""
+    SENT = 7
+    """The body is records that went over a tapped link."""
+    RECEIVED = 8
+    SHED = 9
+    """The body is the origins of packets beyond their demand, for which the link had no capacity to spare."""
+    UNREACHABLE = 10
+    """The subject is a VNI, and the body a native word: how many packets its host could not be sent."""
+    OVERLOADED = 11
+    """The subject is for how many milliseconds a socket has had more waiting than one read could take."""
+
+
+class TrafficClass(enum.IntEnum):
+    WITHIN_DEMAND = 0
+    BEYOND_DEMAND = 1
+
+
+class Rate(NamedTuple):
+    """A token bucket: it earns `per_s`, and keeps up to `depth`."""
+
+    per_s: float
+    depth: float
+
+
+class Datapath(Protocol):
+    """All but the first three methods need the lock, and so does the loop. Python owns the sockets."""
+
+    def doorbell(self) -> int:
+        """An eventfd that is written when Python should take the lock and look."""
+
+    def stop(self) -> None:
+        """Ends the thread. The rest can still be used."""
+
+    def lock(self) -> None: ...
+
+    def unlock(self, wake_on: int, /) -> None:
+        """`wake_on` says whether `MOVED` and `SEGMENT_RAN` are to ring the doorbell, or can wait."""
+
+    def take_upcalls(self) -> list[tuple[int, int, bytes]]:
+        """Handle what it returns, and call again until it returns nothing. That lets held-up links go on."""
+
+    def poll(self) -> None:
+        """Serves the sockets that are ready now, on the caller's thread."""
+
+    # Links
+
+    def add_link(self, link: int, bytes_per_s: float, depth_bytes: float, reserve_bytes: float, /) -> None:
+        """Packets beyond their demand may use only the credit above `reserve_bytes`."""
+
+    def set_session(self, link: int, socket: int, /) -> None:
+        """Ends the link's session, if it has one, and begins one on `socket` unless that is -1."""
+
+    def set_attention(self, link: int, watched: bool, tapped: bool, /) -> None:
+        """A watched link is probed even while it is idle."""
+
+    def set_queue(self, link: int, queued: bool, packet_bytes: float, /) -> None:
+        """Says whether the link's outbox holds anything, and how much of that is packets."""
+
+    def allowance(self, link: int, /) -> tuple[float, float, bool]:
+        """Returns the link's credit, how much of it packets may use now, and whether the socket has room.
+
+        Packets may use none while the neighbour has not been heard from lately. It is then probed.
+        """
+
+    def write(self, link: int, frames: bytes, charged_bytes: float, /) -> None:
+        """Raises OSError if the session has died."""
+
+    def probe(self, link: int, /) -> None: ...
+
+    # Hosts
+
+    def set_intake(self, socket: int, phase_s: float, /) -> None:
+        """Reads VXLAN from a socket. Those with one phase take their batches at the same instants."""
+
+    def set_batch_interval(self, interval_s: float, /) -> None:
+        """With 0, each datagram is read as soon as it comes."""
+
+    def set_policer(self, vni: int, packets: Rate, bytes_: Rate, within: Rate, beyond: Rate, /) -> None:
+        """The first two rates are a port's demand. The others limit the packets of each `TrafficClass`."""
+
+    def remove_policer(self, vni: int, /) -> None: ...
+
+    def take_policed(self) -> list[tuple[int, tuple[int, int], tuple[int, int]]]:
+        """Returns each VNI that had packets since the last call, and those admitted and shed, by class."""
+
+    def clear_deliveries(self) -> None: ...
+
+    def add_delivery(self, outlet: int, socket: int, vni: int, /) -> None:
+        """Sends an outlet's packets to a host on a connected socket. With -1, they end here."""

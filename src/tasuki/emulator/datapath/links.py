@@ -1,0 +1,223 @@
+"""Sessions with neighbours: frames, liveness and capacity. The twin of engine/native/links.c.
+
+Packets go only to a neighbour heard from lately. A busy link stays trusted by a few bytes from the receiver
+now and then. An idle one costs nothing, and one round trip when it is next used.
+"""
+
+import contextlib
+import math
+import os
+import select
+from array import array
+
+from tasuki.emulator.datapath import frames
+from tasuki.emulator.datapath.interface import Upcall
+from tasuki.emulator.datapath.shared import Backlog, Bucket, Shared
+from tasuki.errors import InputError
+from tasuki.forwarding.packets import EXCESS, RECORD_HEADER, record, split_records
+
+# As shares of the fence time: when a receiver speaks unasked, a sender probes, and a sender holds packets,
+_VOLUNTEER, _PROBE, _TRUST = 0.11, 0.15, 0.19
+# and when a probe's silence is reported, and a watched link is looked at.
+SILENCE, WATCH = 1 / 6, 0.5
+
+_READ_BYTES = 256 << 10
+# More than this is not left in an outlet, but goes to an outbox, where it can be shed.
+_MOST_WAITING_BYTES = 4 << 20
+_ENDED = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
+
+
+class Link:
+    def __init__(self, shared: Shared, number: int, credit: Bucket, reserve_bytes: float) -> None:
+        self._shared, self._number = shared, number
+        self.credit, self._reserve_bytes = credit, reserve_bytes
+        self.watched = self.tapped = False
+        self._socket = -1
+        self.close_session()
+
+    def open_session(self, socket: int) -> None:
+        self.close_session()
+        self._socket = socket
+        self._heard_at = self._spoke_at = self._shared.now
+        self._shared.watch(socket, select.EPOLLIN | select.EPOLLRDHUP, self._serve)
+
+    def close_session(self) -> None:
+        if self._socket >= 0:
+            self._shared.unwatch(self._socket)
+        self._socket = -1
+        self._heard_at = self._spoke_at = -math.inf
+        self._probed_at = math.inf
+        self._unread, self.unsent = bytearray(), bytearray()
+        self._backlog = Backlog(self._shared)
+        self._blocked = False  # A message has gone to Python, and no packet may overtake it.
+        self._stalled = False  # Nothing is read until Python has caught up.
+        self._silent = False  # Python has been told of a probe with no answer.
+        self.waiting = False  # Packets could not go when they were last looked at.
+        self.queued, self.queued_bytes = False, 0.0  # Python has something to send first.
+
+    def _end_session(self) -> None:
+        self.close_session()
+        self._tell(Upcall.ENDED)
+
+    def _tell(self, kind: Upcall, body: bytes = b"") -> None:
+        self._shared.upcall(kind, self._number, body)
+
+    def _set_interest(self) -> None:
+        wanted = (0 if self._stalled else select.EPOLLIN) | (select.EPOLLOUT if self.unsent else 0)
+        self._shared.epoll.modify(self._socket, wanted | select.EPOLLRDHUP)
+
+    # Liveness
+
+    def probe(self) -> None:
+        if self._socket >= 0 and self._probed_at == math.inf:
+            self._probed_at = self._shared.now
+            self._write_frame(frames.PROBE, b"")
+
+    def probe_if_idle(self) -> None:
+        if self.watched and self._quiet() > WATCH / 2:
+            self.probe()
+
+    @property
+    def silence_at(self) -> float:
+        """When the probe that is under way is to be reported."""
+        return math.inf if self._silent else self._probed_at + SILENCE * self._shared.fence_s
+
+    def report_silence(self) -> None:
+        if self.silence_at <= self._shared.now:
+            self._silent = True
+            self._tell(Upcall.SILENT)
+
+    def _quiet(self) -> float:
+        """Returns how long ago the neighbour was heard, in fence times."""
+        return (self._shared.now - self._heard_at) / self._shared.fence_s
+
+    # Writing
+
+    def write(self, data: bytes) -> None:
+        """Keeps what the socket has no room for. Raises OSError if the session has died."""
+        sent = 0
+        if not self.unsent:
+            with contextlib.suppress(BlockingIOError):
+                sent = os.write(self._socket, data)
+        self.unsent += data[sent:]
+        self._spoke_at = self._shared.now
+        self._set_interest()
+
+    def _write_frame(self, kind: int, body: bytes) -> bool:
+        """Says whether it went. A failure needs no handling here, as epoll reports the session's end next."""
+        try:
+            self.write(frames.HEADER.pack(kind, len(body)) + body)
+        except OSError:
+            return False
+        return True
+
+    def _write_unsent(self) -> None:
+        with contextlib.suppress(OSError):
+            del self.unsent[: os.write(self._socket, self.unsent)]
+        self._set_interest()
+        self._shared.wants_python |= self.queued and not self.unsent
+
+    def usable_credit(self) -> float:
+        """Earns credit, and probes a link that will soon be too quiet. Returns what packets may take now."""
+        self.credit.refill(self._shared.now, keep_all=self.waiting or self.queued)
+        if self._quiet() > _PROBE or self.unsent:
+            self.probe()
+        return self.credit.level if self._quiet() < _TRUST else 0
+
+    def send_packets(self, records: bytearray, origins: "array[int]") -> bool:
+        """Says whether an outlet's packets have gone. If not, they wait for the neighbour or for Python."""
+        self.usable_credit()
+        self._shed_excess(records, origins)
+        if not records:
+            return True
+        charged_bytes = len(records) - len(origins) * frames.LENGTH_BYTES
+        needs_python = self._socket < 0 or self.queued or self.credit.level < charged_bytes
+        can_go = not needs_python and self._quiet() < _TRUST and not self.unsent
+        self.waiting = not (can_go and self._write_frame(frames.PACKETS, bytes(records)))
+        if self.waiting:
+            self._shared.wants_python |= needs_python or self._silent or len(records) > _MOST_WAITING_BYTES
+            return False
+        self.credit.level -= charged_bytes
+        if self.tapped:
+            self._tell(Upcall.SENT, bytes(records))
+        return True
+
+    def _shed_excess(self, records: bytearray, origins: "array[int]") -> None:
+        """Drops the newest packets beyond their demand, until the rest leave the link's reserve untouched."""
+        packets = list(zip(split_records(records), origins, strict=True))
+        room_bytes = min(self.credit.level, self.credit.depth) - self._reserve_bytes - self.queued_bytes
+        room_bytes -= sum(RECORD_HEADER.size + len(p) for (tag, p), _ in packets if not tag & EXCESS)
+        shed = array("I")
+        del records[:], origins[:]
+        for (tag, packet), origin in packets:
+            if tag & EXCESS:
+                room_bytes -= RECORD_HEADER.size + len(packet)
+                if room_bytes < 0:
+                    shed.append(origin)
+                    continue
+            records += record(tag, packet)
+            origins.append(origin)
+        if shed:
+            self._tell(Upcall.SHED, shed.tobytes())
+
+    # Reading
+
+    def _serve(self, events: int) -> None:
+        if events & _ENDED:
+            # This node may have been fenced while it was not running, so what is unread is stale.
+            self._end_session()
+            return
+        if events & select.EPOLLOUT and self.unsent:
+            self._write_unsent()
+        if events & select.EPOLLIN and not self._stalled:
+            self._read()
+
+    def _read(self) -> None:
+        try:
+            data = os.read(self._socket, _READ_BYTES)
+        except OSError:
+            return
+        if not data:
+            return
+        self._unread += data
+        self._backlog.note(is_behind=len(data) == _READ_BYTES)
+        if self._silent:
+            self._tell(Upcall.HEARD)
+        self._shared.wants_python |= self.queued and self._quiet() >= _TRUST
+        self._heard_at, self._probed_at, self._silent = self._shared.now, math.inf, False
+        self._take_frames()
+
+    def resume(self) -> None:
+        """Goes on with what waited behind messages, now that Python has handled them all."""
+        was_stalled, self._blocked, self._stalled = self._stalled, False, False
+        if was_stalled:
+            self._take_frames()
+
+    def _take_frames(self) -> None:
+        may_volunteer = self._shared.now - self._spoke_at > _VOLUNTEER * self._shared.fence_s
+        answers = False
+        while len(self._unread) >= frames.HEADER.size:
+            try:
+                kind, body = frames.split_frame(self._unread)
+            except InputError:
+                self._end_session()
+                return
+            self._stalled = (self._blocked and kind == frames.PACKETS) or self._shared.is_python_behind
+            if self._stalled or body is None:
+                break
+            del self._unread[: frames.HEADER.size + len(body)]
+            self._take_frame(kind, body)
+            answers |= kind == frames.PROBE or (may_volunteer and kind != frames.ALIVE)
+        self._set_interest()
+        if answers:
+            self._write_frame(frames.ALIVE, b"")
+
+    def _take_frame(self, kind: int, body: bytes) -> None:
+        if kind == frames.PACKETS:
+            self._shared.loop.process(self._number, body)
+            self._shared.moved = True
+            if self.tapped:
+                self._tell(Upcall.RECEIVED, body)
+        elif kind in (frames.MESSAGE, frames.WRITES):
+            self._tell(Upcall.MESSAGE, body)
+            self._blocked |= kind == frames.MESSAGE

@@ -1,0 +1,87 @@
+"""What the links and the hosts of one datapath have in common: the loop, the clock, epoll and the upcalls."""
+
+import math
+import select
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from tasuki.emulator.datapath.interface import Upcall
+from tasuki.forwarding.packets import PacketLoop
+
+# How long a socket must have had more than one read could take, and how often Python is then told.
+_STANDING_S, _OVERLOADED_EVERY_S = 0.1, 0.05
+_MOST_QUIET_UPCALL_BYTES, _MOST_UPCALL_BYTES = 256 << 10, 8 << 20
+
+
+class Shared:
+    def __init__(self, loop: PacketLoop, fence_s: float) -> None:
+        self.loop, self.fence_s = loop, fence_s
+        self.now = time.monotonic()
+        self.epoll = select.epoll()
+        self.handlers: dict[int, Callable[[int], None]] = {}
+        self.moved = self.wants_python = False
+        self.overloaded_at = -math.inf
+        self.upcalls: list[tuple[int, int, bytes]] = []
+        self._upcall_bytes = 0
+
+    def read_clock(self) -> None:
+        self.now = time.monotonic()
+
+    def watch(self, socket: int, events: int, handler: Callable[[int], None]) -> None:
+        self.epoll.register(socket, events)
+        self.handlers[socket] = handler
+
+    def unwatch(self, socket: int) -> None:
+        self.epoll.unregister(socket)
+        del self.handlers[socket]
+
+    def upcall(self, kind: Upcall, subject: int, body: bytes = b"") -> None:
+        """Those that only count packets wait until Python looks for another reason."""
+        self.upcalls.append((kind, subject, body))
+        self._upcall_bytes += len(body)
+        only_counts = kind in (Upcall.SHED, Upcall.UNREACHABLE)
+        self.wants_python |= not only_counts or self._upcall_bytes > _MOST_QUIET_UPCALL_BYTES
+
+    @property
+    def is_python_behind(self) -> bool:
+        return self._upcall_bytes > _MOST_UPCALL_BYTES
+
+    def take_upcalls(self) -> list[tuple[int, int, bytes]]:
+        if self.moved:
+            self.upcall(Upcall.MOVED, 0)
+        if self.loop.ran:
+            self.upcall(Upcall.SEGMENT_RAN, 0)
+        upcalls, self.upcalls, self._upcall_bytes = self.upcalls, [], 0
+        self.moved = self.loop.ran = self.wants_python = False
+        return upcalls
+
+
+class Backlog:
+    """Tells Python when a socket has stayed fuller than one read for a while. A burst passes unreported."""
+
+    def __init__(self, shared: Shared) -> None:
+        self._shared = shared
+        self._behind_since = math.inf
+
+    def note(self, *, is_behind: bool) -> None:
+        shared = self._shared
+        self._behind_since = min(self._behind_since, shared.now) if is_behind else math.inf
+        stood_s = shared.now - self._behind_since
+        if stood_s >= _STANDING_S and shared.now - shared.overloaded_at >= _OVERLOADED_EVERY_S:
+            shared.overloaded_at = shared.now
+            shared.upcall(Upcall.OVERLOADED, int(stood_s * 1000))
+
+
+@dataclass(slots=True)
+class Bucket:
+    per_s: float
+    depth: float
+    level: float
+    at: float
+
+    def refill(self, now: float, *, keep_all: bool = False) -> float:
+        """Adds what it has earned, up to its depth unless it is to keep all. Returns the level."""
+        self.level = min(self.level + (now - self.at) * self.per_s, math.inf if keep_all else self.depth)
+        self.at = now
+        return self.level

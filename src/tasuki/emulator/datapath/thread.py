@@ -1,0 +1,199 @@
+"""A datapath in Python: the twin of engine/native/datapath.c. `Datapath` describes its methods.
+
+Nodes run the native one. The tests run both through the same scenarios.
+"""
+
+import contextlib
+import math
+import os
+import select
+import threading
+import weakref
+
+from tasuki.emulator.datapath.hosts import Intake, Policer, deliver
+from tasuki.emulator.datapath.interface import Rate, Upcall
+from tasuki.emulator.datapath.links import WATCH, Link
+from tasuki.emulator.datapath.shared import Bucket, Shared
+from tasuki.forwarding.packets import PacketLoop
+
+
+class PythonDatapath:
+    def __init__(self, loop: PacketLoop, fence_s: float) -> None:
+        self._shared = Shared(loop, fence_s)
+        self._links: dict[int, Link] = {}
+        self._intakes: dict[int, Intake] = {}
+        self._policers: dict[int, Policer] = {}
+        self._deliveries: dict[int, tuple[int, int]] = {}
+        self._batch_s = 0.0
+        self._watch_at = math.inf
+        self._wake_on = 0
+        self._stopping = False
+        # Whoever waits for the lock holds the gate, so the other thread cannot take it twice running.
+        self._gate, self._lock = threading.Lock(), threading.Lock()
+        # One wakes Python, and the other the thread, whose next deadline Python may have moved.
+        self._doorbell, self._nudge = (os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK) for _ in range(2))
+        for descriptor in (self._doorbell, self._nudge):
+            weakref.finalize(self, os.close, descriptor)
+        self._thread = threading.Thread(target=self._run, name="datapath", daemon=True)
+        self._thread.start()
+
+    # The thread and the lock
+
+    def doorbell(self) -> int:
+        return self._doorbell
+
+    def stop(self) -> None:
+        self._stopping = True
+        os.eventfd_write(self._nudge, 1)
+        self._thread.join()
+
+    def lock(self) -> None:
+        with self._gate:
+            self._lock.acquire()
+        self._shared.read_clock()
+
+    def unlock(self, wake_on: int, /) -> None:
+        self._wake_on = wake_on
+        self._give_lock()
+        os.eventfd_write(self._nudge, 1)
+
+    def _give_lock(self) -> None:
+        shared = self._shared
+        activity = Upcall.MOVED * shared.moved | Upcall.SEGMENT_RAN * shared.loop.ran
+        if shared.wants_python or activity & self._wake_on:
+            os.eventfd_write(self._doorbell, 1)
+        self._lock.release()
+
+    def _run(self) -> None:
+        waiter = select.poll()
+        for descriptor in (self._shared.epoll.fileno(), self._nudge):
+            waiter.register(descriptor, select.POLLIN)
+        while not self._stopping:
+            self.lock()
+            self.poll()
+            wait_s = max(self._next_deadline() - self._shared.now, 0)
+            self._give_lock()
+            waiter.poll(None if wait_s == math.inf else wait_s * 1000)
+            with contextlib.suppress(BlockingIOError):
+                os.eventfd_read(self._nudge)
+
+    def _next_deadline(self) -> float:
+        silences = [link.silence_at for link in self._links.values()]
+        batches = [intake.due_at for intake in self._intakes.values()]
+        return min([self._watch_at, *silences, *batches])
+
+    def take_upcalls(self) -> list[tuple[int, int, bytes]]:
+        if not self._shared.upcalls:
+            for link in self._links.values():
+                link.resume()
+        return self._shared.take_upcalls()
+
+    # One round
+
+    def poll(self) -> None:
+        shared = self._shared
+        shared.read_clock()
+        shared.loop.excess_s = 0
+        for socket, events in shared.epoll.poll(0):
+            shared.handlers[socket](events)
+        for intake in self._intakes.values():
+            if intake.due_at <= shared.now:
+                intake.serve()
+        self._watch_links()
+        shared.read_clock()  # Segments take time, and a neighbour is trusted only if it was heard lately.
+        self._empty_outlets()
+
+    def _watch_links(self) -> None:
+        """Probes the idle links whose silence matters, and reports the probes that have had no answer."""
+        if self._watch_at <= self._shared.now:
+            self._watch_at = math.inf
+            for link in self._links.values():
+                link.probe_if_idle()
+                self._watch_later(link)
+        for link in self._links.values():
+            link.report_silence()
+
+    def _watch_later(self, link: Link) -> None:
+        if link.watched:
+            self._watch_at = min(self._watch_at, self._shared.now + WATCH * self._shared.fence_s)
+
+    def _empty_outlets(self) -> None:
+        outlets = self._shared.loop.outlets
+        for number, (records, origins) in list(outlets.items()):
+            if number in self._deliveries:
+                deliver(self._shared, *self._deliveries[number], records)
+                del outlets[number]
+            elif number not in self._links:
+                self._shared.wants_python = True
+            elif self._links[number].send_packets(records, origins):
+                del outlets[number]
+
+    # Links
+
+    def add_link(self, link: int, bytes_per_s: float, depth_bytes: float, reserve_bytes: float, /) -> None:
+        credit = Bucket(bytes_per_s, depth_bytes, depth_bytes, self._shared.now)
+        self._links[link] = Link(self._shared, link, credit, reserve_bytes)
+
+    def set_session(self, link: int, socket: int, /) -> None:
+        if socket >= 0:
+            self._links[link].open_session(socket)
+        else:
+            self._links[link].close_session()
+
+    def set_attention(self, link: int, watched: bool, tapped: bool, /) -> None:
+        self._links[link].watched, self._links[link].tapped = watched, tapped
+        self._watch_later(self._links[link])
+
+    def set_queue(self, link: int, queued: bool, packet_bytes: float, /) -> None:
+        state = self._links[link]
+        state.queued, state.queued_bytes, state.waiting = queued, packet_bytes, False
+
+    def allowance(self, link: int, /) -> tuple[float, float, bool]:
+        self._shared.read_clock()
+        state = self._links[link]
+        usable_bytes = state.usable_credit()
+        return state.credit.level, usable_bytes, not state.unsent
+
+    def write(self, link: int, frames: bytes, charged_bytes: float, /) -> None:
+        self._links[link].credit.level -= charged_bytes
+        self._links[link].write(frames)
+
+    def probe(self, link: int, /) -> None:
+        self._links[link].probe()
+
+    # Hosts
+
+    def set_intake(self, socket: int, phase_s: float, /) -> None:
+        if socket not in self._intakes:
+            self._intakes[socket] = Intake(self._shared, socket, self._policers)
+        self._intakes[socket].phase_s, self._intakes[socket].batch_s = phase_s, self._batch_s
+
+    def set_batch_interval(self, interval_s: float, /) -> None:
+        self._batch_s = interval_s
+        for intake in self._intakes.values():
+            intake.batch_s = interval_s
+
+    def set_policer(self, vni: int, packets: Rate, bytes_: Rate, within: Rate, beyond: Rate, /) -> None:
+        rates = (packets, bytes_, within, beyond)
+        if vni not in self._policers:
+            self._policers[vni] = Policer([Bucket(*rate, rate.depth, self._shared.now) for rate in rates])
+        for bucket, rate in zip(self._policers[vni].buckets, rates, strict=True):
+            bucket.per_s, bucket.depth = rate
+
+    def remove_policer(self, vni: int, /) -> None:
+        self._policers.pop(vni, None)
+
+    def take_policed(self) -> list[tuple[int, tuple[int, int], tuple[int, int]]]:
+        taken = []
+        for vni, policer in self._policers.items():
+            admitted, shed = policer.admitted, policer.shed
+            if any(admitted) or any(shed):
+                taken.append((vni, (admitted[0], admitted[1]), (shed[0], shed[1])))
+                policer.admitted, policer.shed = [0, 0], [0, 0]
+        return taken
+
+    def clear_deliveries(self) -> None:
+        self._deliveries.clear()
+
+    def add_delivery(self, outlet: int, socket: int, vni: int, /) -> None:
+        self._deliveries[outlet] = socket, vni

@@ -1,0 +1,460 @@
+/* The thread, its lock, and what Python sees. The twin of tasuki.emulator.datapath.thread. */
+#include "datapath.h"
+#include <signal.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+enum { EVENTS_AT_ONCE = 64, STACK_BYTES = 2 << 20, MOST_QUIET_UPCALL_BYTES = 256 << 10 };
+
+/* How long a socket must have had more than one read could take, and how often Python is then told. */
+static const double STANDING_S = 0.1, OVERLOADED_EVERY_S = 0.05;
+
+typedef struct {
+    u32 kind, subject, length;
+} UpcallHeader;
+
+void read_clock(Datapath *self) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    self->now = now.tv_sec + now.tv_nsec * 1e-9;
+}
+
+void upcall(Datapath *self, u32 kind, u32 subject, Frame body) {
+    append(&self->upcalls, &(UpcallHeader){kind, subject, body.length}, sizeof(UpcallHeader));
+    append(&self->upcalls, body.bytes, body.length);
+    bool only_counts = kind == SHED || kind == UNREACHABLE;
+    self->wants_python |= !only_counts || self->upcalls.used > MOST_QUIET_UPCALL_BYTES;
+}
+
+void watch_socket(Datapath *self, int operation, int socket, u32 events, u16 of, u32 index, u16 session) {
+    struct epoll_event event = {events, {.u64 = (u64)of << 48 | (u64)session << 32 | index}};
+    epoll_ctl(self->epoll, operation, socket, &event);
+}
+
+void note_backlog(Datapath *self, double *behind_since, bool is_behind) {
+    if (!is_behind || !*behind_since) {
+        *behind_since = is_behind ? self->now : 0;
+        return;
+    }
+    double stood_s = self->now - *behind_since;
+    if (stood_s >= STANDING_S && self->now - self->overloaded_at >= OVERLOADED_EVERY_S) {
+        self->overloaded_at = self->now;
+        upcall(self, OVERLOADED, stood_s * 1000, (Frame){0});
+    }
+}
+
+/* One round */
+
+static void serve_event(Datapath *self, struct epoll_event event) {
+    u16 of = event.data.u64 >> 48, session = event.data.u64 >> 32;
+    u32 index = event.data.u64;
+    if (of == OF_TIMER)
+        self->timer_at = 0;
+    else if (of == OF_INTAKE)
+        serve_intake(self, (Intake *)self->intakes.bytes + index);
+    else if (find_link(self, index)->session == session)
+        serve_link(self, find_link(self, index), event.events);
+}
+
+static void empty_outlets(Datapath *self) {
+    Loop *loop = self->loop;
+    for (size_t place = loop->outlet_count; place-- > 0;) {
+        Outlet *outlet = &loop->outlets[place];
+        Link *link = find_link(self, outlet->number);
+        if (link ? send_packets(self, link, outlet) : deliver(self, outlet))
+            loop_clear_outlet(loop, outlet);
+        else if (!link)
+            self->wants_python = true;
+    }
+}
+
+static void serve_round(Datapath *self, struct epoll_event *events, int count) {
+    read_clock(self);
+    self->loop->excess_s = 0;
+    for (int i = 0; i < count; i++)
+        serve_event(self, events[i]);
+    FOR_EACH(Intake, intake, self->intakes)
+        if (intake->due_at && intake->due_at <= self->now)
+            serve_intake(self, intake);
+    if (self->now >= Py_MIN(self->watch_at, self->silence_at))
+        watch_links(self);
+    read_clock(self); /* Segments take time, and a neighbour is trusted only if it was heard lately. */
+    empty_outlets(self);
+}
+
+static void set_timer(Datapath *self) {
+    double at = self->stopping ? self->now : Py_MIN(self->watch_at, self->silence_at);
+    FOR_EACH(Intake, intake, self->intakes)
+        if (intake->due_at)
+            at = Py_MIN(at, intake->due_at);
+    if (at == self->timer_at)
+        return;
+    self->timer_at = at;
+    struct itimerspec setting = {0};
+    if (at < INFINITY) {
+        at += 1e-6; /* so that rounding cannot make it early */
+        setting.it_value = (struct timespec){at, (at - floor(at)) * 1e9};
+    }
+    timerfd_settime(self->timer, TFD_TIMER_ABSTIME, &setting, NULL);
+}
+
+static void note_runs(Datapath *self) {
+    self->activity |= self->loop->ran ? SEGMENT_RAN : 0;
+    self->loop->ran = false;
+}
+
+/* Whoever waits for the lock holds the gate, so the other thread cannot take it twice running. */
+static void take_lock(Datapath *self) {
+    pthread_mutex_lock(&self->gate);
+    pthread_mutex_lock(&self->lock);
+    pthread_mutex_unlock(&self->gate);
+}
+
+static bool try_lock(Datapath *self) {
+    if (pthread_mutex_trylock(&self->gate))
+        return false;
+    bool is_taken = !pthread_mutex_trylock(&self->lock);
+    pthread_mutex_unlock(&self->gate);
+    return is_taken;
+}
+
+static void give_lock(Datapath *self) {
+    set_timer(self);
+    note_runs(self);
+    bool rings = !self->rang && (self->wants_python || self->activity & self->wake_on);
+    self->rang |= rings;
+    pthread_mutex_unlock(&self->lock);
+    if (rings)
+        eventfd_write(self->doorbell, 1);
+}
+
+static void *run_thread(void *datapath) {
+    Datapath *self = datapath;
+    pthread_setname_np(pthread_self(), "datapath");
+    /* On waking it takes an idle core at once, but waits for a busy one, and its batch grows meanwhile. */
+    pthread_setschedparam(pthread_self(), SCHED_BATCH, &(struct sched_param){0});
+    for (bool stopping = false; !stopping;) {
+        struct epoll_event events[EVENTS_AT_ONCE];
+        int count = epoll_wait(self->epoll, events, EVENTS_AT_ONCE, -1);
+        if (!try_lock(self)) {
+            take_lock(self);
+            count = epoll_wait(self->epoll, events, EVENTS_AT_ONCE, 0); /* A session may have ended meanwhile. */
+        }
+        if (!(stopping = self->stopping))
+            serve_round(self, events, count);
+        give_lock(self);
+    }
+    return NULL;
+}
+
+/* What Python sees: the thread and the lock */
+
+static bool start_thread(Datapath *self) {
+    self->epoll = epoll_create1(EPOLL_CLOEXEC);
+    self->timer = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC);
+    self->doorbell = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+    if (self->epoll < 0 || self->timer < 0 || self->doorbell < 0)
+        return false;
+    watch_socket(self, EPOLL_CTL_ADD, self->timer, EPOLLIN, OF_TIMER, 0, 0);
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, STACK_BYTES);
+    sigset_t all, before; /* Signals are for Python's threads. */
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before);
+    errno = pthread_create(&self->thread, &attributes, run_thread, self);
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+    pthread_attr_destroy(&attributes);
+    return self->running = !errno;
+}
+
+static PyObject *datapath_new(PyTypeObject *type, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
+    Loop *loop;
+    double fence_s;
+    if (!PyArg_ParseTuple(arguments, "O!d", &LoopType, &loop, &fence_s) || !loop_is_ours(loop))
+        return NULL;
+    Datapath *self = (Datapath *)type->tp_alloc(type, 0);
+    if (!self)
+        return NULL;
+    self->loop = (Loop *)Py_NewRef(loop);
+    self->fence_s = fence_s;
+    self->timer_at = self->watch_at = self->silence_at = INFINITY;
+    pthread_mutex_init(&self->gate, NULL);
+    pthread_mutex_init(&self->lock, NULL);
+    if (!(loop->in_thread = start_thread(self))) {
+        PyErr_SetFromErrno(PyExc_OSError);
+        Py_CLEAR(self);
+    }
+    return (PyObject *)self;
+}
+
+static PyObject *lock(Datapath *self, PyObject *Py_UNUSED(nothing)) {
+    if (!self->loop->in_thread)
+        return PyErr_Format(PyExc_RuntimeError, "the datapath's lock is already held");
+    Py_BEGIN_ALLOW_THREADS /* The thread may need the GIL to finish its round. */
+    take_lock(self);
+    Py_END_ALLOW_THREADS
+    self->loop->in_thread = self->rang = false;
+    read_clock(self);
+    Py_RETURN_NONE;
+}
+
+static PyObject *unlock(Datapath *self, PyObject *arguments) {
+    if (!loop_is_ours(self->loop) || !PyArg_ParseTuple(arguments, "I", &self->wake_on))
+        return NULL;
+    self->loop->in_thread = true;
+    give_lock(self);
+    Py_RETURN_NONE;
+}
+
+/* The loop stays usable, and the lock can still be taken, so that what was counted can be read. */
+static PyObject *stop(Datapath *self, PyObject *Py_UNUSED(nothing)) {
+    if (!self->running)
+        Py_RETURN_NONE;
+    if (!self->loop->in_thread)
+        return PyErr_Format(PyExc_RuntimeError, "the datapath cannot be stopped while its lock is held");
+    self->running = false;
+    Py_BEGIN_ALLOW_THREADS
+    take_lock(self);
+    self->stopping = true;
+    read_clock(self);
+    give_lock(self);
+    pthread_join(self->thread, NULL);
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+static void datapath_dealloc(Datapath *self) {
+    if (self->running && !self->loop->in_thread) {
+        self->loop->in_thread = true;
+        give_lock(self);
+    }
+    Py_XDECREF(stop(self, NULL));
+    FOR_EACH(Link, link, self->links)
+        close_session(self, link);
+    Buffer *buffers[] = {&self->upcalls, &self->spare, &self->links, &self->intakes, &self->policers,
+                         &self->deliveries};
+    for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++)
+        release(buffers[i]);
+    free(self->slots);
+    close(self->epoll);
+    close(self->timer);
+    close(self->doorbell);
+    self->loop->in_thread = false;
+    Py_DECREF(self->loop);
+    Py_TYPE(self)->tp_free(self);
+}
+
+static PyObject *get_doorbell(Datapath *self, PyObject *Py_UNUSED(nothing)) {
+    return PyLong_FromLong(self->doorbell);
+}
+
+/* All that follows needs the lock. */
+#define PARSE(...) \
+    if (!loop_is_ours(self->loop) || !PyArg_ParseTuple(arguments, __VA_ARGS__)) \
+        return NULL; \
+    read_clock(self)
+#define PARSE_LINK(format, ...) \
+    i64 number; \
+    PARSE("L" format, &number, ##__VA_ARGS__); \
+    Link *link = find_link(self, number); \
+    if (!link) \
+        return PyErr_Format(PyExc_IndexError, "there is no link %lld", number)
+
+static PyObject *take_upcalls(Datapath *self, PyObject *arguments) {
+    PARSE("");
+    if (!self->upcalls.used && self->has_blocked_links)
+        resume_links(self);
+    note_runs(self);
+    for (u32 kind = MOVED; kind <= SEGMENT_RAN; kind++)
+        if (self->activity & kind)
+            upcall(self, kind, 0, (Frame){0});
+    PyObject *taken = PyList_New(0);
+    UpcallHeader header;
+    for (Frame rest = contents(self->upcalls); rest.length; rest = from(rest, sizeof header + header.length)) {
+        memcpy(&header, rest.bytes, sizeof header);
+        add_to(&taken, Py_BuildValue("IIy#", header.kind, header.subject, rest.bytes + sizeof header,
+                                     (Py_ssize_t)header.length));
+    }
+    release(&self->upcalls);
+    self->activity = self->wants_python = 0;
+    return taken;
+}
+
+static PyObject *poll_once(Datapath *self, PyObject *arguments) {
+    PARSE("");
+    struct epoll_event events[EVENTS_AT_ONCE];
+    serve_round(self, events, epoll_wait(self->epoll, events, EVENTS_AT_ONCE, 0));
+    Py_RETURN_NONE;
+}
+
+/* What Python sees: links */
+
+static PyObject *add_link(Datapath *self, PyObject *arguments) {
+    u16 number;
+    Bucket credit;
+    double reserve_bytes;
+    PARSE("Hddd", &number, &credit.per_s, &credit.depth, &reserve_bytes);
+    while (!find_link(self, number))
+        append(&self->links, &(Link){.socket = -1}, sizeof(Link));
+    Link *link = find_link(self, number);
+    link->credit = (Bucket){credit.per_s, credit.depth, credit.depth, self->now};
+    link->reserve_bytes = reserve_bytes;
+    Py_RETURN_NONE;
+}
+
+static PyObject *set_session(Datapath *self, PyObject *arguments) {
+    int socket;
+    PARSE_LINK("i", &socket);
+    if (socket >= 0)
+        open_session(self, link, socket);
+    else
+        close_session(self, link);
+    Py_RETURN_NONE;
+}
+
+static PyObject *set_attention(Datapath *self, PyObject *arguments) {
+    int watched, tapped;
+    PARSE_LINK("pp", &watched, &tapped);
+    set_watched(self, link, watched);
+    link->tapped = tapped;
+    Py_RETURN_NONE;
+}
+
+static PyObject *set_queue(Datapath *self, PyObject *arguments) {
+    int queued;
+    double queued_bytes;
+    PARSE_LINK("pd", &queued, &queued_bytes);
+    link->queued = queued;
+    link->queued_bytes = queued_bytes;
+    link->waiting = false;
+    Py_RETURN_NONE;
+}
+
+static PyObject *allowance(Datapath *self, PyObject *arguments) {
+    PARSE_LINK("");
+    double usable_bytes = usable_credit(self, link);
+    return Py_BuildValue("ddN", link->credit.level, usable_bytes, PyBool_FromLong(!link->unsent.used));
+}
+
+static PyObject *write_frames(Datapath *self, PyObject *arguments) {
+    Frame frames;
+    double charged_bytes;
+    PARSE_LINK("y#d", &frames.bytes, &frames.length, &charged_bytes);
+    link->credit.level -= charged_bytes;
+    return write_link(self, link, frames, (Frame){0}) ? Py_NewRef(Py_None) : PyErr_SetFromErrno(PyExc_OSError);
+}
+
+static PyObject *probe_link(Datapath *self, PyObject *arguments) {
+    PARSE_LINK("");
+    probe(self, link);
+    Py_RETURN_NONE;
+}
+
+/* What Python sees: hosts */
+
+static PyObject *set_intake(Datapath *self, PyObject *arguments) {
+    Intake wanted = {0};
+    PARSE("id", &wanted.socket, &wanted.phase_s);
+    FOR_EACH(Intake, intake, self->intakes)
+        if (intake->socket == wanted.socket) {
+            intake->phase_s = wanted.phase_s;
+            Py_RETURN_NONE;
+        }
+    watch_socket(self, EPOLL_CTL_ADD, wanted.socket, EPOLLIN, OF_INTAKE, self->intakes.used / sizeof wanted, 0);
+    append(&self->intakes, &wanted, sizeof wanted);
+    Py_RETURN_NONE;
+}
+
+static PyObject *set_batch_interval(Datapath *self, PyObject *arguments) {
+    PARSE("d", &self->batch_s);
+    Py_RETURN_NONE;
+}
+
+static PyObject *set_policer(Datapath *self, PyObject *arguments) {
+    Policer wanted = {0};
+    Bucket *new = wanted.buckets;
+    PARSE("I(dd)(dd)(dd)(dd)", &wanted.vni, &new[0].per_s, &new[0].depth, &new[1].per_s, &new[1].depth,
+          &new[2].per_s, &new[2].depth, &new[3].per_s, &new[3].depth);
+    Policer *policer = find_policer(self, wanted.vni);
+    for (size_t i = 0; i < Py_ARRAY_LENGTH(wanted.buckets); i++) {
+        new[i].level = policer ? policer->buckets[i].level : new[i].depth;
+        new[i].at = policer ? policer->buckets[i].at : self->now;
+    }
+    if (policer)
+        memcpy(policer->buckets, new, sizeof wanted.buckets);
+    else
+        append(&self->policers, &wanted, sizeof wanted);
+    self->last_policer = NULL;
+    Py_RETURN_NONE;
+}
+
+static PyObject *take_policed(Datapath *self, PyObject *arguments) {
+    PARSE("");
+    PyObject *taken = PyList_New(0);
+    FOR_EACH(Policer, policer, self->policers) {
+        u64 *admitted = policer->admitted, *shed = policer->shed;
+        if (admitted[0] || admitted[1] || shed[0] || shed[1])
+            add_to(&taken, Py_BuildValue("I(KK)(KK)", policer->vni, admitted[0], admitted[1], shed[0], shed[1]));
+        admitted[0] = admitted[1] = shed[0] = shed[1] = 0;
+    }
+    return taken;
+}
+
+static PyObject *remove_policer(Datapath *self, PyObject *arguments) {
+    u32 vni;
+    PARSE("I", &vni);
+    Policer *policer = find_policer(self, vni);
+    if (policer) {
+        self->policers.used -= sizeof *policer;
+        memmove(policer, self->policers.bytes + self->policers.used, sizeof *policer);
+    }
+    self->last_policer = NULL;
+    Py_RETURN_NONE;
+}
+
+static PyObject *clear_deliveries(Datapath *self, PyObject *arguments) {
+    PARSE("");
+    self->deliveries.used = 0;
+    Py_RETURN_NONE;
+}
+
+static PyObject *add_delivery(Datapath *self, PyObject *arguments) {
+    Delivery delivery;
+    PARSE("LiI", &delivery.outlet, &delivery.socket, &delivery.vni);
+    append(&self->deliveries, &delivery, sizeof delivery);
+    Py_RETURN_NONE;
+}
+
+#define METHOD(name, function, flags) {name, (PyCFunction)function, flags, NULL}
+
+PyTypeObject DatapathType = {
+    PyVarObject_HEAD_INIT(NULL, 0)
+    .tp_name = "tasuki.emulator.engine._native.Datapath",
+    .tp_basicsize = sizeof(Datapath),
+    .tp_new = datapath_new,
+    .tp_dealloc = (destructor)datapath_dealloc,
+    .tp_methods = (PyMethodDef[]){
+        METHOD("doorbell", get_doorbell, METH_NOARGS),
+        METHOD("lock", lock, METH_NOARGS),
+        METHOD("unlock", unlock, METH_VARARGS),
+        METHOD("stop", stop, METH_NOARGS),
+        METHOD("take_upcalls", take_upcalls, METH_VARARGS),
+        METHOD("poll", poll_once, METH_VARARGS),
+        METHOD("add_link", add_link, METH_VARARGS),
+        METHOD("set_session", set_session, METH_VARARGS),
+        METHOD("set_attention", set_attention, METH_VARARGS),
+        METHOD("set_queue", set_queue, METH_VARARGS),
+        METHOD("allowance", allowance, METH_VARARGS),
+        METHOD("write", write_frames, METH_VARARGS),
+        METHOD("probe", probe_link, METH_VARARGS),
+        METHOD("set_intake", set_intake, METH_VARARGS),
+        METHOD("set_batch_interval", set_batch_interval, METH_VARARGS),
+        METHOD("set_policer", set_policer, METH_VARARGS),
+        METHOD("take_policed", take_policed, METH_VARARGS),
+        METHOD("remove_policer", remove_policer, METH_VARARGS),
+        METHOD("clear_deliveries", clear_deliveries, METH_VARARGS),
+        METHOD("add_delivery", add_delivery, METH_VARARGS),
+        {0},
+    },
+};

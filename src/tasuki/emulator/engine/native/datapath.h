@@ -1,0 +1,108 @@
+/* The thread that moves a node's packets. tasuki.emulator.datapath says what it does and why that is safe,
+ * and has its twin in Python, with the same names. Read those first.
+ *
+ *   datapath.c   the thread, its lock, and what Python sees
+ *   links.c      sessions with neighbours: frames, liveness and capacity
+ *   hosts.c      datagrams from and to hosts: batching and policing
+ *
+ * Every function is called with the lock held, by either thread, and none needs the GIL.
+ */
+#pragma once
+#include "loop.h"
+#include <math.h>
+#include <pthread.h>
+#include <sys/epoll.h>
+
+/* The kinds of upcall. The first two are also bits of `activity`. */
+enum { MOVED = 1, SEGMENT_RAN, MESSAGE, ENDED, SILENT, HEARD, SENT, RECEIVED, SHED, UNREACHABLE, OVERLOADED };
+enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
+/* A policer's buckets: two for the demand, and then the limit of each class. */
+enum { DEMAND_PACKETS, DEMAND_BYTES, LIMITS };
+/* What an epoll event is about. */
+enum { OF_TIMER, OF_LINK, OF_INTAKE };
+
+typedef struct {
+    double per_s, depth, level, at;
+} Bucket;
+
+typedef struct {
+    int socket;    /* -1 while there is no session */
+    u16 session;   /* Rises with each, so that an event of an earlier one can be told apart. */
+    u32 interest;  /* the events that epoll watches for */
+    bool blocked;  /* A message has gone to Python, and no packet may overtake it. */
+    bool stalled;  /* Nothing is read until Python has caught up. */
+    bool waiting;  /* Packets could not go when they were last looked at. */
+    bool queued;   /* Python has something to send first. */
+    bool silent;   /* Python has been told of a probe with no answer. */
+    bool watched, tapped;
+    double heard_at, spoke_at, probed_at, behind_since; /* The last two are 0 for never. */
+    double queued_bytes, reserve_bytes;
+    Bucket credit;
+    Buffer unread, unsent;
+} Link;
+
+typedef struct {
+    int socket;
+    double phase_s, due_at, behind_since; /* `due_at` is 0 unless it is gathering a batch. */
+} Intake;
+
+typedef struct {
+    u32 vni;
+    Bucket buckets[LIMITS + CLASS_COUNT];
+    u64 admitted[CLASS_COUNT], shed[CLASS_COUNT];
+} Policer;
+
+typedef struct {
+    i64 outlet;
+    int socket; /* -1 where packets end here */
+    u32 vni;
+} Delivery;
+
+typedef struct {
+    PyObject_HEAD
+    Loop *loop;
+    pthread_t thread;
+    pthread_mutex_t gate, lock;
+    int epoll, timer, doorbell;
+    bool running, stopping, wants_python, rang, has_blocked_links;
+    unsigned activity, wake_on;
+    double fence_s, batch_s, now, timer_at, watch_at, silence_at, overloaded_at;
+    size_t probe_count; /* of those that are neither answered nor reported */
+    Buffer upcalls, spare;
+    Buffer links, intakes, policers, deliveries; /* arrays of those structures */
+    Policer *last_policer;
+    DatagramSlots *slots;
+} Datapath;
+
+#define FOR_EACH(Type, item, buffer) \
+    for (Type *item = (Type *)(buffer).bytes; item != NULL && (u8 *)item < (buffer).bytes + (buffer).used; item++)
+#define INDEX_IN(buffer, item) ((item) - (typeof(item))(buffer).bytes)
+
+static inline void refill(Bucket *self, double now, double depth) {
+    self->level = Py_MIN(self->level + (now - self->at) * self->per_s, depth);
+    self->at = now;
+}
+
+/* datapath.c */
+void read_clock(Datapath *);
+void upcall(Datapath *, u32 kind, u32 subject, Frame body);
+void watch_socket(Datapath *, int operation, int socket, u32 events, u16 of, u32 index, u16 session);
+void note_backlog(Datapath *, double *behind_since, bool is_behind);
+
+/* links.c */
+Link *find_link(Datapath *, i64 number);
+void open_session(Datapath *, Link *, int socket);
+void close_session(Datapath *, Link *);
+void serve_link(Datapath *, Link *, u32 events);
+void resume_links(Datapath *);
+void watch_links(Datapath *);
+void set_watched(Datapath *, Link *, bool watched);
+bool write_link(Datapath *, Link *, Frame head, Frame body);
+bool send_packets(Datapath *, Link *, Outlet *);
+double usable_credit(Datapath *, Link *);
+void probe(Datapath *, Link *);
+
+/* hosts.c */
+void serve_intake(Datapath *, Intake *);
+Policer *find_policer(Datapath *, u32 vni);
+bool deliver(Datapath *, Outlet *);

@@ -1,0 +1,77 @@
+/* Datagrams from and to hosts. The twin of tasuki.emulator.datapath.hosts. */
+#include "datapath.h"
+
+enum { ENOUGH_DATAGRAMS = 2048 };
+
+Policer *find_policer(Datapath *self, u32 vni) {
+    if (self->last_policer && self->last_policer->vni == vni)
+        return self->last_policer;
+    FOR_EACH(Policer, policer, self->policers)
+        if (policer->vni == vni)
+            return self->last_policer = policer;
+    return NULL;
+}
+
+static inline bool has(Bucket *bucket, double now, double amount) {
+    refill(bucket, now, bucket->depth);
+    return bucket->level >= amount;
+}
+
+static inline int classify(Policer *self, double now, size_t frame_bytes) {
+    Bucket *packets = &self->buckets[DEMAND_PACKETS], *bytes = &self->buckets[DEMAND_BYTES];
+    if (!has(packets, now, 1) || !has(bytes, now, frame_bytes))
+        return BEYOND_DEMAND;
+    packets->level -= 1;
+    bytes->level -= frame_bytes;
+    return WITHIN_DEMAND;
+}
+
+static void police(void *datapath, Frame datagram) {
+    Datapath *self = datapath;
+    Policer *policer = datagram.length > VXLAN_HEADER_BYTES ? find_policer(self, vni_of(datagram)) : NULL;
+    if (!policer) {
+        loop_enter(self->loop, datagram, EXCESS);
+        return;
+    }
+    int class = classify(policer, self->now, datagram.length - VXLAN_HEADER_BYTES);
+    Bucket *limit = &policer->buckets[LIMITS + class];
+    if (!has(limit, self->now, 1)) {
+        policer->shed[class]++;
+        return;
+    }
+    limit->level -= 1;
+    policer->admitted[class]++;
+    loop_enter(self->loop, datagram, class == BEYOND_DEMAND ? EXCESS : 0);
+}
+
+/* Reads a socket. If batches are wanted and it had anything, it is left alone until its next instant. */
+void serve_intake(Datapath *self, Intake *intake) {
+    if (!self->slots)
+        self->slots = resized(NULL, sizeof *self->slots);
+    size_t count = read_datagrams(intake->socket, self->slots, ENOUGH_DATAGRAMS, police, self);
+    self->activity |= count ? MOVED : 0;
+    note_backlog(self, &intake->behind_since, count >= ENOUGH_DATAGRAMS);
+    bool gathers = self->batch_s && count && count < ENOUGH_DATAGRAMS;
+    if (gathers != (intake->due_at != 0))
+        watch_socket(self, gathers ? EPOLL_CTL_DEL : EPOLL_CTL_ADD, intake->socket, EPOLLIN, OF_INTAKE,
+                     INDEX_IN(self->intakes, intake), 0);
+    intake->due_at = 0;
+    if (gathers)
+        intake->due_at = self->now + self->batch_s - fmod(self->now + intake->phase_s, self->batch_s);
+}
+
+/* Says whether the outlet leads to a host, in which case its packets have gone. */
+bool deliver(Datapath *self, Outlet *outlet) {
+    FOR_EACH(Delivery, delivery, self->deliveries) {
+        if (delivery->outlet != outlet->number)
+            continue;
+        u32 header[] = {htobe32(VXLAN_HAS_VNI << 24), htobe32(delivery->vni << 8)}, failed = 0;
+        if (delivery->socket >= 0)
+            failed = write_datagrams(delivery->socket, (Frame){(u8 *)header, sizeof header},
+                                     contents(outlet->records));
+        if (failed)
+            upcall(self, UNREACHABLE, delivery->vni, (Frame){(u8 *)&failed, sizeof failed});
+        return true;
+    }
+    return false;
+}

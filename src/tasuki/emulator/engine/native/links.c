@@ -1,0 +1,279 @@
+/* Sessions with neighbours. The twin of tasuki.emulator.datapath.links. */
+#include "datapath.h"
+#include <sys/socket.h>
+
+/* As in tasuki.emulator.datapath.frames. */
+enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, WRITES_FRAME };
+enum { FRAME_HEADER_BYTES = 5, LARGEST_FRAME_BYTES = 1 << 28, LENGTH_BYTES = 2 };
+enum { READ_BYTES = 256 << 10, LARGEST_SPARE_BYTES = 4 << 20 };
+enum { MOST_WAITING_BYTES = 4 << 20, MOST_UPCALL_BYTES = 8 << 20 };
+
+/* As shares of the fence time. */
+static const double VOLUNTEER = 0.11, PROBE = 0.15, TRUST = 0.19, SILENCE = 1.0 / 6, WATCH = 0.5;
+
+Link *find_link(Datapath *self, i64 number) {
+    return (u64)number < self->links.used / sizeof(Link) ? (Link *)self->links.bytes + number : NULL;
+}
+
+static void tell(Datapath *self, Link *link, u32 kind, Frame body) {
+    upcall(self, kind, INDEX_IN(self->links, link), body);
+}
+
+static void set_interest(Datapath *self, Link *link) {
+    u32 wanted = EPOLLRDHUP | (link->stalled ? 0 : EPOLLIN) | (link->unsent.used ? EPOLLOUT : 0);
+    if (link->socket >= 0 && wanted != link->interest)
+        watch_socket(self, link->interest ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, link->socket, wanted, OF_LINK,
+                     INDEX_IN(self->links, link), link->session);
+    link->interest = wanted;
+}
+
+static void end_probe(Datapath *self, Link *link) {
+    if (link->probed_at && !link->silent && --self->probe_count == 0)
+        self->silence_at = INFINITY;
+    link->probed_at = link->silent = 0;
+}
+
+void open_session(Datapath *self, Link *link, int socket) {
+    close_session(self, link);
+    link->socket = socket;
+    link->heard_at = link->spoke_at = self->now;
+    set_interest(self, link);
+}
+
+/* Python owns the socket, and closes it. */
+void close_session(Datapath *self, Link *link) {
+    if (link->socket >= 0)
+        epoll_ctl(self->epoll, EPOLL_CTL_DEL, link->socket, NULL);
+    end_probe(self, link);
+    release(&link->unread);
+    release(&link->unsent);
+    *link = (Link){.socket = -1, .session = link->session + 1, .watched = link->watched, .tapped = link->tapped,
+                   .reserve_bytes = link->reserve_bytes, .credit = link->credit};
+}
+
+static void end_session(Datapath *self, Link *link) {
+    close_session(self, link);
+    tell(self, link, ENDED, (Frame){0});
+}
+
+/* Writing */
+
+/* Sends two parts, and keeps what the socket has no room for. False means that the session has died. */
+bool write_link(Datapath *self, Link *link, Frame head, Frame body) {
+    ssize_t sent = 0;
+    if (!link->unsent.used) {
+        struct iovec parts[] = {{(void *)head.bytes, head.length}, {(void *)body.bytes, body.length}};
+        sent = sendmsg(link->socket, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2}, MSG_NOSIGNAL);
+        if (sent < 0 && errno != EAGAIN)
+            return false;
+        sent = Py_MAX(sent, 0);
+    }
+    body = from(body, Py_MAX(sent - (ssize_t)head.length, 0));
+    head = from(head, sent);
+    append(&link->unsent, head.bytes, head.length);
+    append(&link->unsent, body.bytes, body.length);
+    link->spoke_at = self->now;
+    set_interest(self, link);
+    return true;
+}
+
+/* A failure needs no handling here, as epoll reports the session's end next. */
+static bool write_frame(Datapath *self, Link *link, u8 kind, Frame body) {
+    u8 header[] = {kind, body.length, body.length >> 8, body.length >> 16, body.length >> 24};
+    return write_link(self, link, (Frame){header, sizeof header}, body);
+}
+
+static void write_unsent(Datapath *self, Link *link) {
+    ssize_t sent = send(link->socket, link->unsent.bytes, link->unsent.used, MSG_NOSIGNAL);
+    discard(&link->unsent, Py_MAX(sent, 0));
+    set_interest(self, link);
+    self->wants_python |= link->queued && !link->unsent.used;
+}
+
+void probe(Datapath *self, Link *link) {
+    if (link->socket < 0 || link->probed_at)
+        return;
+    link->probed_at = self->now;
+    self->probe_count++;
+    self->silence_at = Py_MIN(self->silence_at, self->now + SILENCE * self->fence_s);
+    write_frame(self, link, PROBE_FRAME, (Frame){0});
+}
+
+static bool is_trusted(Datapath *self, Link *link) {
+    return self->now - link->heard_at < TRUST * self->fence_s;
+}
+
+/* Earns credit, and probes a link that will soon be too quiet to use. Returns what packets may take now. */
+double usable_credit(Datapath *self, Link *link) {
+    refill(&link->credit, self->now, link->waiting || link->queued ? INFINITY : link->credit.depth);
+    if (self->now - link->heard_at > PROBE * self->fence_s || link->unsent.used)
+        probe(self, link);
+    return is_trusted(self, link) ? link->credit.level : 0;
+}
+
+/* Drops the newest packets beyond their demand, until the rest leave the link's reserve untouched. */
+static void shed_excess(Datapath *self, Link *link, Outlet *outlet) {
+    double spare_bytes = Py_MIN(link->credit.level, link->credit.depth) - link->reserve_bytes;
+    double room_bytes = spare_bytes - link->queued_bytes - (outlet->records.used - outlet->excess_bytes);
+    if (room_bytes >= outlet->excess_bytes)
+        return;
+    Frame rest = contents(outlet->records), packet;
+    u32 *origins = (u32 *)outlet->origins.bytes, *kept_origins = origins;
+    Buffer shed = {0};
+    outlet->records.used = outlet->excess_bytes = 0;
+    for (u16 tag; next_record(&rest, &tag, &packet); origins++) {
+        size_t size = RECORD_HEADER_BYTES + packet.length;
+        if (tag & EXCESS && (room_bytes -= size) < 0) {
+            append(&shed, origins, sizeof *origins);
+            continue;
+        }
+        memmove(outlet->records.bytes + outlet->records.used, packet.bytes - RECORD_HEADER_BYTES, size);
+        outlet->records.used += size;
+        outlet->excess_bytes += tag & EXCESS ? size : 0;
+        *kept_origins++ = *origins;
+    }
+    outlet->origins.used -= shed.used;
+    tell(self, link, SHED, contents(shed));
+    release(&shed);
+}
+
+/* Says whether the outlet's packets have gone. If not, they wait for the neighbour, or else for Python. */
+bool send_packets(Datapath *self, Link *link, Outlet *outlet) {
+    usable_credit(self, link);
+    if (outlet->excess_bytes)
+        shed_excess(self, link, outlet);
+    Frame records = contents(outlet->records);
+    if (!records.length)
+        return true;
+    double charged_bytes = records.length - outlet->origins.used / sizeof(u32) * LENGTH_BYTES;
+    bool needs_python = link->socket < 0 || link->queued || link->credit.level < charged_bytes;
+    link->waiting = needs_python || !is_trusted(self, link) || link->unsent.used ||
+                    !write_frame(self, link, PACKETS_FRAME, records);
+    if (link->waiting) {
+        self->wants_python |= needs_python || link->silent || records.length > MOST_WAITING_BYTES;
+        return false;
+    }
+    link->credit.level -= charged_bytes;
+    if (link->tapped)
+        tell(self, link, SENT, records);
+    return true;
+}
+
+/* Reading */
+
+static void take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
+    if (kind == PACKETS_FRAME) {
+        loop_process(self->loop, INDEX_IN(self->links, link), body);
+        self->activity |= MOVED;
+        if (link->tapped)
+            tell(self, link, RECEIVED, body);
+    } else if (kind == MESSAGE_FRAME || kind == WRITES_FRAME) {
+        tell(self, link, MESSAGE, body);
+        link->blocked |= kind == MESSAGE_FRAME;
+    }
+}
+
+/* Links pass one buffer round, so that it stays in the cache. Only one with something unread keeps it. */
+static void keep_unread(Datapath *self, Link *link, Frame rest) {
+    if (rest.length || self->spare.bytes || link->unread.room > LARGEST_SPARE_BYTES) {
+        discard(&link->unread, link->unread.used - rest.length);
+        return;
+    }
+    self->spare = (Buffer){link->unread.bytes, 0, link->unread.room};
+    link->unread = (Buffer){0};
+}
+
+static void take_frames(Datapath *self, Link *link) {
+    Frame rest = contents(link->unread);
+    bool may_volunteer = self->now - link->spoke_at > VOLUNTEER * self->fence_s, answers = false;
+    while (rest.length >= FRAME_HEADER_BYTES) {
+        u8 kind = rest.bytes[0];
+        u32 length;
+        memcpy(&length, rest.bytes + 1, sizeof length);
+        if (kind > WRITES_FRAME || (length = le32toh(length)) > LARGEST_FRAME_BYTES) {
+            end_session(self, link);
+            return;
+        }
+        link->stalled = (link->blocked && kind == PACKETS_FRAME) || self->upcalls.used > MOST_UPCALL_BYTES;
+        if (link->stalled || rest.length < FRAME_HEADER_BYTES + length)
+            break;
+        take_frame(self, link, kind, slice(rest, FRAME_HEADER_BYTES, length));
+        answers |= kind == PROBE_FRAME || (may_volunteer && kind != ALIVE_FRAME);
+        rest = from(rest, FRAME_HEADER_BYTES + length);
+    }
+    keep_unread(self, link, rest);
+    self->has_blocked_links |= link->blocked || link->stalled;
+    set_interest(self, link);
+    if (answers)
+        write_frame(self, link, ALIVE_FRAME, (Frame){0});
+}
+
+static void read_link(Datapath *self, Link *link) {
+    if (!link->unread.bytes) {
+        link->unread = self->spare;
+        self->spare = (Buffer){0};
+    }
+    ssize_t size = recv(link->socket, reserve(&link->unread, READ_BYTES), READ_BYTES, 0);
+    if (size <= 0)
+        return;
+    link->unread.used += size;
+    note_backlog(self, &link->behind_since, size == READ_BYTES);
+    if (link->silent)
+        tell(self, link, HEARD, (Frame){0});
+    self->wants_python |= link->queued && !is_trusted(self, link);
+    link->heard_at = self->now;
+    end_probe(self, link);
+    take_frames(self, link);
+}
+
+void serve_link(Datapath *self, Link *link, u32 events) {
+    /* This node may have been fenced while it was not running, so what is unread is stale. */
+    if (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) {
+        end_session(self, link);
+        return;
+    }
+    if (events & EPOLLOUT && link->unsent.used)
+        write_unsent(self, link);
+    if (events & EPOLLIN && !link->stalled)
+        read_link(self, link);
+}
+
+/* Goes on with what waited behind messages, now that Python has handled them all. */
+void resume_links(Datapath *self) {
+    self->has_blocked_links = false;
+    FOR_EACH(Link, link, self->links) {
+        bool was_stalled = link->stalled;
+        link->blocked = link->stalled = false;
+        if (was_stalled)
+            take_frames(self, link);
+    }
+}
+
+/* Probes the idle links whose silence matters, and reports the probes that have had no answer. */
+void watch_links(Datapath *self) {
+    bool is_due = self->now >= self->watch_at, any_watched = false;
+    self->silence_at = INFINITY;
+    FOR_EACH(Link, link, self->links) {
+        any_watched |= link->watched;
+        if (is_due && link->watched && self->now - link->heard_at > WATCH / 2 * self->fence_s)
+            probe(self, link);
+        if (!link->probed_at || link->silent)
+            continue;
+        double silence_at = link->probed_at + SILENCE * self->fence_s;
+        if (silence_at > self->now) {
+            self->silence_at = Py_MIN(self->silence_at, silence_at);
+            continue;
+        }
+        link->silent = true;
+        self->probe_count--;
+        tell(self, link, SILENT, (Frame){0});
+    }
+    if (is_due)
+        self->watch_at = any_watched ? self->now + WATCH * self->fence_s : INFINITY;
+}
+
+void set_watched(Datapath *self, Link *link, bool watched) {
+    link->watched = watched;
+    if (watched)
+        self->watch_at = Py_MIN(self->watch_at, self->now + WATCH * self->fence_s);
+}

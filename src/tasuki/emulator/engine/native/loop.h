@@ -1,0 +1,57 @@
+/* The packet loop, as the datapath's thread sees it. None of these functions needs the GIL. */
+#pragma once
+#include "records.h"
+
+enum {
+    ENTERED, RAN, PROGRAM, NO_SUCH_PORT, NO_PATH, TOO_BIG, OVER_BUDGET, UNKNOWN_TAG, UNKNOWN_VNI, MALFORMED,
+    OVER_DEMAND, ARRIVED, EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + EXCESS,
+};
+enum { BUCKET_COUNT = 256, VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08 };
+
+/* ../loop.py packs these as 64-bit words. `place` is where the outlet was last found. */
+typedef struct {
+    i64 group, outlet, tag, most_bytes, place, departures;
+} Exit;
+
+/* For a tag, `numbers` are the links that may send it. For a VNI, they are the bounds between its groups. */
+typedef struct Rule {
+    struct Rule *next, *next_counted;
+    Machine *machine;
+    i64 key, tag, in_port, *numbers;
+    Exit too_big, *exits;
+    size_t number_count, exit_count;
+    bool counted;
+    u64 counts[EVENT_COUNT], *arrivals; /* `arrivals` has one for each link in `numbers`. */
+} Rule;
+
+/* Packets that wait to leave. `excess_bytes` is how much of `records` is beyond its demand. */
+typedef struct {
+    i64 number;
+    size_t excess_bytes;
+    Buffer records, origins;
+} Outlet;
+
+typedef struct {
+    PyObject_HEAD
+    i64 most_carried_bytes;
+    double excess_s; /* The time that segments have spent on excess since the outlets were emptied. */
+    bool ran;       /* Set when a segment runs. */
+    bool in_thread; /* Set while a datapath's thread may use the loop, and Python therefore may not. */
+    Rule *counted, untagged, *buckets[BUCKET_COUNT];
+    /* The first `outlet_count` have packets. The others keep their buffers for the next to be used. */
+    Outlet *outlets;
+    size_t outlet_count, outlet_room;
+} Loop;
+
+void loop_process(Loop *, i64 link, Frame records);
+void loop_enter(Loop *, Frame datagram, u16 mark);
+
+/* Forgets an outlet's packets, which have been sent. The last outlet takes its place. */
+void loop_clear_outlet(Loop *, Outlet *);
+
+/* Whether Python may use the loop now. If not, an exception is set. */
+bool loop_is_ours(Loop *);
+
+static inline u32 vni_of(Frame datagram) {
+    return datagram.bytes[4] << 16 | datagram.bytes[5] << 8 | datagram.bytes[6];
+}

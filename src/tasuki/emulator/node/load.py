@@ -1,0 +1,72 @@
+"""How busy the machine is, and how long an endpoint therefore lets a batch gather.
+
+Waking a node costs as much as a hundred packets, and a batch stays together from hop to hop. So packets are
+batched once, where they enter, and only while the machine that all nodes share is short of cores.
+"""
+
+import os
+from pathlib import Path
+from typing import NamedTuple
+
+LONGEST_BATCH_S = 0.01
+# The load from which each interval is used. Each is a multiple of the next, so that the instants at which
+# two endpoints read fall together even if they judge the load differently.
+_BATCH_INTERVALS_S = ((0.55, LONGEST_BATCH_S), (0.4, LONGEST_BATCH_S / 2), (0.25, LONGEST_BATCH_S / 4))
+_WINDOW_S = 0.2
+_FULL = 0.85
+# A mean wait for a core that counts as full, for where a quota or an affinity hides the idle cores.
+_FULL_WAIT_S = 0.004
+_CORES = os.cpu_count() or 1
+
+# Made once. A new Path interns its parts, and a forked node would come to copy the whole table of those.
+_UPTIME, _SCHEDSTAT = Path("/proc/uptime"), Path("/proc/thread-self/schedstat")
+
+
+class _Sample(NamedTuple):
+    """The machine's idle time, and how long this thread has waited for a core over how many turns."""
+
+    at: float
+    idle_s: float
+    waited_s: float
+    turns: int
+
+
+def _sample(now: float) -> _Sample:
+    try:
+        idle_s = float(_UPTIME.read_bytes().split()[1])
+    except OSError:
+        idle_s = now * _CORES
+    try:
+        _, waited_ns, turns = map(int, _SCHEDSTAT.read_bytes().split())
+    except OSError:
+        waited_ns = turns = 0
+    return _Sample(now, idle_s, waited_ns / 1e9, turns)
+
+
+class MachineLoad:
+    """The share of the machine that was busy between the last two times that anyone asked."""
+
+    def __init__(self, now: float) -> None:
+        self._last = _sample(now)
+        self._load = self._recent_peak = 0.0
+
+    def is_full(self, now: float) -> bool:
+        self._measure(now)
+        return self._load > _FULL
+
+    def batch_interval_s(self, now: float) -> float:
+        self._measure(now)
+        for least_load, interval_s in _BATCH_INTERVALS_S:
+            if self._recent_peak >= least_load:
+                return interval_s
+        return 0
+
+    def _measure(self, now: float) -> None:
+        if (window_s := now - self._last.at) < _WINDOW_S:
+            return
+        before, self._last = self._last, _sample(now)
+        busy = 1 - (self._last.idle_s - before.idle_s) / (window_s * _CORES)
+        wait_s = (self._last.waited_s - before.waited_s) / max(self._last.turns - before.turns, 1)
+        self._load = max(busy, wait_s / _FULL_WAIT_S)
+        # It falls slowly, since batching lowers the load, and every endpoint reacts to that at once.
+        self._recent_peak = max(self._load, (min(self._recent_peak, 1) + self._load) / 2)

@@ -1,0 +1,84 @@
+"""Notices from a node that cannot keep up, to the endpoints at which its packets enter.
+
+A notice is one datagram, sent straight to the port number of the endpoint's links. It does not travel back
+along the routes, where it would wait in the very queues that it tells of. One that is lost is followed by
+another, and a wrong one can only make an endpoint shed packets, which it counts.
+"""
+
+import asyncio
+import contextlib
+import hmac
+import socket
+import struct
+import time
+from collections.abc import Callable, Sequence
+
+from tasuki.forwarding import NodeRoutes
+from tasuki.wire.directory import Directory
+from tasuki.wire.security import proof
+
+# When it was sent, by the wall clock, and how long the queue had stood. The deployment follows.
+_NOTICE = struct.Struct("!dd")
+_PROOF_BYTES = 32
+_LARGEST_DATAGRAM_BYTES = 1024
+# An older notice is taken for a replay. This leaves room for clocks that differ.
+_GOOD_FOR_S = 10.0
+_MOST_AT_ONCE = 256
+
+OnNotices = Callable[[dict[str, float]], None]
+"""Is given the deployments that are to slow down, each with the longest that a queue has stood."""
+
+
+def heaviest(arrivals: Sequence[tuple[NodeRoutes, int]]) -> list[NodeRoutes]:
+    """Returns the generations that bring a node at least half of an equal share of its packets."""
+    total = sum(packets for _, packets in arrivals)
+    return [routes for routes, packets in arrivals if 2 * packets * len(arrivals) >= total]
+
+
+def send_notices(directory: Directory, generations: Sequence[NodeRoutes], stood_s: float) -> None:
+    for routes in generations:
+        notice = _NOTICE.pack(time.time(), stood_s) + routes.deployment.encode()
+        datagram = _proof(directory, notice) + notice
+        for endpoint in directory.nodes.keys() & routes.ingresses:
+            address = directory.nodes[endpoint].link
+            with contextlib.suppress(OSError), _new_socket(address.family) as sender:
+                sender.sendto(datagram, (address.host, address.port))
+
+
+class NoticeListener:
+    """An endpoint's side. It listens on the running event loop until it is closed."""
+
+    def __init__(self, endpoint: str, directory: Directory, on_notices: OnNotices) -> None:
+        self._directory, self._on_notices = directory, on_notices
+        address = directory.nodes[endpoint].link
+        self._socket = _new_socket(address.family)
+        self._socket.bind((address.host, address.port))
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(self._socket, self._receive)
+
+    def close(self) -> None:
+        self._loop.remove_reader(self._socket)
+        self._socket.close()
+
+    def _receive(self) -> None:
+        notices: dict[str, float] = {}
+        with contextlib.suppress(OSError):
+            for _ in range(_MOST_AT_ONCE):
+                datagram = self._socket.recv(_LARGEST_DATAGRAM_BYTES)
+                notice = datagram[_PROOF_BYTES:]
+                if not hmac.compare_digest(datagram[:_PROOF_BYTES], _proof(self._directory, notice)):
+                    continue
+                sent_at, stood_s = _NOTICE.unpack_from(notice)
+                deployment = notice[_NOTICE.size :].decode()
+                if abs(time.time() - sent_at) < _GOOD_FOR_S:
+                    notices[deployment] = max(stood_s, notices.get(deployment, 0))
+        if notices:
+            self._on_notices(notices)
+
+
+def _proof(directory: Directory, notice: bytes) -> bytes:
+    return proof(directory.secret, b"overload", notice)
+
+
+def _new_socket(family: socket.AddressFamily) -> socket.socket:
+    return socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)

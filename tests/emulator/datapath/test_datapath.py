@@ -1,0 +1,227 @@
+"""One datapath, native or in Python, between sockets that the test holds.
+
+The test keeps the lock and polls, so that the order of events is its own.
+"""
+
+import contextlib
+import select
+import socket
+import time
+from collections import Counter
+from random import Random
+
+import pytest
+
+from tasuki.emulator.datapath import Rate, Upcall, frames, native_datapath, python_datapath
+from tasuki.emulator.engine import connected_socket, listening_socket
+from tasuki.forwarding.packets import EXCESS, Exit, IngressRule, Rule, record, split_records, vxlan_header
+from tests.support.waiting import PATIENCE_S
+
+IN, OUT, TAG, NEXT_TAG, VNI = 1, 2, 5, 6, 77
+NO_LIMIT = Rate(1e18, 1e18)
+BOTH = [native_datapath, python_datapath]
+
+
+def frame(kind, body=b""):
+    return frames.HEADER.pack(kind, len(body)) + body
+
+
+def packets(*bodies, tag=TAG):
+    return frame(frames.PACKETS, b"".join(record(tag, body) for body in bodies))
+
+
+class Bench:
+    """Packets from link `IN`, and from a host, go to link `OUT`, whose credit is never refilled."""
+
+    def __init__(self, new_datapath, *, fence_s=1000, credit_bytes=1e9, reserve_bytes=0):
+        self.datapath, self.loop = new_datapath(48, fence_s)
+        self.datapath.lock()
+        self.sockets, self.far_ends = contextlib.ExitStack(), {}
+        for link in (IN, OUT):
+            near, self.far_ends[link] = map(self.sockets.enter_context, socket.socketpair())
+            near.setblocking(False)
+            self.far_ends[link].setblocking(False)
+            self.datapath.add_link(link, 0, credit_bytes, reserve_bytes)
+            self.datapath.set_session(link, near.fileno())
+        exits = {0: Exit(OUT, NEXT_TAG)}
+        self.loop.set_rule(TAG, Rule(frozenset({IN}), exits))
+        self.loop.set_ingress(VNI, IngressRule(TAG + 2, (), exits, 1500, too_big=99))
+        self.intake = self.sockets.enter_context(listening_socket("127.0.0.1", 0, trains=False))
+        self.host = self.sockets.enter_context(connected_socket(f"127.0.0.1:{self.intake.getsockname()[1]}"))
+        self.datapath.set_intake(self.intake.fileno(), 0)
+
+    def close(self):
+        self.datapath.unlock(0)
+        self.datapath.stop()
+        self.sockets.close()
+
+    def feed(self, data, link=IN):
+        self.far_ends[link].sendall(data)
+        self.datapath.poll()
+
+    def enter(self, *bodies):
+        for body in bodies:
+            self.host.send(vxlan_header(VNI) + body)
+        select.select([self.intake], [], [], PATIENCE_S)
+        self.datapath.poll()
+
+    def upcalls(self):
+        """One list of them, less those that only tell of traffic."""
+        return [upcall for upcall in self.datapath.take_upcalls() if upcall[0] > Upcall.SEGMENT_RAN]
+
+    def frames_on(self, link):
+        stream, found = bytearray(), []
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                stream += self.far_ends[link].recv(1 << 20)
+        while stream:
+            found.append(frames.split_frame(stream))
+            del stream[: frames.HEADER.size + len(found[-1][1])]
+        return found
+
+    def sent(self):
+        self.datapath.poll()
+        batches = [body for kind, body in self.frames_on(OUT) if kind == frames.PACKETS]
+        return list(split_records(b"".join(batches)))
+
+
+@pytest.fixture(params=BOTH, ids=["native", "twin"])
+def new_bench(request):
+    with contextlib.ExitStack() as benches:
+        yield lambda **options: benches.enter_context(contextlib.closing(Bench(request.param, **options)))
+
+
+def test_packets_and_probes_need_no_python(new_bench):
+    bench = new_bench()
+    bench.feed(packets(b"one", b"two") + frame(frames.PROBE))
+    assert bench.sent() == [(NEXT_TAG, b"one"), (NEXT_TAG, b"two")]
+    assert bench.frames_on(IN) == [(frames.ALIVE, b"")]
+    assert bench.upcalls() == []
+
+
+def test_packets_wait_behind_a_message_until_python_has_handled_it(new_bench):
+    bench = new_bench()
+    bench.feed(packets(b"before") + frame(frames.MESSAGE, b"commit") + packets(b"after"))
+    assert bench.sent() == [(NEXT_TAG, b"before")]
+    assert bench.upcalls() == [(Upcall.MESSAGE, IN, b"commit")]
+    assert bench.sent() == []
+    assert bench.upcalls() == []
+    assert bench.sent() == [(NEXT_TAG, b"after")]
+
+
+def test_packets_do_not_wait_behind_register_writes(new_bench):
+    bench = new_bench()
+    bench.feed(frame(frames.WRITES, b"cells") + packets(b"after"))
+    assert bench.sent() == [(NEXT_TAG, b"after")]
+    assert bench.upcalls() == [(Upcall.MESSAGE, IN, b"cells")]
+
+
+def test_nothing_is_sent_past_an_outbox(new_bench):
+    bench = new_bench()
+    bench.datapath.set_queue(OUT, True, 0)
+    bench.feed(packets(b"late"))
+    assert bench.sent() == []
+    assert [records for _, records, _ in bench.loop.take()] == [record(NEXT_TAG, b"late")]
+
+
+def test_packets_for_a_quiet_neighbour_wait_for_the_answer_to_a_probe(new_bench):
+    bench = new_bench(fence_s=2)
+    time.sleep(0.4)
+    bench.feed(packets(b"held"))
+    assert bench.frames_on(OUT) == [(frames.PROBE, b"")]
+    time.sleep(0.4)
+    assert bench.sent() == []
+    assert bench.upcalls() == [(Upcall.SILENT, OUT, b"")]
+    bench.feed(frame(frames.ALIVE), OUT)
+    assert bench.sent() == [(NEXT_TAG, b"held")]
+    assert bench.upcalls() == [(Upcall.HEARD, OUT, b"")]
+
+
+def test_excess_leaves_the_reserve_to_packets_within_their_demand(new_bench):
+    bench, body = new_bench(credit_bytes=1000, reserve_bytes=500), bytes(96)
+    bench.feed(packets(*[body] * 9, tag=TAG | EXCESS) + packets(body, body))
+    assert [tag for tag, _ in bench.sent()] == [NEXT_TAG | EXCESS] * 3 + [NEXT_TAG] * 2
+    ((kind, link, origins),) = bench.upcalls()
+    assert (kind, link, len(origins)) == (Upcall.SHED, OUT, 6 * 4)
+    bench.feed(packets(body, tag=TAG | EXCESS) + packets(*[body] * 4))
+    assert [tag for tag, _ in bench.sent()] == [NEXT_TAG] * 4
+
+
+@pytest.mark.parametrize("demand", [(Rate(0, 3), NO_LIMIT), (NO_LIMIT, Rate(0, 200))])
+def test_a_policer_marks_what_is_beyond_demand_and_sheds_what_is_beyond_a_limit(new_bench, demand):
+    bench = new_bench()
+    bench.datapath.set_policer(VNI, *demand, NO_LIMIT, Rate(0, 2))
+    bench.enter(*[bytes(60)] * 9)
+    assert [tag for tag, _ in bench.sent()] == [NEXT_TAG] * 3 + [NEXT_TAG | EXCESS] * 2
+    assert bench.datapath.take_policed() == [(VNI, (3, 2), (0, 4))]
+
+
+def test_a_batch_gathers_only_behind_an_earlier_packet(new_bench):
+    bench = new_bench()
+    bench.datapath.set_batch_interval(1e6)
+    bench.enter(bytes(60))
+    assert len(bench.sent()) == 1
+    bench.enter(bytes(60))
+    assert bench.sent() == []
+
+
+def test_only_a_backlog_that_stands_is_reported_as_overload(new_bench):
+    bench, batch = new_bench(), packets(*[bytes(1000)] * 300, tag=TAG + 1)
+    bench.far_ends[IN].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
+    bench.feed(batch)
+    bench.datapath.poll()
+    time.sleep(0.15)
+    bench.feed(batch)
+    assert bench.upcalls() == []
+    time.sleep(0.15)
+    bench.feed(batch)
+    ((kind, stood_ms, _),) = bench.upcalls()
+    assert (kind, stood_ms >= 150) == (Upcall.OVERLOADED, True)
+
+
+def draw_stream(random):
+    """Frames of every kind, which in one stream out of three are garbled somewhere."""
+    parts = []
+    for _ in range(40):
+        tag = random.choice([TAG, TAG | EXCESS, 9])
+        batch = packets(
+            *(random.randbytes(random.randrange(90)) for _ in range(random.randrange(5))), tag=tag
+        )
+        parts.append(
+            random.choice([batch, frame(random.randrange(5), random.randbytes(random.randrange(9)))])
+        )
+    stream = bytearray(b"".join(parts))
+    if random.randrange(3) == 0:
+        stream[random.randrange(len(stream))] = random.randrange(256)
+    return bytes(stream)
+
+
+def outcome_of(new_datapath, stream, piece_sizes):
+    messages, counts = [], Counter()
+    with contextlib.closing(Bench(new_datapath)) as bench:
+        while stream:
+            size = next(piece_sizes)
+            bench.feed(stream[:size])
+            stream = stream[size:]
+            while upcalls := bench.datapath.take_upcalls():
+                messages += [upcall for upcall in upcalls if upcall[0] > Upcall.SEGMENT_RAN]
+        for tag, event, count in bench.loop.take_counts():
+            counts[tag, event] += count
+        return messages, counts, bench.sent()
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_both_make_the_same_of_any_stream_however_it_is_cut(seed):
+    random = Random(seed)
+    stream, sizes = draw_stream(random), iter(lambda: random.choice([1, 3, 50, 400]), None)
+    whole = outcome_of(python_datapath, stream, iter([len(stream)]))
+    assert [outcome_of(new_datapath, stream, sizes) for new_datapath in BOTH] == [whole, whole]
+
+
+def test_the_native_loop_refuses_python_while_the_thread_may_use_it():
+    datapath, loop = native_datapath(48, 1)
+    with pytest.raises(RuntimeError, match="lock"):
+        loop.take()
+    with pytest.raises(RuntimeError, match="lock"):
+        datapath.poll()
+    datapath.stop()

@@ -1,0 +1,130 @@
+"""Traffic within its demand comes first, and what the fabric cannot carry is shed where it enters."""
+
+import asyncio
+import dataclasses
+
+import pytest
+
+from tasuki.emulator.datapath import Rate
+from tasuki.emulator.node.overload import heaviest, send_notices
+from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S, Limit, Policer
+from tasuki.forwarding import Phase
+from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, Event, Exit, PacketLoop, Rule, record
+from tasuki.priorities import cores_for_nodes
+from tests.emulator.node.rig import Packet
+from tests.support.graphs import VNI, square, stateless
+from tests.support.network import datagram
+from tests.support.waiting import until
+
+FLOOD_VNI = VNI + 10
+
+
+def flooding_routes(generation):
+    """Another deployment on the same links, which has declared next to no demand."""
+    routes = {}
+    for node, share in stateless(generation, demand_pps=1).items():
+        ports = tuple(dataclasses.replace(port, vni=port.vni + 10) for port in share.ports)
+        routes[node] = dataclasses.replace(share, deployment="flood", ports=ports)
+    return routes
+
+
+def has_left(counts):
+    return counts.total() - counts["entered"]
+
+
+async def test_a_flood_beyond_its_demand_uses_idle_capacity_and_costs_its_neighbour_nothing(start_rig):
+    rig = await start_rig(square(mbps=1.6))
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    rig.install(flooding_routes(2))
+    await rig.reach(2, Phase.READY)
+    rig.nodes["west"].commit("flood", (2,))
+    await rig.reach(2, Phase.AWAKE)
+    for number in range(40):
+        for _ in range(25):
+            rig.send_datagram(datagram(FLOOD_VNI, Packet(0, 0).frame(1000)))
+        rig.send(Packet(0, number).frame(1000))
+        await asyncio.sleep(0.005)
+    await until(lambda: has_left(rig.counts()) == 40 and has_left(rig.counts("flood")) == 1000)
+    assert rig.counts() == {"entered": 40, "delivered": 40}
+    assert rig.counts("flood").keys() == {"entered", "delivered", "over_demand"}
+    assert rig.counts("flood")["delivered"] > 80
+
+
+@pytest.mark.parametrize(
+    ("demand_pps", "stood_s", "reason"), [(0, 0.1, "over_demand"), (1e6, LONG_OVERLOAD_S, "fabric_overload")]
+)
+async def test_a_notice_of_overload_has_the_endpoint_shed_and_count(start_rig, demand_pps, stood_s, reason):
+    rig = await start_rig()
+    await rig.flip(routes := stateless(1, demand_pps=demand_pps))
+    while not rig.counts()[reason]:
+        send_notices(rig.directory, [routes["a"]], stood_s)
+        for _ in range(100):
+            rig.send(Packet(0, 0).frame())
+        await asyncio.sleep(0.01)
+    await until(lambda: rig.counts()["delivered"] + rig.counts()[reason] == rig.sent)
+    assert rig.counts()["entered"] == rig.counts()["delivered"]
+
+
+async def test_a_notice_without_the_secret_sheds_nothing(start_rig):
+    rig = await start_rig()
+    await rig.flip(routes := stateless(1, demand_pps=0))
+    for _ in range(5):
+        send_notices(dataclasses.replace(rig.directory, secret=b"a guess"), [routes["a"]], 99)
+        await asyncio.sleep(0.01)
+        for _ in range(100):
+            rig.send(Packet(0, 0).frame())
+    await until(lambda: rig.counts() == {"entered": 500, "delivered": 500})
+
+
+def test_a_short_overload_limits_only_the_excess():
+    policer = Policer("tenant", Rate(1, 1), Rate(1, 1))
+    policer.slow_down(LONG_OVERLOAD_S / 2)
+    within, beyond = policer.limits
+    assert (within.pps, beyond.pps is None) == (None, False)
+
+
+def test_only_the_deployments_that_load_a_node_are_told():
+    assert heaviest([("large", 900), ("medium", 300), ("small", 10)]) == ["large", "medium"]
+
+
+@pytest.mark.parametrize("offered_pps", [1.2e5, 2e5, 1e6])
+def test_a_limit_settles_near_what_a_node_can_carry_and_is_lifted_afterwards(offered_pps):
+    """The node is a queue that drains at a fixed rate, and sends notices once it has stood for two steps."""
+    limit, carried_pps, queue, stood_steps = Limit(admitted_pps=offered_pps), 1e5, 0, 0
+    served, delays_s = [], []
+    for _ in range(2000):
+        admitted_pps = min(offered_pps, limit.pps or offered_pps)
+        queue += admitted_pps * STEP_S
+        served.append(min(queue, carried_pps * STEP_S))
+        queue -= served[-1]
+        delays_s.append(queue / carried_pps)
+        stood_steps = stood_steps + 1 if queue > 1000 else 0
+        if stood_steps > 2:
+            limit.lower()
+        limit.step(has_shed=admitted_pps < offered_pps)
+    assert sum(served[1000:]) > 0.9 * carried_pps * STEP_S * 1000
+    assert max(delays_s[1000:]) < 0.2
+    for _ in range(100):
+        limit.step(has_shed=False)
+    assert limit.pps is None
+
+
+def test_a_slow_segment_spends_only_so_long_on_excess_while_others_wait():
+    class Slow:
+        cpu_s = 0
+
+        def process(self, _port, frame):
+            self.cpu_s += MOST_EXCESS_S / 2.5
+            return 0, frame, 0
+
+    slow = Slow()
+    loop = PacketLoop(48, lambda: slow.cpu_s)
+    loop.set_rule(1, Rule(frozenset({0}), {0: Exit(1, 1)}, slow))
+    loop.process(0, record(1 | EXCESS, b"excess") * 10 + record(1, b"within") * 10)
+    counts = {event: count for _, event, count in loop.take_counts()}
+    assert (counts[Event.RAN], counts[Event.OVER_DEMAND]) == (13, 7)
+
+
+@pytest.mark.parametrize(("cores", "left"), [(1, 1), (4, 4), (8, 7), (32, 29), (256, 252)])
+def test_nodes_leave_a_few_cores_to_the_control_plane(cores, left):
+    assert cores_for_nodes(set(range(cores))) == set(range(cores - left, cores))
