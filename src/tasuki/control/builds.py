@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 
 import msgspec
 
@@ -112,5 +113,6 @@ def _register(job: CompileJob, shape: RegisterShape) -> Register:
     for segment in job.earlier[-1].chain.segments if job.earlier else ():
         for register in segment.registers:
             if RegisterShape(register.name, register.width_bits, register.size) == shape:
-                return register
-    return Register(f"{job.deployment}:{shape.name}.{job.version}", shape.name, shape.width_bits, shape.size)
+                return replace(register, writes_per_packet=shape.writes_per_packet)
+    new_id = f"{job.deployment}:{shape.name}.{job.version}"
+    return Register(new_id, shape.name, shape.width_bits, shape.size, shape.writes_per_packet)

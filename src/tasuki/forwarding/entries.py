@@ -1,7 +1,7 @@
 """Route entries: the vertices of the acyclic graph that a generation's packets follow."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -11,12 +11,16 @@ TO_STANDBY = 0xFFFF
 
 @dataclass(frozen=True, slots=True)
 class Register:
-    """A register array. `id` names its contents, and lasts through edits that keep the other three."""
+    """A register array. `id` names its contents, and lasts through edits that keep the next three.
+
+    `writes_per_packet` bounds how many cells one packet can change.
+    """
 
     id: str
     name: str
     width_bits: int
     size: int
+    writes_per_packet: int = field(default=1, compare=False)
 
 
 # Entries are msgspec structs because there are very many, and their union crosses the wire.

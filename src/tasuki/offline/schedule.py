@@ -192,7 +192,7 @@ def _chain(deployment: Deployment, compiled: Compiled) -> Chain:
             f"{deployment.name}:{index}",
             segment.needs,
             tuple(
-                Register(f"{deployment.name}:{r.name}", r.name, r.width_bits, r.size)
+                Register(f"{deployment.name}:{r.name}", r.name, r.width_bits, r.size, r.writes_per_packet)
                 for r in segment.registers
             ),
         )

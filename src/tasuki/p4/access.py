@@ -85,6 +85,15 @@ def arrays(code: Code) -> set[str]:
     }
 
 
+def most_writes(program: Program, register: str) -> int:
+    """Bounds how often one packet writes to a register: each table runs once, and one of its actions."""
+
+    def writes_in(action: Action) -> int:
+        return sum(isinstance(s, WriteRegister) and s.array == register for s in statements_in(action))
+
+    return sum(max(map(writes_in, table.actions), default=0) for table in program.tables().values())
+
+
 def implicit_reads(code: Code, program: Program) -> set[Field]:
     """A selector's inputs, and the validity on which a key, a hash or a header statement depends."""
     found: set[Field] = set()

@@ -1,6 +1,6 @@
 """What is asked of the splitter, and what it gives back."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, get_args
 
 from tasuki.fabric import Needs, SwitchModel
@@ -26,6 +26,7 @@ class RegisterShape:
     name: str
     width_bits: int
     size: int
+    writes_per_packet: int = field(default=1, compare=False)
 
 
 @dataclass(frozen=True, slots=True)

@@ -128,7 +128,7 @@ def _segment(program: p4.Program) -> Segment:
         p4.dump_program(program),
         needs_of(program),
         tuple(name for name in program.tables() if not name.startswith(PREFIX)),
-        tuple(RegisterShape(array.name, array.bits, array.size) for array in registers),
+        tuple(RegisterShape(a.name, a.bits, a.size, p4.most_writes(program, a.name)) for a in registers),
         carried=(),
         carried_bytes=0,
     )

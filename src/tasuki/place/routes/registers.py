@@ -1,11 +1,12 @@
 """Which copy owns each register, and the routes of its writes. See docs/forwarding.md."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from tasuki.fabric import Reason
-from tasuki.forwarding import Export, Import, Register, Run
+from tasuki.forwarding import TICK_S, Export, Import, Register, Run
 from tasuki.place.model import Chain, ChainSegment
 from tasuki.place.network import View
 from tasuki.place.routes.graph import Graph
@@ -13,6 +14,8 @@ from tasuki.place.routes.paths import Ledger, Loads, Margin, Obstacles, Path, Pa
 from tasuki.place.routes.traffic import Traffic
 
 _INDEX_BYTES = 4
+# The most that a `Writes` message takes, besides its cells and the register's id.
+_MESSAGE_BYTES = 48
 _SLACK_HOPS = 2
 
 Holders = Mapping[str, tuple[str, ...]]
@@ -69,8 +72,18 @@ def _best_island(view: View, traffic: Traffic, hosts: Sequence[Sequence[str]]) -
 
 
 def writes_mbps(segment: ChainSegment, traffic: Traffic) -> float:
-    """As if each packet changed one cell of each register."""
-    return traffic.pps * sum(_INDEX_BYTES + -(-r.width_bits // 8) for r in segment.registers) * 8e-6
+    """Returns the most that replicating a segment's registers can take, while traffic is within its demand.
+
+    Each register sends at most one message a tick, with each cell that has changed in it once.
+    """
+    bytes_per_s = 0.0
+    for register in segment.registers:
+        writes_per_s = traffic.pps * register.writes_per_packet
+        cells_per_s = min(writes_per_s, register.size / TICK_S)
+        messages_per_s = min(writes_per_s, 1 / TICK_S)
+        bytes_per_s += cells_per_s * (_INDEX_BYTES + math.ceil(register.width_bits / 8))
+        bytes_per_s += messages_per_s * (_MESSAGE_BYTES + len(register.id.encode()))
+    return bytes_per_s * 8e-6
 
 
 def replicate(
