@@ -150,8 +150,9 @@ def test_a_bank_that_is_gone_leaves_its_counts_and_nothing_else():
     for _ in range(50):
         runner = segment.bind(segment.load_bank(p4.Entries({"table": p4.TableEntries(rows[1:])})))
         runner.process(1, hit)
-    packets, octets = counts["hits"][1]
-    assert segment.counters()["hits"] == counts["hits"] | {1: (packets + 50, octets + 50 * len(hit))}
+    cell = p4.row_id(rows[1].match, rows[1].priority)
+    packets, octets = counts["hits"][cell]
+    assert segment.counters()["hits"] == counts["hits"] | {cell: (packets + 50, octets + 50 * len(hit))}
     assert rows_counted() is None
 
 

@@ -149,14 +149,11 @@ class Interpreter:
             call = self.entries.of(table.name).default or table.default
         else:
             call = entry.calls[packet.calculate(table.selector) % len(entry.calls) if table.selector else 0]
+            cell = row_id(entry.match, entry.priority) if table.direct_counter or table.direct_meter else 0
             if table.direct_counter is not None:
-                self.state.count(
-                    (table.direct_counter, row_id(entry.match, entry.priority)), len(packet.frame)
-                )
+                self.state.count((table.direct_counter, cell), len(packet.frame))
             if table.direct_meter:
-                self.state.count(
-                    (table.direct_meter.name, row_id(entry.match, entry.priority)), len(packet.frame)
-                )
+                self.state.count((table.direct_meter.name, cell), len(packet.frame))
                 packet.put(table.direct_meter.target, GREEN)
         if call:
             packet.run(table.action(call.action).body, call.arguments)
