@@ -77,7 +77,7 @@ def test_every_reading_command_speaks_to_people_and_to_scripts(rig, tasuki, tmp_
         "endpoints": RACKS[0],
         f"drain {host} --dry-run": "would be drained",
         f"capture {RACKS[2]} pod0-leaf4 --seconds 0.01": "No packet",
-        "rollout status app": "flips to version 1",
+        "rollout status app": "Seconds since the request arrived: read",
         "rollout history app": "operator",
         "audit": "Tenant acme is added",
         "tenant list": "acme",

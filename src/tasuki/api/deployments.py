@@ -79,8 +79,14 @@ class Version(Document):
     number: int
     author: str
     metadata_bytes: int
+    arrived_s: float | None
+    """When its request reached the leader."""
     acknowledged_s: float
     live_s: float | None
+    phases_s: dict[str, float]
+    """Seconds in each phase that has ended: read, split, place, drain, reprogram, install and flip."""
+    others_detoured: int
+    """The other deployments whose traffic had to leave a switch for it."""
 
 
 class Route(Document):

@@ -17,7 +17,7 @@ from tasuki.emulator.traffic import Report, Traffic, Version, processes_for, rea
 from tasuki.fabric import load_fabric, parse_document
 
 _COUNTS_LAG_S = 6.0
-_DEPLOYMENTS_AT_ONCE = 8
+_DEPLOYMENTS_AT_ONCE = 64
 
 
 @dataclass(frozen=True, slots=True)

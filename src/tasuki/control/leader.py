@@ -20,6 +20,7 @@ from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.domain import Fleet
 from tasuki.control.request import Request, read_request
 from tasuki.control.settings import OrchestratorSettings
+from tasuki.control.timings import EditTimings
 from tasuki.control.workers import Workers
 from tasuki.errors import DeposedError, NotFoundError, UnavailableError
 from tasuki.fabric import Refusal
@@ -81,6 +82,7 @@ class Leader:
             network.fabric, settings.directory, epoch=term.epoch, blob=self.blobs.get, on_report=self._hear
         )
         self.informed = asyncio.Event()
+        self.timings = EditTimings()
         self._target_compiler = settings.target_compiler
         self._reconciler = Reconciler(
             network, state, time.time(), epoch=term.epoch, splitters=workers.splitters
@@ -214,6 +216,7 @@ class Leader:
     async def _save(self, before: State, after: State) -> None:
         await self.term.commit(ledger.changes(before, after))
         self._post(reconciler.Saved())
+        self.timings.note_change(before, after)
         for serial, event in after.events.items():
             if serial > before.serial:
                 log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)

@@ -19,6 +19,7 @@ from tasuki.rollout.freshness import Freshness
 from tasuki.rollout.jobs import Compiled, CompileJob, PlaceJob, ReadCellsJob, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.losses import Damage
+from tasuki.rollout.phases import phases_of
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.reconciler import Reconciler
 from tasuki.rollout.room import occupancy
@@ -84,6 +85,7 @@ __all__ = [
     "occupancy",
     "owner_of",
     "packet_counts",
+    "phases_of",
     "reconciler",
     "restoring",
     "stopping",

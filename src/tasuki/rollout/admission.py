@@ -63,6 +63,7 @@ class Submission:
     idempotency_key: str | None = None
     base_version: int | None = None
     restores: int | None = None
+    arrived_s: float | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -123,8 +124,8 @@ class Admission:
         self._check_quota(submission)
 
         def store(compiled: Compiled, *, is_best: bool) -> Procedure[State | Refusal]:
+            decide = partial(_acknowledge, replace(edit, split_s=self._now().now_s), compiled.build)
             yield ForBlobs(compiled.blobs)
-            decide = partial(_acknowledge, edit, compiled.build)
             return (yield from self.place(edit.deployment, compiled.build.chain, decide, may_wait=is_best))
 
         self._tenants_by_name[name] = submission.caller.tenant
@@ -172,6 +173,8 @@ class Admission:
             document=submission.document,
             idempotency_key=submission.idempotency_key,
             restores=submission.restores,
+            arrived_s=submission.arrived_s,
+            read_s=self._now().now_s,
         )
 
     def _check_quota(self, submission: Submission) -> None:

@@ -4,13 +4,12 @@ A packet is never mixed, because a generation is committed only when all its nod
 tags are freed only when it has closed on every node in reach. See docs/forwarding.md for the rest.
 """
 
-from dataclasses import replace
-
 from tasuki.forwarding import Phase
 from tasuki.rollout import accounts, losses
+from tasuki.rollout.phases import note_moments
 from tasuki.rollout.routes import would_abandon_packets
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Generation, Stage, State, version_key
+from tasuki.rollout.state import Deployment, Generation, Stage, State
 
 
 def advance(situation: Situation, deployment: Deployment) -> None:
@@ -65,6 +64,8 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
     forget_saved_cells(situation.state, deployment)
     release = situation.state.release(pending.release)
     if release and pending.release != deployment.serving:
+        moments_s = {"routed_s": pending.created_s, "flipped_s": situation.now_s}
+        note_moments(situation, deployment.id, release.version, **moments_s)
         message = f"Traffic flips to version {release.version}, in generation {pending.number}."
         situation.record("flipped", message, deployment=deployment.id, version=release.version)
     if release and (stranded := pending.routing.stranded):
@@ -99,10 +100,7 @@ def _admits_nothing(situation: Situation, endpoint: str, old: Generation) -> boo
 
 
 def _mark_live(situation: Situation, deployment: Deployment, number: int) -> None:
-    state = situation.state
-    key = version_key(deployment.id, number)
-    if key in state.versions:
-        state.versions[key] = replace(state.versions[key], live_s=situation.now_s)
+    note_moments(situation, deployment.id, number, live_s=situation.now_s)
     situation.update_deployment(deployment, live_version=number)
     situation.record("live", f"Version {number} is live.", deployment=deployment.id, version=number)
 

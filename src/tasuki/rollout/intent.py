@@ -39,6 +39,9 @@ class Edit:
     document: str
     idempotency_key: str | None = None
     restores: int | None = None
+    arrived_s: float | None = None
+    read_s: float | None = None
+    split_s: float | None = None
 
 
 def _forget_receipts(state: State) -> None:
@@ -154,7 +157,15 @@ def _faults(
 def _remember(situation: Situation, edit: Edit, metadata_bytes: int) -> None:
     state = situation.state
     state.versions[version_key(edit.deployment, edit.version)] = Version(
-        edit.deployment, edit.version, edit.document, edit.author, metadata_bytes, situation.now_s
+        edit.deployment,
+        edit.version,
+        edit.document,
+        edit.author,
+        metadata_bytes,
+        acknowledged_s=situation.now_s,
+        arrived_s=edit.arrived_s,
+        read_s=edit.read_s,
+        split_s=edit.split_s,
     )
     state.versions.pop(version_key(edit.deployment, edit.version - KEPT_VERSIONS), None)
     if edit.idempotency_key is not None:

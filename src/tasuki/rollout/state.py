@@ -19,7 +19,11 @@ Cells = Mapping[int, tuple[int, int]]
 
 @dataclass(frozen=True, slots=True)
 class Version:
-    """One acknowledged deployment. `document` is the digest of the request as it was sent."""
+    """One acknowledged deployment. `document` is the digest of the request as it was sent.
+
+    The times are those at which its phases ended (see `phases.py`). `detoured` are the other deployments
+    whose traffic had to leave a switch for it.
+    """
 
     deployment: str
     number: int
@@ -28,6 +32,13 @@ class Version:
     metadata_bytes: int
     acknowledged_s: float
     live_s: float | None = None
+    arrived_s: float | None = None
+    read_s: float | None = None
+    split_s: float | None = None
+    loading_s: float | None = None
+    routed_s: float | None = None
+    flipped_s: float | None = None
+    detoured: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True, slots=True)

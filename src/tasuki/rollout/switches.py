@@ -13,6 +13,7 @@ from tasuki.forwarding import LoadedSegment, Phase, Pipeline
 from tasuki.rollout import rehearsal
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.phases import note_detour, note_moments
 from tasuki.rollout.room import Wanted, stale_switches, wanted_segments
 from tasuki.rollout.routes import Router, harm, install, needless_harm
 from tasuki.rollout.situation import Situation, in_words
@@ -94,6 +95,7 @@ def _start_loading(
     for deployment in state.deployments.values():
         coming = state.next_release(deployment)
         if coming and any(segment.id in added for segment in coming.chain.segments):
+            note_moments(situation, deployment.id, coming.version, loading_s=situation.now_s)
             details = {"deployment": deployment.id, "version": coming.version, "switches": (switch,)}
             situation.record("reprogramming", f"{switch} is empty, and is being reprogrammed.", **details)
 
@@ -336,6 +338,7 @@ def _detour(
     install(state, after)
     release, crossed = state.release(after.release), sorted(before.routing.carrying & switches)
     if release and crossed:
+        note_detour(trial, deployment.id, crossed)
         details = {"deployment": deployment.id, "version": release.version, "switches": tuple(crossed)}
         trial.record("detoured", f"Traffic detours around {in_words(crossed)}.", **details)
     return ()

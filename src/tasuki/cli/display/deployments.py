@@ -180,8 +180,14 @@ def plan(shown: api.Plan) -> Lines:
     )
 
 
-def rollout(shown: api.Deployment, steps: Sequence[api.Event]) -> Lines:
-    yield table((">AFTER", "STEP"), ((f"{e.at_s - shown.acknowledged_s:.2f} s", e.message) for e in steps))
+def rollout(shown: api.Deployment, version: api.Version, steps: Sequence[api.Event]) -> Lines:
+    began_s = version.arrived_s or version.acknowledged_s
+    yield table((">AFTER", "STEP"), ((f"{e.at_s - began_s:.2f} s", e.message) for e in steps))
+    if version.phases_s:
+        spent = ", ".join(f"{phase} {seconds:.2f}" for phase, seconds in version.phases_s.items())
+        yield plain(f"Seconds since the request arrived: {spent}.")
+    if version.others_detoured:
+        yield plain(f"Other deployments that took a detour for it: {version.others_detoured}.")
     if shown.waiting_for:
         yield plain(f"Version {shown.version} of {shown.name} is waiting for {shown.waiting_for}.", "yellow")
     else:
@@ -197,7 +203,7 @@ def versions(found: Sequence[api.Version]) -> Lines:
                 moment(v.acknowledged_s),
                 v.author,
                 v.metadata_bytes,
-                f"{v.live_s - v.acknowledged_s:.2f} s" if v.live_s else None,
+                f"{v.live_s - (v.arrived_s or v.acknowledged_s):.2f} s" if v.live_s else None,
             )
             for v in found
         ),

@@ -18,7 +18,7 @@ app = typer.Typer(no_args_is_help=True, help="Follow, pause or undo the rollout 
 @app.command()
 @remote
 def status(session: "Session", name: Name, wait: Wait = False, timeout_s: Timeout = 300) -> None:
-    """Show the latest version's steps so far, and what it is waiting for.
+    """Show the latest version's steps so far, where its time went, and what it is waiting for.
 
     Example:
       tasuki rollout status firewall --wait
@@ -29,7 +29,9 @@ def status(session: "Session", name: Name, wait: Wait = False, timeout_s: Timeou
     if wait:
         deployment = session.wait_until_live(name, deployment.version, timeout_s)
     steps = [e for e in session.client.events(deployment=name) if e.at_s >= deployment.acknowledged_s]
-    session.show({"deployment": deployment, "events": steps}, lambda _: display.rollout(deployment, steps))
+    version = session.client.versions(name)[-1]
+    shown = {"deployment": deployment, "version": version, "events": steps}
+    session.show(shown, lambda _: display.rollout(deployment, version, steps))
 
 
 @app.command()

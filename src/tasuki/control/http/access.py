@@ -3,6 +3,7 @@
 import asyncio
 import hmac
 import secrets
+import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, replace
 from typing import Annotated, Any, ClassVar
@@ -38,6 +39,7 @@ class RequestContext:
     server: ServerContext
     leader: Leader
     situation: Situation
+    arrived_s: float
 
     @property
     def state(self) -> State:
@@ -80,13 +82,14 @@ def new_tenant_token() -> str:
 async def admit(request: Request) -> RequestContext:
     """Only the leader knows the tenants. Any other orchestrator sends on what looks like a tenant's token."""
     server: ServerContext = request.app.state.server
+    arrived_s = request.scope.setdefault("arrived_s", time.time())
     operator = is_operator(request)
     if not (operator or _token(request).startswith(_TENANT_TOKEN_PREFIX)):
         raise _unknown_token()
     leader = await confirmed_leader(request)
     situation = leader.situation()
     caller = Caller(tenancy.OPERATOR) if operator else _tenant(situation.state, _token(request))
-    return RequestContext(caller, server, leader, situation)
+    return RequestContext(caller, server, leader, situation, arrived_s)
 
 
 def is_operator(request: Request) -> bool:

@@ -12,8 +12,10 @@ from tasuki.rollout import (
     Situation,
     State,
     Totals,
+    Version,
     hosts_of,
     packet_counts,
+    phases_of,
     tenancy,
     version_key,
     waiting_for,
@@ -84,7 +86,20 @@ def drops(state: State, counts: Counts, tenant: str | None) -> list[api.Drops]:
 
 def versions(state: State, shown: Deployment) -> list[api.Version]:
     kept = (version for version in state.versions.values() if version.deployment == shown.id)
-    return [api.Version.model_validate(version) for version in sorted(kept, key=lambda v: v.number)]
+    return [_version(version) for version in sorted(kept, key=lambda v: v.number)]
+
+
+def _version(version: Version) -> api.Version:
+    return api.Version(
+        number=version.number,
+        author=version.author,
+        metadata_bytes=version.metadata_bytes,
+        arrived_s=version.arrived_s,
+        acknowledged_s=version.acknowledged_s,
+        live_s=version.live_s,
+        phases_s=phases_of(version),
+        others_detoured=len(version.detoured),
+    )
 
 
 def routes(state: State, shown: Deployment) -> api.Routes:

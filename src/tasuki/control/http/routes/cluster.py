@@ -145,6 +145,7 @@ async def _leaders_metrics(context: RequestContext) -> list[Metric]:
     )
     if context.tenant is None:
         found += metrics.of_orchestrator(context.server.metrics, leads=True)
+        found += context.leader.timings.collect()
         found += metrics.of_fabric(
             await get_cluster(context), await list_switches(context), await list_maintenance(context)
         )

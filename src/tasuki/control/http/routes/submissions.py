@@ -89,7 +89,8 @@ async def _read(context: RequestContext, name: str, body: bytes) -> tuple[Submis
         receivers = caller.rights.receivers
     check_deliveries(service, receivers, context.directory)
     fresh_id = f"{name}@{secrets.token_hex(4)}"
-    return Submission(name, service, document.request.digest, caller, fresh_id), document
+    wanted = Submission(name, service, document.request.digest, caller, fresh_id, arrived_s=context.arrived_s)
+    return wanted, document
 
 
 def _own_key(context: RequestContext, key: str | None) -> str | None:
