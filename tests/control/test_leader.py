@@ -33,7 +33,7 @@ async def server(tmp_path):
         term = await campaign(store, "a", "127.0.0.1:2", timing=ASLEEP)
         with contextlib.closing(Workers(FABRIC, preload=[], splitters=2)) as workers:
             context = ServerContext(settings, store)
-            context.leader = Leader(term, Network(FABRIC), settings, workers, State())
+            context.leader = Leader(term, Network(FABRIC), settings, workers, State(), {})
             running = asyncio.create_task(context.leader.run())
             yield context
             running.cancel()

@@ -6,11 +6,12 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from tests.simulator.world import World
+from tests.simulator.writes import WritingWorld
 
 
-def failure_of(seed: int, kind: str | None) -> str | None:
+def failure_of(seed: int, kind: str | None, world: type[World]) -> str | None:
     try:
-        World.of(seed, kind).run()
+        world.of(seed, kind).run()
     except Exception as error:
         return f"seed {seed}: {error!r:.300}"
     return None
@@ -23,12 +24,16 @@ def main() -> None:
     parser.add_argument("--processes", type=int)
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.add_argument("--kind", choices=World.KINDS, help="by default the seeds take turns")
+    parser.add_argument("--writes", action="store_true", help="tenants also write entries")
     args = parser.parse_args()
+    world = WritingWorld if args.writes else World
     if args.replay is not None:
-        return World.of(args.replay, args.kind, log=print).run()
+        return world.of(args.replay, args.kind, log=print).run()
     seeds = range(args.first, args.first + args.seeds)
     with ProcessPoolExecutor(args.processes) as pool:
-        failures = list(filter(None, pool.map(partial(failure_of, kind=args.kind), seeds, chunksize=8)))
+        failures = list(
+            filter(None, pool.map(partial(failure_of, kind=args.kind, world=world), seeds, chunksize=8))
+        )
     print(*failures, f"{args.seeds - len(failures)} passed, {len(failures)} failed", sep="\n")
     sys.exit(bool(failures))
 

@@ -39,13 +39,6 @@ class Cells:
 
 
 @dataclass
-class Segment:
-    """Runs only if its switch really holds it, and leaves a note of that with the checker."""
-
-    process: object
-
-
-@dataclass
 class Session:
     queues: dict[str, deque] = field(default_factory=dict)
     ended_by: set[str] = field(default_factory=set)
@@ -88,9 +81,9 @@ class Process:
         self.loop = WatchedLoop(budget_bytes)
         return self.loop
 
-    def _runner(self, binding, cells) -> Segment:
+    def _runner(self, binding, cells):
         self.promises.check_loaded(self.name, self.pipeline, binding)
-        return Segment(lambda _port, frame: self.promises.run(binding, cells, frame))
+        return self.promises.runner(self, binding, cells)
 
     def inventory(self) -> Inventory:
         return Inventory(self.boot, self.revision, self.pipeline.number, frozenset(self.routes), self.banks)

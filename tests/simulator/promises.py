@@ -2,12 +2,13 @@
 
 import struct
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
 
 from tasuki.fabric import Fabric, Port, Switch, overuse, stage_use
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, Binding, NodeRoutes, Pipeline
-from tasuki.forwarding.packets import Records, record, split_records
+from tasuki.forwarding.packets import MARKER, Records, record, split_records
 from tasuki.rollout import Build, Generation, Stage, State, packet_counts
 from tasuki.wire.p4runtime.externs import BankKey
 
@@ -55,6 +56,17 @@ class Packet:
     at_first_switch: Sighting | None = None
 
 
+@dataclass
+class Runner:
+    """Leaves a note with the checker of each packet that it runs."""
+
+    process: Callable[[int, bytes], tuple[int, bytes, int]]
+
+    @staticmethod
+    def meet(revision: int) -> int:
+        return revision
+
+
 class Promises:
     def __init__(self) -> None:
         self.packets: list[Packet] = []
@@ -87,9 +99,13 @@ class Promises:
         packet.at_endpoint, packet.met_an_outage = sighting, packet.endpoint in self.taken_for_dead
 
     def arrived(self, records: Records, sighting: Sighting) -> None:
-        for _, frame in split_records(records):
-            packet = self._packet(frame)
-            packet.at_first_switch = packet.at_first_switch or sighting
+        for tag, frame in split_records(records):
+            if tag != MARKER:
+                packet = self._packet(frame)
+                packet.at_first_switch = packet.at_first_switch or sighting
+
+    def runner(self, _process, binding: Binding, cells) -> Runner:
+        return Runner(lambda _port, frame: self.run(binding, cells, frame))
 
     def run(self, binding: Binding, cells, frame: bytes) -> tuple[int, bytes, int]:
         packet = self._packet(frame)

@@ -62,6 +62,7 @@ class Weather:
 class World:
     KINDS = ("roomy", "tight", "paused", "tight-paused")
     leader_type = Leader
+    promises_type = Promises
     policy = DEFAULT_POLICY
 
     def __init__(
@@ -75,7 +76,7 @@ class World:
         self.rng, self.weather, self._log = random.Random(seed), weather or Weather.of(seed), log
         self.setting = setting
         self.fabric = fabric or tenants.draw_fabric(self.rng, setting)
-        self.network, self.store, self.promises = Network(self.fabric), Store(), Promises()
+        self.network, self.store, self.promises = Network(self.fabric), Store(), self.promises_type()
         self.wiring = Wiring(self.rng, self.fabric, self.promises)
         self.leader: Leader | None = None
         self.deposed: Leader | None = None

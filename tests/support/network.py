@@ -73,6 +73,9 @@ class SigningSegment:
     def __init__(self, binding, cells, *, last):
         self._binding, self._cells, self._last = binding, cells, last
 
+    def meet(self, revision):
+        return revision
+
     def process(self, _port, data):
         packet = read_frame(data)
         counts = {name: cells.increment(packet.flow) for name, cells in self._cells.items()}

@@ -25,6 +25,7 @@ from tasuki.api.deployments import (
     Routes,
     Version,
 )
+from tasuki.api.entries import Entries, Row, TableKey, TableSummary, WriteRequest, Written
 from tasuki.api.fabric import (
     BlockedSwitch,
     BrokenLink,
@@ -85,6 +86,7 @@ __all__ = [
     "Document",
     "Drops",
     "Endpoint",
+    "Entries",
     "Event",
     "Explanation",
     "Fabric",
@@ -116,12 +118,15 @@ __all__ = [
     "RolloutState",
     "Route",
     "Routes",
+    "Row",
     "Saving",
     "Segment",
     "Switch",
     "SwitchDetail",
     "SwitchModel",
     "SwitchState",
+    "TableKey",
+    "TableSummary",
     "Tenant",
     "TenantRequest",
     "Trace",
@@ -130,4 +135,6 @@ __all__ = [
     "Version",
     "VniRange",
     "Wave",
+    "WriteRequest",
+    "Written",
 ]

@@ -34,6 +34,8 @@ class DeploymentRequest(Input):
     """What p4c-bm2-ss wrote, for v1model."""
     entries: dict[str, Any] | None = None
     """The P4 tutorials' runtime file: `{"table_entries": [...]}`."""
+    keep_entries: bool = False
+    """Start from the present entries, writes included. `entries` then fills only the tables that are new."""
     ports: list[Port] = Field(min_length=1)
     demand: list[Demand] = Field(default_factory=list)
     max_hops: int | None = Field(default=None, ge=1)
@@ -45,6 +47,8 @@ class Acknowledgement(Document):
 
     version: int
     metadata_bytes: int
+    discarded_writes: int = 0
+    """How many writes had been made to the entries that this version's own replace."""
 
 
 class Deployment(Document):
@@ -131,6 +135,7 @@ class Plan(Document):
     detoured: tuple[str, ...] = ()
     """The deployments whose traffic would detour, of those that the caller may see."""
     waves: int = 0
+    discarded_writes: int = 0
     expected_s: float = 0.0
     """From the acknowledgement until it is live, if nothing else is rolling out."""
     warnings: tuple[Reason, ...] = ()

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Self, TypeVar
 from urllib.parse import quote
 
+import msgspec
 import pydantic
 
 from tasuki import api
@@ -132,6 +133,27 @@ class Client:
 
     def trace(self, name: str, packet: api.TraceRequest) -> api.Trace:
         return self._tell(api.Trace, "POST", packet, "deployments", name, "trace")
+
+    def write(
+        self,
+        name: str,
+        *,
+        insert: Sequence[api.Row] = (),
+        modify: Sequence[api.Row] = (),
+        delete: Sequence[api.Row] = (),
+        idempotency_key: str | None = None,
+    ) -> api.Written:
+        """Change rows, given as in `table_entries`, all or nothing. It returns once packets meet them."""
+        body = msgspec.json.encode({"delete": delete, "insert": insert, "modify": modify})
+        path, key = _path("deployments", name, "entries"), idempotency_key or uuid.uuid4().hex
+        return self._ask(api.Written, Request("POST", path, SOLVE_TIMEOUT_S, body, {}, key))
+
+    def entries(self, name: str, *, table: str | None = None) -> api.Entries:
+        path = _path("deployments", name, "entries")
+        return self._ask(api.Entries, Request("GET", path, SOLVE_TIMEOUT_S, query={"table": table}))
+
+    def tables(self, name: str) -> list[api.TableSummary]:
+        return self._get(list[api.TableSummary], "deployments", name, "tables", timeout_s=SOLVE_TIMEOUT_S)
 
     def drain(self, name: str, wanted: api.MaintenanceRequest) -> api.Maintenance:
         return self._tell(api.Maintenance, "PUT", wanted, "maintenance", name)

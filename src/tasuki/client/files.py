@@ -29,6 +29,14 @@ def _read_object(path: Path) -> Mapping[str, Any]:
         raise InputError(f"{path} cannot be read: {error.strerror}.") from None
 
 
+def read_rows(path: Path) -> list[dict[str, Any]]:
+    """Return the `table_entries` of a runtime file."""
+    try:
+        return msgspec.convert(_read_object(path).get("table_entries"), list[dict[str, Any]])
+    except msgspec.ValidationError:
+        raise InputError(f"{path} must have a list of rows under `table_entries`.") from None
+
+
 def read_switches(path: Path) -> list[str]:
     """A maintenance case of a workload folder."""
     try:

@@ -88,4 +88,6 @@ def _named_by_releases(state: State) -> set[str]:
     named: set[str] = set()
     for release in state.releases.values():
         named.update((release.build.split, *release.build.programs, *release.build.banks))
+        if release.build.catalog:
+            named.add(release.build.catalog)
     return named

@@ -6,12 +6,13 @@ from dataclasses import replace
 
 import msgspec
 
-from tasuki.control.request import Request
+from tasuki.control.request import Kept, Request
 from tasuki.digests import digest
+from tasuki.entries import Catalog, Schema, starting_entries
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import TAG_BYTES, Reason, Refusal
 from tasuki.forwarding import Register
-from tasuki.p4 import Program, fit_together, load_entries, load_program
+from tasuki.p4 import Program, fit_together, load_entries, load_profiles, load_program
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build, Compiled, CompileJob
 from tasuki.split import RegisterShape, Segment, Split, segment_entries, split
@@ -33,12 +34,18 @@ def decode_split(blob: bytes) -> Split:
 
 
 def compile_version(
-    job: CompileJob, request: Request, blobs: Mapping[str, bytes], target_compiler: TargetCompiler
+    job: CompileJob,
+    request: Request,
+    blobs: Mapping[str, bytes],
+    target_compiler: TargetCompiler,
+    kept: Kept | None = None,
 ) -> Compiled | Refusal:
-    """Split a request's program and its entries. `blobs` are those of `blobs_needed`."""
+    """Split a request's program and its entries, or those `kept`. `blobs` are those of `blobs_needed`."""
     try:
         program = load_program(request.program)
         entries = load_entries(request.entries, program)
+        if kept:
+            entries = starting_entries(Catalog.decode(kept.catalog), entries)
         result = _split(job, program, digest(request.program), blobs, target_compiler)
     except UnsupportedError as error:
         return Refusal((Reason("unsupported", str(error), proven=True),))
@@ -56,9 +63,26 @@ def compile_version(
     )
     chain = Chain(request.name, request.service, TAG_BYTES + result.carried_bytes, segments)
     programs, stored = [segment.program for segment in result.segments], msgspec.msgpack.encode(result)
-    build = Build(chain, source, digest(stored), tuple(map(digest, programs)), tuple(map(digest, banks)))
-    names = (build.split, *build.programs, *build.banks)
-    return Compiled(build, dict(zip(names, (stored, *programs, *banks), strict=True)))
+    catalog = Catalog.of(program, Schema.of(program, load_profiles(request.program)), entries).encode()
+    build = Build(
+        chain,
+        source,
+        split=digest(stored),
+        programs=tuple(map(digest, programs)),
+        banks=tuple(map(digest, banks)),
+        catalog=digest(catalog),
+        lineage=kept.lineage if kept else job.version,
+    )
+    names = (build.split, build.catalog, *build.programs, *build.banks)
+    return Compiled(build, dict(zip(names, (stored, catalog, *programs, *banks), strict=True)))
+
+
+def schema_of(request: Request) -> Schema | None:
+    """Return what could be written to a request's program, or None if that is to be refused anyway."""
+    try:
+        return Schema.of(load_program(request.program), load_profiles(request.program))
+    except UnsupportedError:
+        return None
 
 
 def _split(

@@ -18,7 +18,8 @@ from tasuki.control import ledger
 from tasuki.control.blobs import Blobs
 from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.domain import Fleet
-from tasuki.control.request import Request, read_request
+from tasuki.control.entries import Entries
+from tasuki.control.request import Kept, Request, read_request
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.timings import EditTimings
 from tasuki.control.workers import Workers
@@ -53,10 +54,11 @@ log = structlog.get_logger()
 
 @dataclass(frozen=True, slots=True)
 class Document:
-    """A deployment's body as it was sent, and as a worker has parsed it."""
+    """A deployment's body as it was sent, and as a worker has parsed it, with any entries that it keeps."""
 
     body: bytes
     request: Request
+    kept: Kept | None = None
 
 
 @dataclass(slots=True)
@@ -72,14 +74,25 @@ class Leader:
     """One orchestrator's one term."""
 
     def __init__(
-        self, term: Term, network: Network, settings: OrchestratorSettings, workers: Workers, state: State
+        self,
+        term: Term,
+        network: Network,
+        settings: OrchestratorSettings,
+        workers: Workers,
+        state: State,
+        stored: Mapping[str, bytes],
     ) -> None:
         self.term = term
         self.network = network
         self.workers = workers
         self.blobs = Blobs(term)
         self.fleet = Fleet(
-            network.fabric, settings.directory, epoch=term.epoch, blob=self.blobs.get, on_report=self._hear
+            network.fabric,
+            settings.directory,
+            epoch=term.epoch,
+            blob=self.blobs.get,
+            on_report=self._hear,
+            on_fed=lambda node, fed: self.entries.hear(node, fed),
         )
         self.informed = asyncio.Event()
         self.timings = EditTimings()
@@ -96,6 +109,9 @@ class Leader:
         self._ticket_numbers = itertools.count(1)
         self._tasks = asyncio.TaskGroup()
         self._has_ended = False
+        self.entries: Entries = Entries(
+            term, stored, self.situation(), blobs=self.blobs, workers=workers, send=self.fleet.feed
+        )
 
     # Reading
 
@@ -149,6 +165,7 @@ class Leader:
             async with self._tasks:
                 self._tasks.create_task(self.fleet.run())
                 self._tasks.create_task(self._sweep())
+                self._tasks.create_task(self.entries.run(on_caught_up=self._woken.set))
                 while True:
                     await self._turn()
         finally:
@@ -164,6 +181,8 @@ class Leader:
         self._woken.clear()
         if self.fleet.ahead:
             self._observer.hear_of_later_leader()
+        self.entries.follow(self.situation())
+        self._observer.hear_of_writes(self.entries.lagging)
         events, self._inbox = [*self._inbox, reconciler.Reported(self._observer.observed())], []
         was_frozen = machine.frozen
         for event in events:
@@ -179,6 +198,8 @@ class Leader:
             log.warning("slow step", took_s=round(took_s, 2))
 
     async def _carry_out(self, outputs: list[reconciler.Output]) -> None:
+        if any(isinstance(output, reconciler.Send | reconciler.Answer) for output in outputs):
+            self.entries.follow(self.situation())  # No node or client may hear of a state before it does.
         for output in outputs:
             match output:
                 case reconciler.Save(before, after):
@@ -251,9 +272,15 @@ class Leader:
     ) -> Compiled | Refusal:
         with self.blobs.reading(self.state):
             earlier = {digest: await self.blobs.get(digest) for digest in blobs_needed(job)}
+            kept = document.kept if document else await self._same_entries(job)
             document = document or await self.read(job.name, await self.blobs.get(job.document), tenant)
-        compiling = partial(compile_version, job, document.request, earlier, self._target_compiler)
+        compiling = partial(compile_version, job, document.request, earlier, self._target_compiler, kept)
         return await self.workers.run(compiling, tenant)
+
+    async def _same_entries(self, job: CompileJob) -> Kept | None:
+        """Return the entries of a version that is only being split again."""
+        build = job.earlier[-1]
+        return Kept(build.lineage, await self.blobs.get(build.catalog)) if build.catalog else None
 
     async def _read_cells(self, holders: Mapping[str, tuple[str, ...]]) -> dict[str, Preset]:
         found: dict[str, Preset] = {}

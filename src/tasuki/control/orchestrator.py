@@ -64,8 +64,10 @@ async def _run(settings: OrchestratorSettings) -> None:
 async def _lead(server: ServerContext, term: Term, network: Network, workers: Workers) -> None:
     if changes := await asyncio.to_thread(schema.migration, await term.load()):
         await term.commit(changes)
-    state = await asyncio.to_thread(ledger.load_state, await term.load())
-    leader = Leader(term, network, server.settings, workers, state)
+    stored = await term.load()
+    state = await asyncio.to_thread(ledger.load_state, stored)
+    leader = Leader(term, network, server.settings, workers, state, stored)
+    del stored  # It would keep every record that is compacted later.
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())
         # It answers once the nodes have reported, unless no controller is left.

@@ -37,6 +37,15 @@ class Request:
     program: bytes
     entries: bytes
     digest: str
+    keep_entries: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Kept:
+    """The entries that a version keeps: their lineage, and an encoded catalog with the base to start from."""
+
+    lineage: int
+    catalog: bytes
 
 
 def read_request(name: str, body: bytes) -> Request:
@@ -57,7 +66,10 @@ def read_request(name: str, body: bytes) -> Request:
     for key, inline in (("program", program), ("entries", entries)):
         if not inline.startswith(b"{"):
             raise InputError(f"The deployment's `{key}` must be given inline, as an object.")
-    return Request(name, read_service(rest), program, entries, digest(body))
+    keep_entries = rest.get("keep_entries", False)
+    if not isinstance(keep_entries, bool):
+        raise InputError("The deployment's `keep_entries` must be true or false.")
+    return Request(name, read_service(rest), program, entries, digest(body), keep_entries)
 
 
 def _decode_service_keys(keys: dict[str, msgspec.Raw]) -> dict[str, Any]:

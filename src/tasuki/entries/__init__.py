@@ -1,4 +1,4 @@
-"""A deployment's entries, as one switch would hold them, and writes to them. No I/O.
+"""A deployment's entries, as one switch would hold them, and writes to them. No I/O. See docs/entries.md.
 
 ```
 updates      what a controller writes, and why that may be rejected
@@ -6,14 +6,16 @@ schema       what one version allows
 items        the packed form in which all of it is kept, logged and sent
 contents     the present entries, and what an update does to them
 catalog      a version's schema with the entries that it starts from
+keeping      which entries a new version can keep
 documents    the same in JSON
 ```
 """
 
 from tasuki.entries.catalog import Catalog
-from tasuki.entries.contents import Contents, Transaction, View, misfits
-from tasuki.entries.documents import MOST_UPDATES, describe, dump_row, read_write
+from tasuki.entries.contents import Contents, Transaction, View
+from tasuki.entries.documents import MOST_UPDATES, describe, dump_row, name_update, read_write
 from tasuki.entries.items import Change, Changes, Kind, Space
+from tasuki.entries.keeping import base_to_keep, misfits, starting_entries
 from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.updates import (
     Code,
@@ -48,8 +50,11 @@ __all__ = [
     "Update",
     "Verb",
     "View",
+    "base_to_keep",
     "describe",
     "dump_row",
     "misfits",
+    "name_update",
     "read_write",
+    "starting_entries",
 ]

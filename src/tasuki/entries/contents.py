@@ -1,10 +1,10 @@
 """A deployment's present entries, and what each update does to them."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 
+from tasuki import p4
 from tasuki.entries import items
-from tasuki.entries.documents import describe
 from tasuki.entries.items import Body, Change, Changes, Kind, Space
 from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.updates import Code, DefaultAction, Entity, Rejection, Verb
@@ -82,6 +82,29 @@ class View:
         """Return a table's default action, which is the program's own unless one has been set."""
         return self.find(DefaultAction(table)) or DefaultAction(table, self.schema.program_default(table))
 
+    def copy(self) -> "View":
+        """Return a view of the rows and default actions as they are now, which may go to another process."""
+        contents = Contents()
+        for space, held in self._contents.spaces.items():
+            contents.spaces[space] = held.copy()
+        return View(self.schema, contents)
+
+    def entries(self, tables: Iterable[str]) -> p4.Entries:
+        """Return what a packet meets in some tables, as the interpreter takes it."""
+        found = {}
+        for name in self.schema.tables.keys() & tables:
+            space, table = Space(Kind.ROW, name), self.schema.tables[name]
+            held = {} if table.has_const_entries else self._contents.spaces.get(space, {})
+            rows = []
+            for key, value in sorted(held.items(), key=lambda item: items.order_in(item[1])):
+                if calls := items.calls_in(value):
+                    match, priority = items.unpack_row_key(key, table)
+                    rows.append(p4.Entry(match, calls, priority))
+            default = self._contents.spaces.get(Space(Kind.DEFAULT, name), {}).get(b"")
+            ranked = p4.by_precedence(rows, priorities=table.has_priorities)
+            found[name] = p4.TableEntries(ranked, items.calls_in(default)[0] if default else None)
+        return p4.Entries(found)
+
     def _decoded(self, space: Space, keys: list[bytes], values: list[bytes]) -> Iterator[Entity]:
         for key, value in zip(keys, values, strict=True):
             yield items.unpack(space, key, items.body_in(value), self.schema.tables)
@@ -96,9 +119,7 @@ class Transaction:
         """Each has a space, a key, the value before and the value after."""
 
     def put(self, space: Space, key: bytes, value: bytes | None) -> None:
-        old = self.contents.put(space, key, value)
-        if old != value:
-            self.steps.append((space, key, old, value))
+        self.steps.append((space, key, self.contents.put(space, key, value), value))
 
     def roll_back(self, kept_steps: int = 0) -> None:
         while len(self.steps) > kept_steps:
@@ -158,21 +179,3 @@ class Transaction:
                 return Rejection(Code.NOT_FOUND, f"{source.space} has no such {_NOUNS[source.space.kind]}")
             calls += items.decode_body(items.body_in(value)).calls * source.weight
         return items.encode(Body(body.sources, tuple(calls), body.metadata))
-
-
-def misfits(contents: Contents, origin: Schema, schema: Schema, *, most: int) -> Sequence[str]:
-    """Describe some of the items, written for `origin`, that a version with another schema cannot keep."""
-    found: list[str] = []
-    for space, held in contents.spaces.items():
-        if not held or (space.kind is Kind.ROW and origin.tables[space.name].has_const_entries):
-            continue
-        if 0 < schema.capacity(space) < len(held):
-            found.append(f"{space} holds {len(held)}, and would have room for {schema.capacity(space)}")
-        elif not schema.is_same_as(origin, space):
-            for key, value in held.items():
-                if why := schema.why_unfit(origin, space, key, items.body_in(value)):
-                    entity = items.unpack(space, key, items.body_in(value), origin.tables)
-                    found.append(f"{describe(entity, origin)}: {why}")
-                if len(found) >= most:
-                    return found
-    return found[:most]

@@ -44,6 +44,16 @@ def read_write(document: bytes, schema: Schema) -> list[CheckedUpdate]:
     return updates
 
 
+def name_update(document: bytes, index: int) -> str:
+    """Name the row of a sound document that became one of its updates, as in "insert 3"."""
+    sections = msgspec.json.decode(document, type=dict[str, list[msgspec.Raw]])
+    for verb in (Verb.DELETE, Verb.INSERT):
+        if index < len(rows := sections.get(verb.value, ())):
+            return f"{verb.value} {index}"
+        index -= len(rows)
+    return f"{Verb.MODIFY.value} {index}"
+
+
 def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader) -> Update:
     """A default action always exists, so to insert one sets it, and to delete one resets it."""
     if row.default_action:

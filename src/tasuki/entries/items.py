@@ -91,6 +91,10 @@ def body_in(value: bytes) -> bytes:
     return value[_ORDER_BYTES:]
 
 
+def calls_in(value: bytes) -> tuple[Call, ...]:
+    return unpack_calls(decode_body(body_in(value)).calls)
+
+
 def sources_in(body: bytes) -> tuple[Source, ...]:
     """Return a body's sources. Most have none, and those are not decoded."""
     return () if body.startswith(_WITHOUT_SOURCES) else decode_body(body).sources

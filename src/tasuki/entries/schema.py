@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 import msgspec
 
@@ -28,6 +28,10 @@ class CheckedUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     key: bytes
     body: bytes | None
 
+    @classmethod
+    def decode_all(cls, encoded: bytes) -> list["CheckedUpdate"]:
+        return msgspec.msgpack.decode(encoded, type=list[CheckedUpdate])
+
 
 @dataclass(frozen=True)
 class Schema:
@@ -46,6 +50,15 @@ class Schema:
             {profile.name: profile for profile in profiles if tables.keys() >= set(profile.tables)},
             defaults,
         )
+
+    @classmethod
+    @lru_cache(maxsize=16)
+    def decode(cls, encoded: bytes) -> "Schema":
+        return msgspec.msgpack.decode(encoded, type=cls)
+
+    @cached_property
+    def encoded(self) -> bytes:
+        return items.encode(Schema(self.tables, self.profiles, self.defaults))
 
     @cached_property
     def profile_by_table(self) -> Mapping[str, ActionProfile]:

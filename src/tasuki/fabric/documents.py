@@ -161,8 +161,10 @@ def check_endpoints(service: Service, fabric: Fabric) -> None:
 
 
 def read_service(document: Mapping[str, Any]) -> Service:
-    """Reads a deployment's keys, passing over `name`, `program` and `entries`."""
-    read = _convert(document, _Service, "deployment", passed_over=("name", "program", "entries"))
+    """Reads a deployment's keys, passing over its name and those about its program and entries."""
+    read = _convert(
+        document, _Service, "deployment", passed_over=("name", "program", "entries", "keep_entries")
+    )
     _reject_repeats((port.port for port in read.ports), "deployment.ports: port")
     _reject_repeats((port.vni for port in read.ports), "deployment.ports: VNI")
     for index, port in enumerate(read.ports):

@@ -40,11 +40,15 @@ class Pipeline:
 
 @dataclass(frozen=True, slots=True)
 class Binding:
-    """What a `Run` entry runs. `bank` is the digest of the segment's entries file."""
+    """What a `Run` entry runs. `bank` is the digest of the segment's entries file.
+
+    The writes of `lineage` apply on top of the bank: see `feeds.py`.
+    """
 
     segment: str
     bank: str
     registers: tuple[Register, ...] = ()
+    lineage: int = 0
 
 
 @dataclass(frozen=True, slots=True)

@@ -3,13 +3,17 @@
 Packets travel as *records*, back to back: the length of the packet, its tag, and the packet. The loop knows
 nothing of generations, holds or hosts. It looks a tag up, and appends the packet to an *outlet*, which is
 only a number. That keeps it small enough to have a native twin.
+
+A packet that has run a segment has a *revision*: that of the writes which it meets (see `feeds.py`). Inside
+a node it is kept beside the record, in the packet's *origin*. On a link it is that of the last *marker* for
+the packet's tag, and a marker is sent only when that changes. So packets carry nothing for it.
 """
 
 import enum
 import struct
 from array import array
 from bisect import bisect_right
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
@@ -20,14 +24,20 @@ from tasuki.forwarding.flows import flow_hash
 RECORD_HEADER = struct.Struct("<HH")
 LARGEST_PACKET_BYTES = 0xFFFF
 # A tag's top bit marks a packet that entered beyond its port's demand. The other bits name an entry.
-TAGS = EXCESS = 1 << 8 * TAG_BYTES - 1
+EXCESS = 1 << 8 * TAG_BYTES - 1
+TAGS = EXCESS - 1
+# The one tag that is left. Such a record is no packet, and holds a tag and the revision of its next packets.
+MARKER = EXCESS | TAGS
+MARKER_BODY = struct.Struct("<HI")
 VXLAN_HEADER_BYTES = 8
 VXLAN_HAS_VNI = 0x08
 ETHERNET_HEADER_BYTES = 14
 
-# An origin is a native 32-bit word: the tag that a packet had here, shifted by this, and the group it took.
-ORIGIN_SHIFT = 16
-ORIGIN_BYTES = 4
+# An origin is a native 64-bit word: a packet's revision, the tag that it had here, and the group it took.
+REVISION_SHIFT, ORIGIN_SHIFT = 32, 16
+ORIGIN_BYTES = 8
+REVISIONS = 1 << 32
+"""A packet has its revision modulo this, and 0 for none."""
 NO_TAG = -1
 # All other packets wait while segments run. So excess gets this long at a time, and no more.
 MOST_EXCESS_S = 0.1
@@ -37,6 +47,9 @@ Records = bytes | bytearray | memoryview
 
 class Runner(Protocol):
     """A segment, with its entries and cells."""
+
+    def meet(self, revision: int, /) -> int | None:
+        """Get ready for a packet of this revision. Gives the one that it leaves with, or None if too old."""
 
     def process(self, port: int, frame: bytes, /) -> tuple[int | None, bytes, int]:
         """Gives the output port, or None for a drop, the frame, and how many of its bytes are carried."""
@@ -60,8 +73,9 @@ class Event(enum.IntEnum):
     UNKNOWN_VNI = 8
     MALFORMED = 9
     OVER_DEMAND = 10
-    ARRIVED = 11
-    DEPARTED = ARRIVED + TAGS
+    TOO_LATE = 11
+    ARRIVED = 12
+    DEPARTED = ARRIVED + EXCESS
 
 
 class Exit(NamedTuple):
@@ -108,6 +122,12 @@ class Loop(Protocol):
     def enter(self, datagrams: Records, /) -> None: ...
     def take(self) -> list[tuple[int, bytes, bytes]]: ...
     def take_counts(self) -> list[tuple[int, int, int]]: ...
+    def with_markers(self, link: int, records: bytes | bytearray, origins: bytes, /) -> bytes: ...
+    def forget_markers(self, link: int, /) -> None: ...
+
+
+def origin(revision: int, tag: int, group: int) -> int:
+    return revision << REVISION_SHIFT | tag << ORIGIN_SHIFT | group
 
 
 def record(tag: int, packet: bytes) -> bytes:
@@ -132,6 +152,12 @@ def split_records(records: Records) -> Iterator[tuple[int, bytes]]:
         yield NO_TAG, data[at:]
 
 
+class _Packet(NamedTuple):
+    frame: bytes
+    mark: int
+    revision: int = 0
+
+
 class PacketLoop:
     """`cpu_clock` gives the thread's processor time. The default never moves, so segments take no time."""
 
@@ -144,6 +170,8 @@ class PacketLoop:
         self.outlets: dict[int, tuple[bytearray, array[int]]] = {}
         self.ran = False  # Set when a segment runs.
         self._counts: Counter[tuple[int, int]] = Counter()
+        self._sent_markers: defaultdict[int, dict[int, int]] = defaultdict(dict)
+        self._received_markers: defaultdict[int, dict[int, int]] = defaultdict(dict)
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None:
         self._rules[tag] = rule
@@ -158,11 +186,14 @@ class PacketLoop:
             rule = self._rules.get(tag)
             if marked_tag == NO_TAG:
                 self._counts[NO_TAG, Event.MALFORMED] += 1
+            elif marked_tag == MARKER and len(packet) == MARKER_BODY.size:
+                tag, revision = MARKER_BODY.unpack(packet)
+                self._received_markers[link][tag & ~EXCESS] = revision
             elif rule is None or link not in rule.sources:
                 self._counts[NO_TAG, Event.UNKNOWN_TAG] += 1
             else:
                 self._counts[tag, Event.ARRIVED + link] += 1
-                self._pass(tag, rule, packet, mark)
+                self._pass(tag, rule, _Packet(packet, mark, self._received_markers[link].get(tag, 0)))
 
     def enter(self, datagrams: Records, /) -> None:
         """Takes VXLAN datagrams from hosts, one to a record. Only the VNI decides their tag.
@@ -178,10 +209,10 @@ class PacketLoop:
             else:
                 self._counts[rule.tag, Event.ENTERED] += 1
                 if len(frame) > rule.most_bytes:
-                    self._append(rule.tag, 0, Exit(rule.too_big, rule.tag), frame, mark & EXCESS)
+                    self._append(rule.tag, 0, Exit(rule.too_big, rule.tag), _Packet(frame, mark & EXCESS))
                 else:
                     group = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
-                    self._leave(rule.tag, group, rule.exits.get(group), frame, mark & EXCESS)
+                    self._leave(rule.tag, group, rule.exits.get(group), _Packet(frame, mark & EXCESS))
 
     def take(self) -> list[tuple[int, bytes, bytes]]:
         """Empties the outlets. For each that has packets: its number, their records, and their origins."""
@@ -193,17 +224,36 @@ class PacketLoop:
         counts, self._counts = self._counts, Counter()
         return [(tag, event, count) for (tag, event), count in counts.items()]
 
-    def _pass(self, tag: int, rule: Rule, packet: bytes, mark: int) -> None:
+    def with_markers(self, link: int, records: bytes | bytearray, origins: bytes, /) -> bytes:
+        """Returns what to send on a link for these records, which must then be sent."""
+        sent, marked = self._sent_markers[link], bytearray()
+        for each, (tag, packet) in zip(memoryview(origins).cast("Q"), split_records(records), strict=True):
+            if (revision := each >> REVISION_SHIFT) != sent.get(tag & ~EXCESS, 0):
+                sent[tag & ~EXCESS] = revision
+                marked += record(MARKER, MARKER_BODY.pack(tag & ~EXCESS, revision))
+            marked += record(tag, packet)
+        return bytes(marked)
+
+    def forget_markers(self, link: int, /) -> None:
+        """The link's session has ended, and both ends start the next one with no markers."""
+        self._sent_markers.pop(link, None)
+        self._received_markers.pop(link, None)
+
+    def _pass(self, tag: int, rule: Rule, packet: _Packet) -> None:
         if rule.runner is None:
-            self._leave(tag, 0, rule.exits.get(0), packet, mark)
-            return
-        if mark and self.excess_s > MOST_EXCESS_S:
+            self._leave(tag, 0, rule.exits.get(0), packet)
+        elif (revision := rule.runner.meet(packet.revision)) is None:
+            self._counts[tag, Event.TOO_LATE] += 1
+        elif packet.mark and self.excess_s > MOST_EXCESS_S:
             self._counts[tag, Event.OVER_DEMAND] += 1
-            return
+        else:
+            self._run(tag, rule, rule.runner, packet._replace(revision=revision))
+
+    def _run(self, tag: int, rule: Rule, runner: Runner, packet: _Packet) -> None:
         self._counts[tag, Event.RAN] += 1
         self.ran, started_s = True, self._cpu_clock()
-        port, packet, carried_bytes = rule.runner.process(rule.in_port, packet)
-        if mark:
+        port, frame, carried_bytes = runner.process(rule.in_port, packet.frame)
+        if packet.mark:
             self.excess_s += self._cpu_clock() - started_s
         if port is None:
             self._counts[tag, Event.PROGRAM] += 1
@@ -212,20 +262,20 @@ class PacketLoop:
         elif carried_bytes > self._most_carried_bytes:
             self._counts[tag, Event.OVER_BUDGET] += 1
         else:
-            self._leave(tag, port, rule.exits[port], packet, mark)
+            self._leave(tag, port, rule.exits[port], packet._replace(frame=frame))
 
-    def _leave(self, tag: int, group: int, exit_: Exit | None, packet: bytes, mark: int) -> None:
+    def _leave(self, tag: int, group: int, exit_: Exit | None, packet: _Packet) -> None:
         if exit_ is None:
             self._counts[tag, Event.NO_PATH] += 1
-        elif len(packet) > exit_.most_bytes:
+        elif len(packet.frame) > exit_.most_bytes:
             self._counts[tag, Event.TOO_BIG] += 1
         else:
             self._counts[tag, Event.DEPARTED + exit_.outlet] += 1
-            self._append(tag, group, exit_, packet, mark)
+            self._append(tag, group, exit_, packet)
 
-    def _append(self, tag: int, group: int, exit_: Exit, packet: bytes, mark: int) -> None:
+    def _append(self, tag: int, group: int, exit_: Exit, packet: _Packet) -> None:
         if exit_.outlet not in self.outlets:
-            self.outlets[exit_.outlet] = bytearray(), array("I")
+            self.outlets[exit_.outlet] = bytearray(), array("Q")
         records, origins = self.outlets[exit_.outlet]
-        records += record(exit_.tag | mark, packet)
-        origins.append(tag << ORIGIN_SHIFT | group)
+        records += record(exit_.tag | packet.mark, packet.frame)
+        origins.append(origin(packet.revision, tag, group))

@@ -16,6 +16,7 @@ from tasuki.rollout import forecast, intent, reconciler, restoring, stopping, te
 from tasuki.rollout.accounts import add_cells, owner_of, packet_counts
 from tasuki.rollout.admission import Caller, Proposal, Submission
 from tasuki.rollout.freshness import Freshness
+from tasuki.rollout.generations import admits_packets
 from tasuki.rollout.jobs import Compiled, CompileJob, PlaceJob, ReadCellsJob, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.losses import Damage
@@ -78,6 +79,7 @@ __all__ = [
     "Totals",
     "Version",
     "add_cells",
+    "admits_packets",
     "forecast",
     "hosts_of",
     "intent",

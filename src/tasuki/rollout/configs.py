@@ -78,7 +78,8 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         if isinstance(entry.action, Run):
             index = entry.action.segment
             segment = chain.segments[index]
-            bindings[index] = Binding(segment.id, release.build.banks[index], segment.registers)
+            bank, lineage = release.build.banks[index], release.build.lineage
+            bindings[index] = Binding(segment.id, bank, segment.registers, lineage)
     presets = {}
     for register, holders in generation.routing.holders.items():
         if node in holders and register in state.saved_cells and generation.stage is Stage.PENDING:

@@ -20,7 +20,7 @@ def advance(situation: Situation, deployment: Deployment) -> None:
     if pending := state.pending(deployment.id):
         if _is_void(situation, deployment, pending):
             del state.generations[pending.number]
-        elif _is_installed(situation, pending):
+        elif _is_ready(situation, pending) and pending.number not in situation.observed.lagging:
             _commit(situation, deployment, pending)
     committed = [each for each in state.generations_of(deployment.id) if each.stage is not Stage.PENDING]
     if not committed:
@@ -42,7 +42,8 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
         return True
     if would_abandon_packets(situation, deployment, release):
         return True
-    if situation.now_s > pending.created_s + situation.policy.install_timeout_s:
+    is_overdue = situation.now_s > pending.created_s + situation.policy.install_timeout_s
+    if is_overdue and not _is_ready(situation, pending):
         return True
     for node in pending.routing.entries:
         progress = situation.progress(node, pending)
@@ -51,7 +52,7 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
     return not all(map(situation.in_service, pending.routing.lasting))
 
 
-def _is_installed(situation: Situation, pending: Generation) -> bool:
+def _is_ready(situation: Situation, pending: Generation) -> bool:
     heard = (situation.progress(node, pending) for node in pending.routing.entries)
     return all(progress and progress.phase >= Phase.READY for progress in heard)
 
@@ -85,10 +86,12 @@ def _has_all_traffic(situation: Situation, current: Generation, older: list[Gene
     for endpoint in situation.endpoints_of(current):
         if situation.up(endpoint) and not situation.reached(endpoint, current, Phase.AWAKE):
             return False
-    for old in older:
-        if not all(_admits_nothing(situation, endpoint, old) for endpoint in situation.endpoints_of(old)):
-            return False
-    return True
+    return not any(admits_packets(situation, old) for old in older)
+
+
+def admits_packets(situation: Situation, old: Generation) -> bool:
+    """Say whether packets may still enter a generation, although a later one is committed."""
+    return not all(_admits_nothing(situation, endpoint, old) for endpoint in situation.endpoints_of(old))
 
 
 def _admits_nothing(situation: Situation, endpoint: str, old: Generation) -> bool:

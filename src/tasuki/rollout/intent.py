@@ -144,7 +144,8 @@ def _retarget(
 
 
 def _is_indistinguishable(release: Release, build: Build, placement: Placement) -> bool:
-    return (release.chain, release.build.banks, release.placement) == (build.chain, build.banks, placement)
+    has_same_entries = (release.build.banks, release.build.lineage) == (build.banks, build.lineage)
+    return has_same_entries and (release.chain, release.placement) == (build.chain, placement)
 
 
 def _faults(

@@ -38,6 +38,8 @@ class Observed:
     """Rises with every change but one of counts."""
     is_outranked: bool = False
     """A node or a controller has seen a later leader: this one is deposed, or the store has gone back."""
+    lagging: frozenset[int] = frozenset()
+    """The pending generations whose hosts have yet to catch up with the writes to their entries."""
 
     @cached_property
     def troubled(self) -> frozenset[int]:
@@ -66,6 +68,7 @@ class Observer:
         self._before_restart: dict[str, NodeReport] = {}
         self._news = 0
         self._is_outranked = False
+        self._lagging: frozenset[int] = frozenset()
         self._snapshot: Observed | None = None
 
     def observed(self) -> Observed:
@@ -78,6 +81,7 @@ class Observer:
                 is_complete=not self._unheard,
                 news=self._news,
                 is_outranked=self._is_outranked,
+                lagging=self._lagging,
             )
         return self._snapshot
 
@@ -99,6 +103,11 @@ class Observer:
         if is_news:
             self._news += 1
         return is_news
+
+    def hear_of_writes(self, lagging: frozenset[int]) -> None:
+        if lagging != self._lagging:
+            self._news += bool(self._lagging - lagging)
+            self._snapshot, self._lagging = None, lagging
 
     def hear_of_later_leader(self) -> None:
         self._snapshot, self._is_outranked = None, True

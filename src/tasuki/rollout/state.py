@@ -57,13 +57,18 @@ class Receipt:
 
 @dataclass(frozen=True, slots=True)
 class Build:
-    """A version compiled into segments. `source` is the hash of its program, and the rest name blobs."""
+    """A version compiled into segments. `source` is the hash of its program, and the rest name blobs.
+
+    `lineage` is the number of the last version that brought its own entries, whose writes this one meets.
+    """
 
     chain: Chain
     source: str
     split: str
     programs: tuple[str, ...]
     banks: tuple[str, ...]
+    catalog: str = ""
+    lineage: int = 0
 
 
 @dataclass(frozen=True, eq=False)

@@ -142,7 +142,7 @@ def test_excess_leaves_the_reserve_to_packets_within_their_demand(new_bench):
     bench.feed(packets(*[body] * 9, tag=TAG | EXCESS) + packets(body, body))
     assert [tag for tag, _ in bench.sent()] == [NEXT_TAG | EXCESS] * 3 + [NEXT_TAG] * 2
     ((kind, link, origins),) = bench.upcalls()
-    assert (kind, link, len(origins)) == (Upcall.SHED, OUT, 6 * 4)
+    assert (kind, link, len(origins)) == (Upcall.SHED, OUT, 6 * 8)
     bench.feed(packets(body, tag=TAG | EXCESS) + packets(*[body] * 4))
     assert [tag for tag, _ in bench.sent()] == [NEXT_TAG] * 4
 

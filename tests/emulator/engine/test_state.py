@@ -146,7 +146,7 @@ def test_a_bank_that_is_gone_leaves_its_counts_and_nothing_else():
     runner = segment.bind(segment.load_bank(entries))
     hit = next(f for f in frames if samples.out_of(runner.process(1, f)) == rows[1].calls[0].arguments[0])
     counts = segment.counters()
-    rows_counted = weakref.ref(runner.bank.direct["table"])
+    rows_counted = weakref.ref(runner.replica.counters["table"])
     for _ in range(50):
         runner = segment.bind(segment.load_bank(p4.Entries({"table": p4.TableEntries(rows[1:])})))
         runner.process(1, hit)

@@ -113,6 +113,9 @@ def test_a_slow_segment_spends_only_so_long_on_excess_while_others_wait():
     class Slow:
         cpu_s = 0
 
+        def meet(self, revision):
+            return revision
+
         def process(self, _port, frame):
             self.cpu_s += MOST_EXCESS_S / 2.5
             return 0, frame, 0

@@ -1,5 +1,6 @@
 """The API's documents, worded for a terminal. Each function yields what to print, and prints nothing."""
 
+from tasuki.cli.display.contents import entries, tables
 from tasuki.cli.display.deployments import (
     Overview,
     deployment,
@@ -31,6 +32,7 @@ __all__ = [
     "drain_progress",
     "drops",
     "endpoints",
+    "entries",
     "events",
     "explanation",
     "maintenance",
@@ -44,6 +46,7 @@ __all__ = [
     "rollout",
     "switch",
     "switches",
+    "tables",
     "tenants",
     "trace",
     "versions",

@@ -30,6 +30,7 @@ _MEANINGS = {
     "unknown_tag": "its routes were gone",
     "malformed": "not VXLAN, cut short, or from a host that is not among its tenant's senders",
     "endpoint_overload": "hosts sent faster than their endpoint could read",
+    "too_late": "so long on its way that the entries it had begun with were gone",
     "over_demand": "beyond its declared demand, with no capacity to spare",
     "fabric_overload": "shed where it entered, since a switch could not keep up",
 }

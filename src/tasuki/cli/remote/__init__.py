@@ -2,11 +2,12 @@
 
 import typer
 
-from tasuki.cli.remote import deployments, fabric, programs, rollout, tenants
+from tasuki.cli.remote import deployments, entries, fabric, programs, rollout, tenants
 
 app = typer.Typer()
 app.add_typer(deployments.app)
 app.add_typer(rollout.app, name="rollout", rich_help_panel=deployments.PANEL)
+app.add_typer(entries.app, name="entries", rich_help_panel=deployments.PANEL)
 app.add_typer(programs.app)
 app.add_typer(fabric.app)
 app.add_typer(tenants.app, name="tenant", rich_help_panel=fabric.PANEL)

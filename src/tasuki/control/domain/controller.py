@@ -118,6 +118,8 @@ class _Share:
         match message:
             case messages.Configure():
                 self._drivers[message.node].configure(message)
+            case messages.Relay(node, encoded):
+                self._drivers[node].feed(encoded)
             case messages.Blob(digest, content):
                 self._around.blobs.arrived(digest, content)
             case messages.Assign(assignment, nodes):

@@ -9,11 +9,11 @@ import structlog
 
 from tasuki.control.domain.blobs import Blobs
 from tasuki.control.domain.holdings import Holdings, routes_of
-from tasuki.control.domain.messages import Configure, FromController, Outranked, PackedRoutes, Report
+from tasuki.control.domain.messages import Configure, FromController, Outranked, PackedRoutes, Relay, Report
 from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError, UnavailableError
 from tasuki.wire.directory import Directory
 from tasuki.wire.keepalive import KeepaliveSender
-from tasuki.wire.p4runtime.client import NodeClient
+from tasuki.wire.p4runtime.client import EncodedFed, NodeClient
 from tasuki.wire.p4runtime.externs import DeviceConfig, Query
 from tasuki.wire.p4runtime.service import ElectionId
 from tasuki.wire.process_probe import ProcessState, ProcessStates
@@ -22,6 +22,7 @@ from tasuki.wire.watchdog import Watch, Watchdog
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.4
 _BLOB_RETRY_S = 0.2
+_MOST_QUEUED_FEEDS = 256
 _DEAD_INTERVAL_WHEN_WORKING = 40
 # A hundred handshakes in one turn of the loop silence a controller for so long that it loses its nodes.
 _TLS_DIAL_GAP_S = 0.003
@@ -54,11 +55,17 @@ class Driver:
         self._client: NodeClient | None = None
         self._dialled = asyncio.Event()
         self._outranked = False
+        self._feeds: asyncio.Queue[bytes] = asyncio.Queue(_MOST_QUEUED_FEEDS)
 
     def configure(self, config: Configure) -> None:
         self._routes = routes_of(config, self._routes)
         self._config = config
         self._config_changed.set()
+
+    def feed(self, encoded: bytes) -> None:
+        """Pass a feed on. The leader sends another if no answer comes, so this may drop it."""
+        if self._client is not None and not self._feeds.full():
+            self._feeds.put_nowait(encoded)
 
     async def ask(self, query: Query) -> bytes:
         await self._dialled.wait()
@@ -99,6 +106,7 @@ class Driver:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._probe(client, watch))
                 tasks.create_task(self._follow_configs(client))
+                tasks.create_task(self._pass_feeds(client))
                 while True:
                     await self._hear(client, watch)
 
@@ -113,7 +121,9 @@ class Driver:
     async def _hear(self, client: NodeClient, watch: Watch) -> None:
         message = await client.receive()
         watch.heard()
-        if isinstance(message, bytes):
+        if isinstance(message, EncodedFed):
+            self._around.tell_leader(Relay(self._node, message.encoded))
+        elif isinstance(message, bytes):
             self._report(message)
         elif message is not None and message > self._election_id:
             self._outranked = True
@@ -133,6 +143,10 @@ class Driver:
                     await client.probe()
                 else:
                     keepalive.send()
+
+    async def _pass_feeds(self, client: NodeClient) -> None:
+        while True:
+            await client.feed(await self._feeds.get())
 
     async def _follow_configs(self, client: NodeClient) -> None:
         holdings = Holdings(await client.inventory())

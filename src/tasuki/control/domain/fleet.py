@@ -22,6 +22,7 @@ from tasuki.control.domain.messages import FromController, FromLeader
 from tasuki.errors import NotFoundError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig, NodeReport
+from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.wire.channel import Channel, dial
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs
@@ -36,6 +37,7 @@ _STORM_S = 15.0
 _DEAD_INTERVAL_WHEN_DIALLING = 4
 
 _ControllerChannel = Channel[FromController, FromLeader]
+_decode_fed = msgspec.msgpack.Decoder(Fed).decode
 _decode_report = msgspec.msgpack.Decoder(NodeReport).decode
 
 log = structlog.get_logger()
@@ -79,12 +81,14 @@ class Fleet:
         epoch: int,
         blob: Callable[[str], Awaitable[bytes]],
         on_report: Callable[[str, NodeReport | None], None],
+        on_fed: Callable[[str, Fed], None] = lambda node, fed: None,
     ) -> None:
         self.ahead: int | None = None
         self._directory = directory
         self._epoch = epoch
         self._blob = blob
         self._on_report = on_report
+        self._on_fed = on_fed
         self._nodes = fabric.neighbours.keys()
         self._assignments = Assignments(fabric, directory.controllers, self._send)
         self._connections: dict[str, _Connection] = {}
@@ -108,6 +112,11 @@ class Fleet:
     def configure(self, configs: Mapping[str, NodeConfig]) -> None:
         """Never waits. A node's latest config replaces its earlier ones, sent or not."""
         self._assignments.configure(configs)
+
+    def feed(self, node: str, feed: Feed) -> None:
+        """Never waits, and the feed may be lost."""
+        if controller := self._assignments.controller_of(node):
+            self._send(controller, messages.Relay(node, externs.pack(feed)))
 
     def heard_until_s(self) -> float:
         """On the monotonic clock. Later news may be stuck in a silent controller, or between two."""
@@ -202,6 +211,8 @@ class Fleet:
                     match message:
                         case messages.Report():
                             self._heed(message)
+                        case messages.Relay(node, encoded):
+                            self._on_fed(node, _decode_fed(encoded))
                         case messages.Beat() if controller not in self._connections:
                             self._connections[controller] = connection
                             self._assignments.join(controller, time.monotonic())

@@ -67,6 +67,13 @@ class Ask(_Message, frozen=True):
     query: Query
 
 
+class Relay(_Message, frozen=True):
+    """An encoded `Feed` on its way to a node, or the node's `Fed` on its way back. Either may be lost."""
+
+    node: str
+    encoded: bytes
+
+
 class Beat(_Message, frozen=True):
     """The controller is alive, and follows this leader."""
 
@@ -97,5 +104,5 @@ class Answer(_Message, frozen=True):
     content: bytes
 
 
-FromLeader = Lead | Assign | Release | Configure | Blob | Ask
-FromController = Beat | Report | Outranked | Fetch | Answer
+FromLeader = Lead | Assign | Release | Configure | Blob | Ask | Relay
+FromController = Beat | Report | Outranked | Fetch | Answer | Relay

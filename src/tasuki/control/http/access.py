@@ -79,16 +79,24 @@ def new_tenant_token() -> str:
     return _TENANT_TOKEN_PREFIX + secrets.token_urlsafe(32)
 
 
-async def admit(request: Request) -> RequestContext:
-    """Only the leader knows the tenants. Any other orchestrator sends on what looks like a tenant's token."""
+async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
+    """Only the leader knows the tenants. Any other orchestrator sends on what looks like a tenant's token.
+
+    A request that will write to the store anyway need not `confirm` that this orchestrator still leads.
+    """
     server: ServerContext = request.app.state.server
     arrived_s = request.scope.setdefault("arrived_s", time.time())
     operator = is_operator(request)
     if not (operator or _token(request).startswith(_TENANT_TOKEN_PREFIX)):
         raise _unknown_token()
-    leader = await confirmed_leader(request)
+    leader = (None if confirm else server.leader) or await confirmed_leader(request)
     situation = leader.situation()
-    caller = Caller(tenancy.OPERATOR) if operator else _tenant(situation.state, _token(request))
+    try:
+        caller = Caller(tenancy.OPERATOR) if operator else _tenant(situation.state, _token(request))
+    except HTTPException:
+        if not confirm:
+            await leader.term.confirm()  # A later leader may have made the token.
+        raise
     return RequestContext(caller, server, leader, situation, arrived_s)
 
 
@@ -146,7 +154,7 @@ class GuardedRoute(APIRoute):
                 raise ForbiddenError("Only the operator may do this.")
             with context.server.serving(context.tenant):
                 if request.method != "GET":  # Nothing may change before the whole request has come.
-                    request = _with_json(request, await _read_body(request, self.largest_body_bytes))
+                    request = _with_json(request, await read_body(request, self.largest_body_bytes))
                     if context.tenant:  # Its token may have ended while its body was coming.
                         request.scope["context"] = await admit(request)
                 return await handle(request)
@@ -162,7 +170,7 @@ class OperatorRoute(GuardedRoute):
     for_tenants = False
 
 
-async def _read_body(request: Request, largest_bytes: int) -> bytes:
+async def read_body(request: Request, largest_bytes: int) -> bytes:
     too_large = HTTPException(413, f"The body may have {largest_bytes >> 20} MiB at most.")
     if int(request.headers.get("Content-Length", 0)) > largest_bytes:
         raise too_large

@@ -27,13 +27,15 @@ _PROBLEMS = {
 }
 _ONLY_WITH_A_BODY = ("400", "408", "409", "413")
 
-DEPLOYMENT_BODY = {
-    "requestBody": {
-        "required": True,
-        "content": {"application/json": {"schema": {"$ref": _REFERENCE.format(model="DeploymentRequest")}}},
-    }
-}
-"""For routes that leave the body unparsed: a program has megabytes, and is read in a solver process."""
+
+def _unparsed_body(model: str) -> dict[str, Any]:
+    """Describe the body of a route that does not parse it: it may have megabytes, and a worker reads it."""
+    schema = {"$ref": _REFERENCE.format(model=model)}
+    return {"requestBody": {"required": True, "content": {"application/json": {"schema": schema}}}}
+
+
+DEPLOYMENT_BODY = _unparsed_body("DeploymentRequest")
+WRITE_BODY = _unparsed_body("WriteRequest")
 
 
 def describe(app: FastAPI) -> dict[str, Any]:
@@ -58,7 +60,8 @@ def describe(app: FastAPI) -> dict[str, Any]:
 
 def _add_components(components: dict[str, Any]) -> None:
     _, added = models_json_schema(
-        [(api.DeploymentRequest, "validation"), (api.Problem, "validation")], ref_template=_REFERENCE
+        [(model, "validation") for model in (api.DeploymentRequest, api.WriteRequest, api.Problem)],
+        ref_template=_REFERENCE,
     )
     schemas = components["schemas"] | added["$defs"]
     components["schemas"] = {name: schemas[name] for name in sorted(schemas) if "ValidationError" not in name}

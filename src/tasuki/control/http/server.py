@@ -11,8 +11,8 @@ from tasuki.control.http import openapi, problems
 from tasuki.control.http.connections import BoundedConnection
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.metrics import Timed
-from tasuki.control.http.polling import Polling
 from tasuki.control.http.routes import ROUTERS
+from tasuki.control.http.short_cuts import ShortCuts
 
 
 def create_app(server: ServerContext) -> FastAPI:
@@ -25,7 +25,7 @@ def create_app(server: ServerContext) -> FastAPI:
     )
     app.state.server = server
     app.openapi = functools.cache(lambda: openapi.describe(app))  # type: ignore[method-assign]
-    app.add_middleware(Polling)
+    app.add_middleware(ShortCuts)
     app.add_middleware(Timed, metrics=server.metrics)
     problems.install(app)
     for router in ROUTERS:

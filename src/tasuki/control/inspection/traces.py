@@ -1,4 +1,4 @@
-"""One packet's way, worked out from the very route entries, segments and banks that the nodes were given."""
+"""One packet's way, worked out from the very routes, segments and entries that the nodes were given."""
 
 from bisect import bisect_right
 from dataclasses import dataclass
@@ -9,6 +9,7 @@ from tasuki import api, p4
 from tasuki.control.inspection.arrays import read_registers
 from tasuki.control.inspection.splits import split_of
 from tasuki.control.leader import Leader
+from tasuki.entries import View
 from tasuki.errors import ConflictError, InputError
 from tasuki.forwarding import Deliver, Hop, Ingress, Run
 from tasuki.forwarding.flows import flow_hash, share_bounds
@@ -24,6 +25,8 @@ class Snapshot:
     generation: Generation
     split: Split
     banks: tuple[bytes, ...]
+    written: View | None
+    """The entries with all writes. A build from before there were writes has only its banks."""
     registers: dict[str, dict[int, int]]
     down: frozenset[str]
     tenant_mtu_bytes: int
@@ -41,11 +44,15 @@ async def trace(
     with leader.blobs.reading(situation.state):
         split = await split_of(leader, release)
         banks = tuple([await leader.blobs.get(bank) for bank in release.build.banks])
+    written = None
+    if release.build.catalog:
+        written = (await leader.entries.read(deployment.name, View.copy, of=release)).found
     snapshot = Snapshot(
         release.version,
         current,
         split,
         banks,
+        written,
         {each.name: each.cells for each in await read_registers(leader, situation, deployment)},
         frozenset(situation.observed.down),
         situation.fabric.mtu_bytes - release.chain.metadata_bytes,
@@ -103,7 +110,11 @@ def _run(
     """Gives the visit, the output port and the packet as it leaves."""
     segment = snapshot.split.segments[run.segment]
     program = p4.load_program(segment.program)
-    interpreter = p4.Interpreter(program, p4.load_entries(snapshot.banks[run.segment], program), state=state)
+    if snapshot.written:
+        entries = snapshot.written.entries(segment.tables)
+    else:
+        entries = p4.load_entries(snapshot.banks[run.segment], program)
+    interpreter = p4.Interpreter(program, entries, state=state)
     outcome = interpreter.process(run.in_port, frame, trace=True)
     tables = program.tables()
     lookups = [_lookup(tables[step.node], step) for step in outcome.trace if step.node in segment.tables]

@@ -132,8 +132,11 @@ class Link:
             return True
         charged_bytes = len(records) - len(origins) * frames.LENGTH_BYTES
         needs_python = self._socket < 0 or self.queued or self.credit.level < charged_bytes
-        can_go = not needs_python and self._quiet() < _TRUST and not self.unsent
-        self.waiting = not (can_go and self._write_frame(frames.PACKETS, bytes(records)))
+        self.waiting = needs_python or self._quiet() >= _TRUST or bool(self.unsent)
+        if not self.waiting:
+            marked = self._shared.loop.with_markers(self._number, records, origins.tobytes())
+            charged_bytes += len(marked) - len(records)
+            self.waiting = not self._write_frame(frames.PACKETS, marked)
         if self.waiting:
             self._shared.wants_python |= needs_python or self._silent or len(records) > _MOST_WAITING_BYTES
             return False
@@ -147,7 +150,7 @@ class Link:
         packets = list(zip(split_records(records), origins, strict=True))
         room_bytes = min(self.credit.level, self.credit.depth) - self._reserve_bytes - self.queued_bytes
         room_bytes -= sum(RECORD_HEADER.size + len(p) for (tag, p), _ in packets if not tag & EXCESS)
-        shed = array("I")
+        shed = array("Q")
         del records[:], origins[:]
         for (tag, packet), origin in packets:
             if tag & EXCESS:

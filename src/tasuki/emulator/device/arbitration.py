@@ -1,6 +1,7 @@
 """Which of a node's P4Runtime clients may change it."""
 
 import asyncio
+from collections import deque
 from dataclasses import dataclass, field
 
 from finsy.proto import p4r
@@ -21,6 +22,7 @@ class Client:
     owed_standing: bool = False
     owed_report: bool = False
     owed_echo: bool = False
+    owed_answers: deque[bytes] = field(default_factory=lambda: deque(maxlen=256))
     wake: asyncio.Event = field(default_factory=asyncio.Event)
 
 

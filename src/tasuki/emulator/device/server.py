@@ -19,6 +19,7 @@ from tasuki.emulator.device.arbitration import Arbiter, Client
 from tasuki.emulator.device.connections import GuardedServer
 from tasuki.emulator.device.state import Device
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, TasukiError
+from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.wire.directory import Directory
 from tasuki.wire.keepalive import KeepaliveEcho
 from tasuki.wire.listener import Listener, tcp_listener
@@ -114,6 +115,9 @@ class P4RuntimeServer:
         elif request.other.type_url == externs.PROBE_URL:
             client.owed_echo = True
             client.wake.set()
+        elif request.other.type_url == externs.FEED_URL and client is self._arbiter.primary:
+            feed: Feed = externs.unpack(request.other.value, Feed)
+            self._device.replicas.feed(feed, functools.partial(_owe_answer, client))
 
     async def _speak(self, call: _Call, client: Client) -> None:
         """A report is made only when it can be sent, so a slow controller gets fewer, and never old ones."""
@@ -125,6 +129,9 @@ class P4RuntimeServer:
             if client.owed_standing:
                 client.owed_standing = False
                 await _send(call, p4r.StreamMessageResponse(arbitration=self._arbiter.standing(client)))
+            while client.owed_answers:
+                answer = any_pb2.Any(type_url=externs.FEED_URL, value=client.owed_answers.popleft())
+                await _send(call, p4r.StreamMessageResponse(other=answer))
             if client.owed_report:
                 client.owed_report = client.owed_echo = False
                 report = any_pb2.Any(type_url=externs.REPORT_URL, value=externs.pack(self._device.report()))
@@ -211,6 +218,11 @@ class P4RuntimeServer:
     def _require_secret(self, call: _Call) -> None:
         if not self._knows_secret(call):
             raise ForbiddenError("This takes the cluster's secret.")
+
+
+def _owe_answer(client: Client, fed: Fed) -> None:
+    client.owed_answers.append(externs.pack(fed))
+    client.wake.set()
 
 
 async def _send(call: _Call, message: object) -> None:

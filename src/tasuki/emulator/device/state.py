@@ -17,6 +17,7 @@ import structlog
 from tasuki.emulator import engine
 from tasuki.emulator.device.compiling import BackgroundCompiler
 from tasuki.emulator.device.heap import shrink_soon
+from tasuki.emulator.device.replicas import Replicas
 from tasuki.emulator.device.reporter import Reporter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
 from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
@@ -66,6 +67,7 @@ class Device:
             catch_up_s=EXACT_CATCH_UP_S if exact_timing else CATCH_UP_S,
             may_batch=not exact_timing,
         )
+        self.replicas = Replicas(self.node)
         self._model = fabric.switches[name].model if name in fabric.switches else None
         self._loader = Loader(_LINGER_S + (self._model.reprogram_ms / 1000 if self._model else 0))
         self._compiler = code_folder and BackgroundCompiler(engine.CodeCache(code_folder, directory.secret))
@@ -216,4 +218,5 @@ class Device:
     def _runner(self, binding: Binding, cells: Mapping[str, engine.Cells]) -> engine.Runner:
         self._idle_counters.pop(binding.segment, None)
         bank = self.tables.banks[BankKey(binding.segment, binding.bank)]
-        return self.tables.segments[binding.segment].engine.bind(bank.engine, cells)
+        segment = self.tables.segments[binding.segment].engine
+        return segment.bind(self.replicas.of(binding, segment, bank.engine), cells)

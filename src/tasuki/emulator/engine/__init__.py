@@ -9,6 +9,7 @@ segment                  what a switch holds: start here
 codegen, bytecode        a program into instructions
 jit                      instructions into machine code
 tables, indexes, memory  entries, registers and counters, as words that the machine reads
+replica, direct          writes to those entries, and each row's counts
 loop, datagrams          batches of packets, past the machine and through sockets
 native                   the C behind them
 ```
@@ -25,8 +26,8 @@ from tasuki.emulator.engine.datagrams import (
 from tasuki.emulator.engine.jit import CodeCache
 from tasuki.emulator.engine.loop import NativeLoop
 from tasuki.emulator.engine.memory import Cells
+from tasuki.emulator.engine.replica import Bank, Replica
 from tasuki.emulator.engine.segment import (
-    Bank,
     BankImage,
     Compiler,
     Result,
@@ -43,6 +44,7 @@ __all__ = [
     "CodeCache",
     "Compiler",
     "NativeLoop",
+    "Replica",
     "Result",
     "Runner",
     "RunningSegment",

@@ -35,6 +35,23 @@ class Machine:
     def process(self, port: int, frame: bytes, now_us: int, /) -> tuple[int, bytes, int]:
         """The port, the frame and its carried bytes."""
 
+    def meet(self, revision: int, /) -> int | None:
+        """See `tasuki.forwarding.packets.Runner`."""
+
+    def set_revisions(self, floor: int, through: int, stamp: int, /) -> None: ...
+    def use_rows(self, table: int, rows: Rows, /) -> None:
+        """Look a table up in these from now on, and no longer in the bank."""
+
+class Rows:
+    """A table with its history. It starts as a copy of one in a bank, whose rows have these ranks."""
+
+    def __init__(
+        self, bank: mmap, table: int, shape: tuple[int, int, int], ranks: bytes, seed: int, /
+    ) -> None: ...
+    def apply(self, revision: int, changes: bytes, /) -> None: ...
+    def collect(self, floor: int, most: int, /) -> bytes:
+        """Frees rows that no revision from `floor` on can meet, and returns their data."""
+
 class Loop:
     """See `tasuki.forwarding.packets.Loop`. A rule's key is its tag, or its VNI with bit 24 set."""
 
@@ -57,6 +74,8 @@ class Loop:
     def process(self, link: int, records: bytes | bytearray | memoryview, /) -> None: ...
     def enter(self, datagrams: bytes | bytearray | memoryview, /) -> None: ...
     def take(self) -> list[tuple[int, bytes, bytes]]: ...
+    def with_markers(self, link: int, records: bytes | bytearray, origins: bytes, /) -> bytes: ...
+    def forget_markers(self, link: int, /) -> None: ...
     def take_counts(self) -> list[tuple[int, int, int]]: ...
 
 _Rate = tuple[float, float]

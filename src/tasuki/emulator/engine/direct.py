@@ -1,54 +1,99 @@
-"""A direct counter, whose counts outlast the banks that made them."""
+"""A direct counter, whose counts outlast the banks and the rows that made them."""
 
-import threading
 import weakref
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from array import array
+from collections import Counter
+from collections.abc import Iterable
 
-from tasuki.emulator.engine.memory import Counters, Counts
+from tasuki.emulator.engine.memory import Counts, zeroed
+
+_SLOTS_FOR_WRITES = 1 << 22
+"""They cost nothing until they count."""
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class _Share:
-    """One bank's part. `cells` gives the `row_id` of each of its rows."""
+class RowCounters:
+    """One table's counts in one replica. A row counts in a *slot*, and is known outside by its `row_id`.
 
-    holder: weakref.ref[object]
-    cells: Sequence[int]
-    rows: Counters
+    The bank's rows have the first slots. A written row has one for as long as any of its states is kept.
+    """
+
+    NO_SLOT = (1 << 64) - 1
+
+    def __init__(self, cells: Iterable[int]) -> None:
+        self._cells = array("Q", cells)
+        self.values = zeroed(2 * (len(self._cells) + _SLOTS_FOR_WRITES))
+        self._words = memoryview(self.values).cast("Q")
+        self._bank_rows = len(self._cells)
+        self._slots: dict[int, int] | None = None
+        self._uses: Counter[int] = Counter()
+        self._free: list[int] = []
+        self._of_freed_slots: Counts = {}
+
+    def take(self, cell: int) -> int:
+        """Return a row's slot, which stays its own until each `take` has had its `release`."""
+        if self._slots is None:
+            self._slots = {each: slot for slot, each in enumerate(self._cells)}
+        if cell not in self._slots:
+            if not self._free:
+                self._free.append(len(self._cells))
+                self._cells.append(0)
+            self._slots[cell] = self._free.pop()
+            self._cells[self._slots[cell]] = cell
+        slot = self._slots[cell]
+        if slot >= self._bank_rows:
+            self._uses[slot] += 1
+        return slot
+
+    def release(self, slot: int) -> None:
+        if slot not in self._uses or self._slots is None:
+            return
+        self._uses[slot] -= 1
+        if not self._uses[slot]:
+            del self._uses[slot], self._slots[self._cells[slot]]
+            _add(self._of_freed_slots, self._cells[slot], *self._words[2 * slot : 2 * slot + 2])
+            self._words[2 * slot] = self._words[2 * slot + 1] = 0
+            self._free.append(slot)
+
+    def release_all(self) -> None:
+        for slot in list(self._uses.elements()):
+            self.release(slot)
+
+    def add_to(self, counts: Counts) -> None:
+        for cell, (packets, octets) in self._of_freed_slots.items():
+            _add(counts, cell, packets, octets)
+        for slot, packets in enumerate(self._words[: 2 * len(self._cells) : 2]):
+            if packets:
+                _add(counts, self._cells[slot], packets, self._words[2 * slot + 1])
 
 
 class DirectCounter:
-    """Has a cell for each `row_id`, whichever banks hold it. Banks may be added from another thread.
+    """Has a cell for each `row_id`, whichever replicas hold it.
 
-    Of a bank that is gone it keeps only the cells that have counted.
+    Of a replica that is gone it keeps only the cells that have counted.
     """
 
     def __init__(self) -> None:
-        self._shares: list[_Share] = []
-        self._of_earlier_banks: Counts = {}
-        self._adding = threading.Lock()
-        self._swapping = threading.Lock()
+        self._shares: list[tuple[weakref.ref[object], RowCounters]] = []
+        self._of_earlier_replicas: Counts = {}
 
-    def add_bank(self, holder: object, cells: Sequence[int], rows: Counters) -> None:
+    def add_replica(self, holder: object, rows: RowCounters) -> None:
         """`rows` may count for as long as `holder` exists."""
-        with self._adding:
-            added = _Share(weakref.ref(holder), cells, rows)
-            gone = [share for share in self._shares if share.holder() is None]
-            shares = [share for share in self._shares if share not in gone] + [added]
-            earlier = _summed(self._of_earlier_banks, gone)
-            with self._swapping:
-                self._shares, self._of_earlier_banks = shares, earlier
+        kept = [(weakref.ref(holder), rows)]
+        for earlier_holder, earlier_rows in self._shares:
+            if earlier_holder() is None:
+                earlier_rows.add_to(self._of_earlier_replicas)
+            else:
+                kept.append((earlier_holder, earlier_rows))
+        self._shares = kept
 
     def nonzero(self) -> Counts:
-        with self._swapping:
-            earlier, shares = self._of_earlier_banks, self._shares
-        return _summed(earlier, shares)
+        counts = dict(self._of_earlier_replicas)
+        for _, rows in self._shares:
+            rows.add_to(counts)
+        return counts
 
 
-def _summed(earlier: Counts, shares: Iterable[_Share]) -> Counts:
-    counts = dict(earlier)
-    for share in shares:
-        for row, (packets, octets) in share.rows.nonzero().items():
-            earlier_packets, earlier_octets = counts.get(share.cells[row], (0, 0))
-            counts[share.cells[row]] = (earlier_packets + packets, earlier_octets + octets)
-    return counts
+def _add(counts: Counts, cell: int, packets: int, octets: int) -> None:
+    if packets:
+        earlier_packets, earlier_octets = counts.get(cell, (0, 0))
+        counts[cell] = (earlier_packets + packets, earlier_octets + octets)

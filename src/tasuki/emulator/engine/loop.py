@@ -48,6 +48,12 @@ class NativeLoop:
     def take(self) -> list[tuple[int, bytes, bytes]]:
         return self._loop.take()
 
+    def with_markers(self, link: int, records: bytes | bytearray, origins: bytes, /) -> bytes:
+        return self._loop.with_markers(link, records, origins)
+
+    def forget_markers(self, link: int, /) -> None:
+        self._loop.forget_markers(link)
+
     def take_counts(self) -> list[tuple[int, int, int]]:
         """A tag and event come more than once if a rule was replaced, or has several groups to one outlet."""
         counts, self._earlier_counts = self._earlier_counts + self._loop.take_counts(), []

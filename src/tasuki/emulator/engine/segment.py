@@ -1,5 +1,6 @@
 """A segment as a switch holds it: code, banks of entries, and counters."""
 
+import contextlib
 import random
 import time
 from array import array
@@ -14,7 +15,8 @@ from tasuki.emulator.engine.codegen.program import Compiled, compile_program
 from tasuki.emulator.engine.codegen.statements import Region
 from tasuki.emulator.engine.direct import DirectCounter
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Cells, Counters, Counts, wrapping, zeroed
-from tasuki.emulator.engine.tables import lay_out, rows_of
+from tasuki.emulator.engine.replica import Bank, Exclusive, Replica
+from tasuki.emulator.engine.tables import RowFormat, lay_out, rows_of
 from tasuki.errors import InputError
 from tasuki.p4 import Array, Entries, Program, row_id
 
@@ -27,26 +29,22 @@ class Result(NamedTuple):
     carried_bytes: int
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(eq=False, slots=True, weakref_slot=True)
 class Runner:
-    """A segment with one bank and its registers. It keeps `bank` alive, so that its hits are counted."""
+    """A segment with one replica and its registers. `stamp` is the revision for a packet that has none."""
 
     machine: Machine
-    bank: "Bank | None" = None
+    replica: Replica
+    stamp: int = 0
+
+    def meet(self, revision: int, /) -> int | None:
+        return self.machine.meet(revision)
 
     def process(self, port: int, frame: bytes, now_us: int | None = None) -> Result:
         """Timestamps are those of the monotonic clock, unless `now_us` is given."""
         now_us = time.monotonic_ns() // 1000 if now_us is None else now_us
         out_port, out, carried_bytes = self.machine.process(port, frame, now_us)
         return Result(None, b"", 0) if out_port == NO_PORT else Result(out_port, out, carried_bytes)
-
-
-@dataclass(frozen=True, slots=True, weakref_slot=True)
-class Bank:
-    """One version of a segment's entries. `direct` counts the hits of each row, by table."""
-
-    words: mmap
-    direct: Mapping[str, Counters]
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,13 +54,15 @@ class SegmentImage:
     compiled: Compiled
     arrays: Mapping[str, Array]
     direct: Mapping[str, str]
+    formats: tuple[RowFormat, ...]
 
 
 @dataclass(frozen=True, slots=True)
 class BankImage:
-    """`cells` has the `row_id` of each row, for each table that has a direct counter."""
+    """A `Bank` that can be sent to another process."""
 
     words: "array[int]"
+    ranks: Mapping[str, bytes]
     cells: Mapping[str, "array[int]"]
 
 
@@ -70,16 +70,17 @@ class Compiler:
     """Makes the images of one program. They can be sent to another process."""
 
     def __init__(self, program: Program) -> None:
-        compiled, self._plans = compile_program(program)
-        self._counted = [plan.table for plan in self._plans if plan.table.direct_counter is not None]
-        direct = {table.name: str(table.direct_counter) for table in self._counted}
-        self.image = SegmentImage(compiled, program.arrays, direct)
+        compiled, formats = compile_program(program)
+        self._tables = program.tables()
+        direct = {f.name: str(self._tables[f.name].direct_counter) for f in formats if f.has_counter}
+        self.image = SegmentImage(compiled, program.arrays, direct, formats)
 
     def bank_image(self, entries: Entries) -> BankImage:
         cells = {}
-        for table in self._counted:
-            cells[table.name] = array("Q", [row_id(r.match, r.priority) for r in rows_of(table, entries)])
-        return BankImage(lay_out(self._plans, entries), cells)
+        for name in self.image.direct:
+            rows = rows_of(self._tables[name], entries)
+            cells[name] = array("Q", [row_id(row.match, row.priority) for row in rows])
+        return BankImage(*lay_out(self.image.formats, self._tables, entries), cells)
 
 
 class RunningSegment:
@@ -100,15 +101,20 @@ class RunningSegment:
         """Returns empty cells for each of its register arrays."""
         return {a.name: Cells(a.bits, a.size) for a in self.image.arrays.values() if a.kind == "register"}
 
-    def add_bank(self, image: BankImage) -> Bank:
-        direct = {table: Counters(len(rows)) for table, rows in image.cells.items()}
-        bank = Bank(wrapping(image.words), direct)
-        for table, counter in self.image.direct.items():
-            self._direct[counter].add_bank(bank, image.cells[table], direct[table])
-        return bank
+    @staticmethod
+    def add_bank(image: BankImage) -> Bank:
+        return Bank(wrapping(image.words), len(image.words), image.ranks, image.cells)
 
-    def bind(self, bank: Bank, registers: Mapping[str, Cells] | None = None) -> Runner:
+    def replica(self, bank: Bank, exclusive: Exclusive = contextlib.nullcontext) -> Replica:
+        """Returns a bank that can be written to, with no writes yet."""
+        replica = Replica(bank, self.image.formats, exclusive)
+        for table, counter in self.image.direct.items():
+            self._direct[counter].add_replica(replica, replica.counters[table])
+        return replica
+
+    def bind(self, entries: Bank | Replica, registers: Mapping[str, Cells] | None = None) -> Runner:
         """Register arrays that are not named use cells of the segment's own."""
+        replica = self.replica(entries) if isinstance(entries, Bank) else entries
         compiled, cells = self.image.compiled, self._own_cells | dict(registers or {})
         for name, own in self._own_cells.items():
             if (cells[name].width_bits, cells[name].size) != (own.width_bits, own.size):
@@ -116,23 +122,23 @@ class RunningSegment:
         workspace = zeroed(WORKSPACE_BYTES // WORD_BYTES)
         workspace.seek(FIRST_CONSTANT * LANES * WORD_BYTES)
         workspace.write(compiled.constants)
-        regions = tuple(self._buffer(region, bank, cells) for region in compiled.regions)
+        regions = tuple(self._buffer(region, replica, cells) for region in compiled.regions)
         seed = random.getrandbits(WORD_BITS)
-        return Runner(
-            Machine(
-                compiled.code,
-                compiled.zones,
-                workspace,
-                compiled.variable_count,
-                bank.words,
-                compiled.shapes,
-                regions,
-                compiled.escapes,
-                seed,
-                self.machine_code,
-            ),
-            bank,
+        machine = Machine(
+            compiled.code,
+            compiled.zones,
+            workspace,
+            compiled.variable_count,
+            replica.words,
+            compiled.shapes,
+            regions,
+            compiled.escapes,
+            seed,
+            self.machine_code,
         )
+        runner = Runner(machine, replica)
+        replica.attach(runner)
+        return runner
 
     def counters(self) -> dict[str, Counts]:
         """The (packets, bytes) of every cell that has counted, by array.
@@ -142,7 +148,7 @@ class RunningSegment:
         arrays = self._counters | self._direct
         return {name: counts for name, held in arrays.items() if (counts := held.nonzero())}
 
-    def _buffer(self, region: Region, bank: Bank, cells: Mapping[str, Cells]) -> mmap:
+    def _buffer(self, region: Region, replica: Replica, cells: Mapping[str, Cells]) -> mmap:
         match region.kind:
             case "values":
                 return cells[region.name].values
@@ -151,7 +157,7 @@ class RunningSegment:
             case "counter":
                 return self._counters[region.name].values
             case "direct":
-                return bank.direct[region.name].values
+                return replica.counters[region.name].values
 
 
 class Segment(RunningSegment):

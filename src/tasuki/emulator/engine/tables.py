@@ -23,6 +23,8 @@ from tasuki.emulator.engine.indexes import KeyLayout, Row, build_index, pad_to_c
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, words_for
 from tasuki.p4 import Call, Entries, Entry, Masked, Table
 
+_HALF_WORD_MASK = (1 << 32) - 1
+
 
 class Shape(NamedTuple):
     """A table's widths. Its key is `masked_words` and then `range_words`."""
@@ -37,108 +39,151 @@ class Shape(NamedTuple):
 
 
 @dataclass(frozen=True, slots=True)
-class TablePlan:
-    """What the compiled code expects of one table.
+class RowFormat:
+    """What the compiled code expects of one table's rows. A switch keeps this, and not the program.
 
     A row's data is its *call*: the number of the branch that its action takes, unless there is only one, and
     then the arguments. Behind a selector it is instead the bank address and the length of a list of calls.
-    With a direct counter, the row's number goes first.
+    With a direct counter, the number of the row's slot goes first.
+
+    Keys and data are built as Python integers, whose lowest word comes first in the bank.
     """
 
-    table: Table
+    name: str
     key: KeyLayout
     branches: Mapping[tuple[str | None, bool], int]  # by action and hit
+    dispatches: bool
     call_words: int
+    parameter_bits: Mapping[str, tuple[int, ...]]
+    default: Call | None
+    has_priorities: bool
+    has_selector: bool
+    has_counter: bool
 
-    @property
-    def dispatches(self) -> bool:
-        return any(self.branches.values())
+    @classmethod
+    def of(
+        cls, table: Table, key: KeyLayout, branches: Mapping[tuple[str | None, bool], int], call_words: int
+    ) -> "RowFormat":
+        return cls(
+            table.name,
+            key,
+            branches,
+            dispatches=any(branches.values()),
+            call_words=call_words,
+            parameter_bits={
+                a.name: tuple(parameter.bits for parameter in a.parameters) for a in table.actions
+            },
+            default=table.default,
+            has_priorities=table.has_priorities,
+            has_selector=table.selector is not None,
+            has_counter=table.direct_counter is not None,
+        )
 
     @property
     def shape(self) -> Shape:
-        data_words = 2 if self.table.selector else self.call_words
-        data_words += self.table.direct_counter is not None
+        data_words = (2 if self.has_selector else self.call_words) + self.has_counter
         return Shape(self.key.masked_words, self.key.words - self.key.masked_words, data_words)
+
+    def bounds(self, numbers: Sequence[int]) -> tuple[int, int] | None:
+        """Lay out each key's mask and value, or lower and upper bound. Return None if no key can match."""
+        if len(numbers) != 2 * len(self.key.fields):
+            return None
+        firsts = seconds = 0
+        for field, first, second in zip(self.key.fields, numbers[::2], numbers[1::2], strict=True):
+            ones = (1 << field.bits) - 1
+            if field.is_range:
+                second = min(second, ones)
+            else:
+                first &= ones
+            if first > second if field.is_range else second & ~first:
+                return None
+            firsts |= first << field.position
+            seconds |= second << field.position
+        return firsts, seconds
+
+    def rank(self, priority: int, masks: int) -> int:
+        """The higher rank wins: the higher priority, or in a table without those the longer prefix."""
+        return priority if self.has_priorities else masks.bit_count()
+
+    def can_hold(self, calls: Sequence[Call]) -> bool:
+        for call in calls:
+            widths = self.parameter_bits.get(call.action)
+            if widths is None or len(widths) != len(call.arguments):
+                return False
+            for argument, bits in zip(call.arguments, widths, strict=True):
+                if argument >> bits:
+                    return False
+        return bool(calls)
+
+    def call(self, call: Call | None, *, hit: bool) -> int:
+        data = position = 0
+        if self.dispatches:
+            data, position = self.branches[call.action if call else None, hit], WORD_BITS
+        if call:
+            for bits, argument in zip(self.parameter_bits[call.action], call.arguments, strict=True):
+                data |= argument << position
+                position += words_for(bits) * WORD_BITS
+        return data
+
+    def call_list(self, calls: Sequence[Call | None], *, hit: bool) -> bytes:
+        return b"".join(
+            self.call(call, hit=hit).to_bytes(self.call_words * WORD_BYTES, "little") for call in calls
+        )
 
 
 def rows_of(table: Table, entries: Entries) -> tuple[Entry, ...]:
     return table.const_entries or entries.of(table.name).rows
 
 
-def lay_out(plans: Sequence[TablePlan], entries: Entries) -> "array[int]":
-    """Returns the words of a bank that holds these entries."""
-    words = array("Q", [0] * len(plans))
-    for number, plan in enumerate(plans):
-        words[number] = _TableWriter(plan, words).write(entries)
-    return words
+def lay_out(
+    formats: Sequence[RowFormat], tables: Mapping[str, Table], entries: Entries
+) -> tuple["array[int]", dict[str, bytes]]:
+    """Return the words of a bank that holds these entries, and each table's ranks.
+
+    Those have a word for each row: its rank, and in the lower half its place among the entries.
+    """
+    words, ranks = array("Q", [0] * len(formats)), {}
+    for number, form in enumerate(formats):
+        rows, ranks[form.name] = _rows(form, rows_of(tables[form.name], entries), words)
+        default = entries.of(form.name).default or form.default
+        words[number] = _append_table(form, rows, _data(form, 0, [default], words, hit=False), words)
+    return words, ranks
 
 
-class _TableWriter:
-    """Keys and data are built as Python integers, whose lowest word comes first in the bank."""
+def _rows(form: RowFormat, entries: Sequence[Entry], words: "array[int]") -> tuple[list[Row], bytes]:
+    rows, ranks = [], array("Q")
+    for number, entry in enumerate(entries):
+        numbers: list[int] = []
+        for match in entry.match:
+            numbers += (match.mask, match.value) if isinstance(match, Masked) else (match.low, match.high)
+        if bounds := form.bounds(numbers):
+            rows.append(Row(*bounds, _data(form, number, entry.calls, words, hit=True)))
+            ranks.append((form.rank(entry.priority, bounds[0]) & _HALF_WORD_MASK) << 32 | number)
+    return rows, ranks.tobytes()
 
-    def __init__(self, plan: TablePlan, words: "array[int]") -> None:
-        self._plan = plan
-        self._words = words
-        self._dispatches = plan.dispatches
-        self._parameters = {action.name: action.parameters for action in plan.table.actions}
 
-    def write(self, entries: Entries) -> int:
-        """Appends the table, and returns its address."""
-        table, key, words = self._plan.table, self._plan.key, self._words
-        rows = []
-        for number, entry in enumerate(rows_of(table, entries)):
-            if row := self._row(entry, self._data(number, entry.calls, hit=True)):
-                rows.append(row)
-        default = entries.of(table.name).default or table.default
-        upper_bounds = (1 << key.words * WORD_BITS) - (1 << key.masked_words * WORD_BITS)
-        miss = Row(0, upper_bounds, self._data(0, [default], hit=False))
-        index = build_index(rows, key)
+def _data(form: RowFormat, slot: int, calls: Sequence[Call | None], words: "array[int]", *, hit: bool) -> int:
+    """Return a row's data. A selector's calls are appended to the bank."""
+    if form.has_selector:
+        data = len(words) | len(calls) << WORD_BITS
+        words.frombytes(form.call_list(calls, hit=hit))
+    else:
+        data = form.call(calls[0], hit=hit)
+    return slot | data << WORD_BITS if form.has_counter else data
 
-        address = len(words)
-        words.extend((index.kind, index.parts, len(rows)))
-        for field in key.ranges:
-            words.extend([0] * (words_for(field.bits) - 1) + [1])
-        key_bytes, data_bytes = key.words * WORD_BYTES, self._plan.shape.data_words * WORD_BYTES
-        for first, second, data in (*rows, miss):
-            words.frombytes(first.to_bytes(key_bytes, "little") + second.to_bytes(key_bytes, "little"))
-            words.frombytes(data.to_bytes(data_bytes, "little"))
-        pad_to_cache_line(words)
-        words.extend(index.words)
-        return address
 
-    def _row(self, entry: Entry, data: int) -> Row | None:
-        """Returns None for an entry that no key can match."""
-        first = second = 0
-        for match, field in zip(entry.match, self._plan.key.fields, strict=True):
-            ones = (1 << field.bits) - 1
-            if isinstance(match, Masked):
-                if match.value & ~(match.mask & ones):
-                    return None
-                first |= (match.mask & ones) << field.position
-                second |= match.value << field.position
-            else:
-                if match.low > min(match.high, ones):
-                    return None
-                first |= match.low << field.position
-                second |= min(match.high, ones) << field.position
-        return Row(first, second, data)
-
-    def _data(self, number: int, calls: Sequence[Call | None], *, hit: bool) -> int:
-        if self._plan.table.selector is None:
-            data = self._call(calls[0], hit=hit)
-        else:
-            data = len(self._words) | len(calls) << WORD_BITS
-            call_bytes = self._plan.call_words * WORD_BYTES
-            for call in calls:
-                self._words.frombytes(self._call(call, hit=hit).to_bytes(call_bytes, "little"))
-        return data if self._plan.table.direct_counter is None else number | data << WORD_BITS
-
-    def _call(self, call: Call | None, *, hit: bool) -> int:
-        data = position = 0
-        if self._dispatches:
-            data, position = self._plan.branches[call.action if call else None, hit], WORD_BITS
-        if call:
-            for parameter, argument in zip(self._parameters[call.action], call.arguments, strict=True):
-                data |= argument << position
-                position += words_for(parameter.bits) * WORD_BITS
-        return data
+def _append_table(form: RowFormat, rows: list[Row], miss_data: int, words: "array[int]") -> int:
+    """Append a table to the bank, and return its address."""
+    key, address = form.key, len(words)
+    upper_bounds = (1 << key.words * WORD_BITS) - (1 << key.masked_words * WORD_BITS)
+    index = build_index(rows, key)
+    words.extend((index.kind, index.parts, len(rows)))
+    for field in key.ranges:
+        words.extend([0] * (words_for(field.bits) - 1) + [1])
+    key_bytes, data_bytes = key.words * WORD_BYTES, form.shape.data_words * WORD_BYTES
+    for first, second, data in (*rows, Row(0, upper_bounds, miss_data)):
+        words.frombytes(first.to_bytes(key_bytes, "little") + second.to_bytes(key_bytes, "little"))
+        words.frombytes(data.to_bytes(data_bytes, "little"))
+    pad_to_cache_line(words)
+    words.extend(index.words)
+    return address

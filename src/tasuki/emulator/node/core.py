@@ -33,7 +33,7 @@ from tasuki.forwarding import (
     Progress,
     SenderRule,
 )
-from tasuki.forwarding.packets import EXCESS, Runner, split_records
+from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, split_records
 from tasuki.wire.directory import Directory
 
 # How often a lost neighbour is dialled again.
@@ -188,6 +188,9 @@ class Node:
         """The segments that an entry which has not closed can run."""
         return self._machine.open_segments()
 
+    def runner(self, generation: int, segment: int) -> Runner | None:
+        return self._machine.runner(generation, segment)
+
     def cells(self, register_id: str) -> Cells | None:
         return cast(Cells | None, self._machine.cells(register_id))
 
@@ -199,7 +202,7 @@ class Node:
 
         def show(sent: bool, records: bytes) -> None:
             for tag, packet in split_records(records):
-                if tag >= 0:
+                if tag not in (NO_TAG, MARKER):
                     callback(sent, (tag & ~EXCESS).to_bytes(TAG_BYTES, "big") + packet)
 
         with self.exclusive():

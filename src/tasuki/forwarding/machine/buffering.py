@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.machine.outbox import Packet
 
 # About 20 s: time for a new leader to be elected and to lay routes, twice over.
 BUFFERING_TICKS = 400
@@ -18,7 +19,11 @@ class NoRoute(NamedTuple):
 
 class _Lot(NamedTuple):
     until_tick: int
-    packets: list[bytes]
+    packets: list[Packet]
+
+
+def size_of(packets: list[Packet]) -> int:
+    return sum(len(packet.frame) for packet in packets)
 
 
 class PacketBuffer:
@@ -41,9 +46,9 @@ class PacketBuffer:
         groups = sorted(group for index, group in vertex.generation.buffered if index == vertex.index)
         return [NoRoute(vertex, group) for group in groups]
 
-    def put(self, end: NoRoute, packets: list[bytes]) -> bool:
+    def put(self, end: NoRoute, packets: list[Packet]) -> bool:
         """Says whether there was room."""
-        size_bytes = sum(map(len, packets))
+        size_bytes = size_of(packets)
         if self._bytes + size_bytes > MOST_BUFFERED_BYTES:
             return False
         self._bytes += size_bytes
@@ -58,15 +63,15 @@ class PacketBuffer:
         self._open(to).extend(lots)
         return sum(len(lot.packets) for lot in lots)
 
-    def take(self, end: NoRoute) -> list[bytes]:
+    def take(self, end: NoRoute) -> list[Packet]:
         """Some of the packets that have waited longest."""
         packets = self._lots[end].popleft().packets
-        self._bytes -= sum(map(len, packets))
+        self._bytes -= size_of(packets)
         if not self._lots[end]:
             self._close(end)
         return packets
 
-    def tick(self) -> Iterator[tuple[NoRoute, list[bytes]]]:
+    def tick(self) -> Iterator[tuple[NoRoute, list[Packet]]]:
         """Gives up the packets that have waited too long."""
         self._ticks += 1
         for end, lots in list(self._lots.items()):

@@ -119,6 +119,7 @@ class NodeMachine:
                 self._hang_up(neighbour)
         if generation.admitted and self._name not in self._traffic.endpoints:
             self._once_admitted.append((number, dict(generation.admitted)))
+        generation.runners.clear()
         generation.vertices.clear()  # They point back at it, and would keep its banks until a collection.
         self._note_change()
 
@@ -190,6 +191,7 @@ class NodeMachine:
     def end_session(self, neighbour: str) -> None:
         """The session has died, or could not be opened."""
         self._traffic.sort_output()
+        self._traffic.loop.forget_markers(self._traffic.links[neighbour])
         self._offered.pop(neighbour, None)
         for generation in self._generations.values():
             self._rebinding.lose(generation, neighbour)
@@ -238,7 +240,10 @@ class NodeMachine:
     def take(self, neighbour: str, credit_bytes: float) -> list[Batch | Message]:
         """What to send now. With no credit, only the messages that are ahead of every packet."""
         outbox = self._traffic.outboxes[neighbour]
-        items = outbox.take(credit_bytes)
+        items, link = outbox.take(credit_bytes), self._traffic.links[neighbour]
+        for index, item in enumerate(items):
+            if isinstance(item, Batch):
+                items[index] = Batch(self._traffic.loop.with_markers(link, *item), item.origins)
         if not outbox.items:
             self._traffic.waiting.pop(neighbour, None)
         if items and self._closing.behind_packets:
@@ -349,6 +354,11 @@ class NodeMachine:
             if isinstance(action := vertex.entry.action, Run) and not vertex.closed
         }
 
+    def runner(self, number: int, segment: int) -> Runner | None:
+        """Returns what runs a segment of a generation here, if anything does."""
+        generation = self._generations.get(number)
+        return generation.runners.get(segment) if generation else None
+
     def cells(self, register_id: str) -> Cells | None:
         return self._registers.cells(register_id)
 
@@ -358,7 +368,7 @@ class NodeMachine:
         return [g for g in self._generations.values() if g.routes.deployment == deployment]
 
     def _bind_segments(self, generation: Generation) -> None:
-        runners: dict[int, Runner] = {}
+        runners = generation.runners
         try:
             for vertex in generation.vertices:
                 cells = self._registers.attach(vertex)

@@ -119,6 +119,7 @@ class Generation:
         self.routes = routes
         self.number = routes.generation
         self.vertices = [Vertex(self, entry, i, first_tag + i) for i, entry in enumerate(routes.entries)]
+        self.runners: dict[int, Runner] = {}
         self.open_vertices = len(self.vertices)
         self.dead: set[str] = set()
         self.recovering: dict[str, Recovery] = {}

@@ -1,11 +1,27 @@
 """What waits to be sent to one neighbour."""
 
+from array import array
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from tasuki.forwarding.messages import Message
-from tasuki.forwarding.packets import ORIGIN_BYTES, ORIGIN_SHIFT, RECORD_HEADER, split_records
+from tasuki.forwarding.packets import (
+    ORIGIN_BYTES,
+    ORIGIN_SHIFT,
+    RECORD_HEADER,
+    REVISIONS,
+    origin,
+    record,
+    split_records,
+)
+
+
+class Packet(NamedTuple):
+    """A packet outside the loop, with the revision of the writes that it has met so far."""
+
+    frame: bytes
+    revision: int
 
 
 class Batch(NamedTuple):
@@ -14,14 +30,22 @@ class Batch(NamedTuple):
     records: bytes
     origins: bytes
 
-    def packets(self) -> Iterator[tuple[int, int, bytes]]:
+    @classmethod
+    def of(cls, packets: Sequence[Packet], tag: int, group: int, next_tag: int) -> "Batch":
+        """Return the batch in which packets leave one of an entry's groups."""
+        origins = array("Q", [origin(packet.revision, tag, group) for packet in packets])
+        return cls(b"".join([record(next_tag, packet.frame) for packet in packets]), origins.tobytes())
+
+    def packets(self) -> Iterator[tuple[int, int, Packet]]:
         """The tag that each packet had on this node, the group it took, and the packet."""
-        origins = memoryview(self.origins).cast("I")
-        for origin, (_, packet) in zip(origins, split_records(self.records), strict=True):
-            yield *divmod(origin, 1 << ORIGIN_SHIFT), packet
+        for each, (_, frame) in zip(
+            memoryview(self.origins).cast("Q"), split_records(self.records), strict=True
+        ):
+            revision, place = divmod(each, REVISIONS)
+            yield *divmod(place, 1 << ORIGIN_SHIFT), Packet(frame, revision)
 
     def tags(self) -> Iterator[int]:
-        return (origin >> ORIGIN_SHIFT for origin in memoryview(self.origins).cast("I"))
+        return (each % REVISIONS >> ORIGIN_SHIFT for each in memoryview(self.origins).cast("Q"))
 
     def split(self, most_bytes: float) -> tuple["Batch", "Batch"]:
         """The packets that fit, and the rest."""

@@ -1,6 +1,5 @@
 """Keeps the packet loop's rules in step with the entries, and accounts for what comes out of it."""
 
-from array import array
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
@@ -8,13 +7,12 @@ from dataclasses import dataclass
 from tasuki.fabric import Port
 from tasuki.forwarding.entries import TO_STANDBY, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
-from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer
+from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer, size_of
 from tasuki.forwarding.machine.generation import Generation, Vertex
-from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.machine.outbox import Batch, Outbox, Packet
 from tasuki.forwarding.messages import Message
 from tasuki.forwarding.packets import (
     ORIGIN_BYTES,
-    ORIGIN_SHIFT,
     TAGS,
     Event,
     Exit,
@@ -22,7 +20,6 @@ from tasuki.forwarding.packets import (
     Loop,
     Rule,
     record,
-    split_records,
     vxlan_header,
 )
 
@@ -116,9 +113,7 @@ class Traffic:
         vertex.holding = False
         self.open(vertex)
         while held and turn_bytes < TURN_BYTES:
-            records = held.popleft().records
-            self.loop.process(_RELEASED, records)
-            turn_bytes += len(records)
+            turn_bytes += self._put_back(held.popleft())
             self.uncounted = self.unstamped = True
         self._held_bytes -= turn_bytes
         self.sort_output()
@@ -137,9 +132,13 @@ class Traffic:
             packets = self.buffer.take(end)
             self._book(end.vertex, -len(packets))
             self._book(vertex, len(packets))
-            self.loop.process(_RELEASED, records := b"".join(record(vertex.tag, p) for p in packets))
-            turn_bytes += len(records)
+            turn_bytes += self._put_back(Batch.of(packets, vertex.tag, 0, vertex.tag))
         self.sort_output()
+
+    def _put_back(self, batch: Batch) -> int:
+        """Gives packets to the loop again, each at the revision that it had. Returns their size."""
+        self.loop.process(_RELEASED, self.loop.with_markers(_RELEASED, *batch))
+        return len(batch.records)
 
     def send_buffered(self, place: NoRoute) -> None:
         """Sends one turn's worth of buffered packets along their group, which has a live hop again."""
@@ -156,7 +155,7 @@ class Traffic:
 
     def enter_again(self, place: NoRoute, ingress: Ingress) -> None:
         """Gives one turn's worth of an old `Ingress`'s buffered packets to the new one, as if just come."""
-        vertex, frames = place.vertex, self._take_one_turn(place)
+        vertex, frames = place.vertex, [packet.frame for packet in self._take_one_turn(place)]
         self._book(vertex, -len(frames))
         self.counts[vertex.generation.routes.deployment]["entered"] -= len(frames)
         header = vxlan_header(_port(vertex, ingress.port).vni)
@@ -164,11 +163,11 @@ class Traffic:
         self.uncounted = True
         self.sort_output()
 
-    def _take_one_turn(self, place: NoRoute) -> list[bytes]:
+    def _take_one_turn(self, place: NoRoute) -> list[Packet]:
         packets, turn_bytes = [], 0
         while place in self.buffer and turn_bytes < TURN_BYTES:
             packets += (taken := self.buffer.take(place))
-            turn_bytes += sum(map(len, taken))
+            turn_bytes += size_of(taken)
         return packets
 
     def expire_buffered(self) -> None:
@@ -202,7 +201,7 @@ class Traffic:
             if vertex.holding:
                 self._hold(vertex, Batch(records, origins))
             elif vertex.is_deposed:
-                self._pass_to_standby(vertex, [packet for _, packet in split_records(records)])
+                self._pass_to_standby(vertex, [packet for _, _, packet in Batch(records, origins).packets()])
             elif isinstance(action, Ingress):
                 self._count_out(vertex.tag, "too_big", packets)
                 mtu_bytes = vertex.generation.routes.tenant_mtu_bytes
@@ -253,7 +252,7 @@ class Traffic:
         self._reroute(batches)
 
     def _reroute(self, batches: Iterable[Batch]) -> None:
-        by_group: defaultdict[tuple[int, int], list[bytes]] = defaultdict(list)
+        by_group: defaultdict[tuple[int, int], list[Packet]] = defaultdict(list)
         for batch in batches:
             for tag, group, packet in batch.packets():
                 by_group[tag, group].append(packet)
@@ -261,21 +260,20 @@ class Traffic:
             if tag in self.vertices:
                 self._resend(self.vertices[tag], group, packets)
 
-    def _resend(self, vertex: Vertex, group: int, packets: list[bytes]) -> None:
+    def _resend(self, vertex: Vertex, group: int, packets: list[Packet]) -> None:
         exit_ = self._exit(vertex, group)
         if exit_.outlet == _NO_ROUTE:
             if not self.buffer.put(NoRoute(vertex, group), packets):
                 self._count_out(vertex.tag, "no_path", len(packets))
             return
-        fitting = [record(exit_.tag, p) for p in packets if len(p) <= exit_.most_bytes]
+        fitting = [packet for packet in packets if len(packet.frame) <= exit_.most_bytes]
         if len(fitting) < len(packets):
             self._count_out(vertex.tag, "too_big", len(packets) - len(fitting))
         if fitting:
-            origins = array("I", [vertex.tag << ORIGIN_SHIFT | group]) * len(fitting)
             self._cross(vertex.tag, neighbour := self._neighbours[exit_.outlet], len(fitting))
-            self.send(neighbour, Batch(b"".join(fitting), origins.tobytes()))
+            self.send(neighbour, Batch.of(fitting, vertex.tag, group, exit_.tag))
 
-    def _pass_to_standby(self, vertex: Vertex, packets: list[bytes]) -> None:
+    def _pass_to_standby(self, vertex: Vertex, packets: list[Packet]) -> None:
         if vertex.entry.groups.get(TO_STANDBY):
             self._resend(vertex, TO_STANDBY, packets)
         else:

@@ -1,7 +1,9 @@
 """A controller's connection to one node."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Iterator
+from dataclasses import dataclass
 from typing import Any
 
 import msgspec
@@ -21,6 +23,11 @@ from tasuki.wire.security import client_context
 _PROBE = p4r.StreamMessageRequest(other=any_pb2.Any(type_url=externs.PROBE_URL))
 
 
+@dataclass(frozen=True, slots=True)
+class EncodedFed:
+    encoded: bytes
+
+
 class NodeClient:
     """Raises the `TasukiError` that the node raised, or `UnavailableError` if the connection failed."""
 
@@ -34,6 +41,7 @@ class NodeClient:
             addresses.p4runtime.host, addresses.p4runtime.port, client_context(directory.tls)
         )
         self._stream = self._request(service.STREAM)
+        self._saying = asyncio.Lock()
 
     @contextlib.asynccontextmanager
     async def connected(self) -> AsyncIterator[None]:
@@ -46,8 +54,8 @@ class NodeClient:
                 await self._stream.send_message(p4r.StreamMessageRequest(arbitration=bid))
             yield
 
-    async def receive(self) -> ElectionId | bytes | None:
-        """The highest election id that the node has seen, an encoded `NodeReport`, or a probe's echo."""
+    async def receive(self) -> ElectionId | bytes | EncodedFed | None:
+        """The highest election id that the node has seen, an encoded `NodeReport` or `Fed`, or an echo."""
         with self._translated():
             response = await self._stream.recv_message()
             if response is None:
@@ -56,11 +64,21 @@ class NodeClient:
                 raise UnavailableError(f"{self._node} ended its stream.")
         if response.HasField("arbitration"):
             return ElectionId.decode(response.arbitration.election_id)
+        if response.other.type_url == externs.FEED_URL:
+            return EncodedFed(response.other.value)
         return bytes(response.other.value) if response.other.type_url == externs.REPORT_URL else None
 
     async def probe(self) -> None:
-        with self._translated():
-            await self._stream.send_message(_PROBE)
+        await self._say(_PROBE)
+
+    async def feed(self, encoded: bytes) -> None:
+        """Feeds go on the stream, where one costs a fifth of a call. The answer comes from `receive`."""
+        await self._say(p4r.StreamMessageRequest(other=any_pb2.Any(type_url=externs.FEED_URL, value=encoded)))
+
+    async def _say(self, request: p4r.StreamMessageRequest) -> None:
+        async with self._saying:  # A long message leaves in pieces, and no other may get in between.
+            with self._translated():
+                await self._stream.send_message(request)
 
     async def write(self, change: Change) -> None:
         request = p4r.WriteRequest(

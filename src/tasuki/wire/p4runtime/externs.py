@@ -15,6 +15,7 @@ from tasuki.forwarding import NodeRoutes, Pipeline, SenderRule
 T = TypeVar("T")
 
 REPORT_URL = "tasuki/report"
+FEED_URL = "tasuki/feed"
 PROBE_URL = "tasuki/probe"
 
 

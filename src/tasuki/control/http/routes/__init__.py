@@ -3,6 +3,7 @@
 from tasuki.control.http.routes import (
     cluster,
     deployments,
+    entries,
     fabric,
     maintenance,
     page,
@@ -14,6 +15,7 @@ from tasuki.control.http.routes import (
 ROUTERS = (
     deployments.router,
     submissions.router,
+    entries.router,
     programs.router,
     maintenance.router,
     fabric.router,

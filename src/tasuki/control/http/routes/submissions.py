@@ -14,15 +14,19 @@ from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
 from tasuki.control.http.openapi import DEPLOYMENT_BODY
 from tasuki.control.leader import Document
 from tasuki.control.request import check_deliveries
+from tasuki.control.submitting import submit
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
 from tasuki.rollout import Submission, intent, reconciler, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=SubmissionRoute)
 
+LONGEST_KEY = 255
+
 Name = Annotated[str, Path(json_schema_extra={"pattern": api.NAME_PATTERN})]
 IdempotencyKey = Annotated[
-    str | None, Header(max_length=255, description="The same key and body get the same acknowledgement.")
+    str | None,
+    Header(max_length=LONGEST_KEY, description="The same key and body get the same acknowledgement."),
 ]
 BaseVersion = Annotated[
     int | None, Query(ge=0, description="Answer 412 unless this is the latest version. 0 means none.")
@@ -74,8 +78,9 @@ async def restore_version(
 async def plan_deployment(name: Name, request: Request, context: Context) -> api.Plan:
     """What submitting this would do, or every reason why it would be refused. Nothing changes."""
     wanted, document = await _read(context, name, await request.body())
-    outcome = await context.leader.ask(reconciler.DryRun(wanted), document)
-    return await asyncio.to_thread(views.plan, context.situation, wanted.name, outcome, context.tenant)
+    tried = await submit(context.leader, reconciler.DryRun, wanted, document)
+    plan = await asyncio.to_thread(views.plan, context.situation, wanted.name, tried.outcome, context.tenant)
+    return plan.model_copy(update={"discarded_writes": tried.discarded_writes})
 
 
 async def _read(context: RequestContext, name: str, body: bytes) -> tuple[Submission, Document]:
@@ -111,10 +116,15 @@ async def _submit(
     wanted = replace(
         wanted, idempotency_key=_own_key(context, key), base_version=base_version, restores=restores
     )
-    outcome = await context.leader.ask(reconciler.Submit(wanted), document)
+    submitted = await submit(context.leader, reconciler.Submit, wanted, document)
+    outcome = submitted.outcome
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)
         refusal = api.Refusal(at_s=time.time(), deployment=wanted.name, author=caller.name, reasons=reasons)
         context.server.note_refusal(caller.tenant, refusal)
         raise api.RefusedError(f"{wanted.name} is refused. {reasons[0].message}", reasons)
-    return api.Acknowledgement(version=outcome.version, metadata_bytes=outcome.metadata_bytes)
+    return api.Acknowledgement(
+        version=outcome.version,
+        metadata_bytes=outcome.metadata_bytes,
+        discarded_writes=submitted.discarded_writes,
+    )

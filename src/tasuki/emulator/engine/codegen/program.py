@@ -11,7 +11,7 @@ from tasuki.emulator.engine.codegen.statements import GREEN, Region, Statements
 from tasuki.emulator.engine.codegen.values import Number, Value, apply, as_signed, in_number, in_words
 from tasuki.emulator.engine.indexes import KeyLayout
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
-from tasuki.emulator.engine.tables import Shape, TablePlan
+from tasuki.emulator.engine.tables import RowFormat, Shape
 from tasuki.fabric import CARRIED_HEADER_PREFIX
 
 
@@ -39,7 +39,7 @@ class _Sequel:
     next: str | None
 
 
-def compile_program(program: p4.Program) -> tuple[Compiled, tuple[TablePlan, ...]]:
+def compile_program(program: p4.Program) -> tuple[Compiled, tuple[RowFormat, ...]]:
     """Returns the code, and what it expects of each table that it looks up."""
     return _ProgramCode(program).emit()
 
@@ -49,10 +49,10 @@ class _ProgramCode:
         self._program = program
         self._out = Statements(program)
         self._code, self._storage, self._arithmetic = self._out.code, self._out.storage, self._out.arithmetic
-        self._tables: list[TablePlan] = []
+        self._tables: list[RowFormat] = []
         self._dropped = Label()
 
-    def emit(self) -> tuple[Compiled, tuple[TablePlan, ...]]:
+    def emit(self) -> tuple[Compiled, tuple[RowFormat, ...]]:
         code = self._code
         self._arrive()
         self._pipeline(self._program.ingress)
@@ -69,7 +69,7 @@ class _ProgramCode:
             code.constants,
             code.variable_count,
             tuple(code.varbits),
-            tuple(plan.shape for plan in self._tables),
+            tuple(form.shape for form in self._tables),
             tuple(self._out.regions),
             tuple(code.escapes),
         )
@@ -149,13 +149,13 @@ class _ProgramCode:
         call_words = dispatches + max(sum(map(words_for, sequel.widths)) for sequel in sequels)
         widths = [self._storage.stored(key.field).bits for key in table.keys]
         layout = KeyLayout.of(widths, [key.kind == "range" for key in table.keys])
-        plan = TablePlan(table, layout, branches, call_words)
-        data = self._code.arguments(max(layout.words, 1 + plan.shape.data_words, 1 + call_words))
+        form = RowFormat.of(table, layout, branches, call_words)
+        data = self._code.arguments(max(layout.words, 1 + form.shape.data_words, 1 + call_words))
         call = data[table.direct_counter is not None :]
-        if plan.shape.data_words:
-            self._assemble_key(plan, data.start)
+        if form.shape.data_words:
+            self._assemble_key(table, layout, data.start)
             self._code.emit(Opcode.LOOKUP, data.start, 0, len(self._tables))
-            self._tables.append(plan)
+            self._tables.append(form)
         self._arithmetic.forget()
         if table.selector:
             self._select_member(table.selector, call, call_words)
@@ -173,9 +173,9 @@ class _ProgramCode:
                 self._arithmetic.jump_unless(apply("==", self._out.exited, 0), labels[None])
             self._code.jump(labels[sequel.next])
 
-    def _assemble_key(self, plan: TablePlan, first_slot: int) -> None:
+    def _assemble_key(self, table: p4.Table, layout: KeyLayout, first_slot: int) -> None:
         """A field of an invalid header is matched as 0."""
-        for key, place in zip(plan.table.keys, plan.key.fields, strict=True):
+        for key, place in zip(table.keys, layout.fields, strict=True):
             value: Value = self._storage.stored(key.field)
             if key.field.name != p4.VALID:
                 ones_if_valid = apply("-", 0, self._storage.is_valid(key.field.header))

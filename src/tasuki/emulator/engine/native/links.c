@@ -118,7 +118,7 @@ static void shed_excess(Datapath *self, Link *link, Outlet *outlet) {
     if (room_bytes >= outlet->excess_bytes)
         return;
     Frame rest = contents(outlet->records), packet;
-    u32 *origins = (u32 *)outlet->origins.bytes, *kept_origins = origins;
+    u64 *origins = (u64 *)outlet->origins.bytes, *kept_origins = origins;
     Buffer shed = {0};
     outlet->records.used = outlet->excess_bytes = 0;
     for (u16 tag; next_record(&rest, &tag, &packet); origins++) {
@@ -145,10 +145,14 @@ bool send_packets(Datapath *self, Link *link, Outlet *outlet) {
     Frame records = contents(outlet->records);
     if (!records.length)
         return true;
-    double charged_bytes = records.length - outlet->origins.used / sizeof(u32) * LENGTH_BYTES;
+    double charged_bytes = records.length - outlet->origins.used / sizeof(u64) * LENGTH_BYTES;
     bool needs_python = link->socket < 0 || link->queued || link->credit.level < charged_bytes;
-    link->waiting = needs_python || !is_trusted(self, link) || link->unsent.used ||
-                    !write_frame(self, link, PACKETS_FRAME, records);
+    link->waiting = needs_python || !is_trusted(self, link) || link->unsent.used;
+    if (!link->waiting) {
+        Frame marked = loop_with_markers(self->loop, INDEX_IN(self->links, link), records, contents(outlet->origins));
+        charged_bytes += marked.length - records.length;
+        link->waiting = !write_frame(self, link, PACKETS_FRAME, marked);
+    }
     if (link->waiting) {
         self->wants_python |= needs_python || link->silent || records.length > MOST_WAITING_BYTES;
         return false;

@@ -41,12 +41,20 @@ static inline bool within_ranges(const Table *table, const u64 *key, const u64 *
     return true;
 }
 
-SPECIALISED bool matches(const Table *table, const u64 *key, u64 row, u64 masked_words, u64 key_words) {
-    const u64 *first = table->rows + row * table->row_words, *second = first + key_words;
+SPECIALISED bool fits(const Table *table, const u64 *key, const u64 *first, u64 masked_words, u64 key_words) {
+    const u64 *second = first + key_words;
     u64 differs = 0;
     for (u64 i = 0; i < masked_words; i++)
         differs |= (key[i] & first[i]) ^ second[i];
     return !differs && (masked_words == key_words || within_ranges(table, key, first, second));
+}
+
+SPECIALISED bool matches(const Table *table, const u64 *key, u64 row, u64 masked_words, u64 key_words) {
+    return fits(table, key, table->rows + row * table->row_words, masked_words, key_words);
+}
+
+bool row_matches(const Table *table, const u64 *key, const u64 *row) {
+    return fits(table, key, row, table->masked_words, table->key_words);
 }
 
 static const u64 *walk(const Table *table, const u64 *key) {

@@ -58,29 +58,29 @@ void loop_clear_outlet(Loop *self, Outlet *outlet) {
     self->outlets[self->outlet_count] = cleared;
 }
 
-static inline void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 mark) {
+static inline void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 mark, u32 revision) {
     size_t place = exit->place;
     bool is_open = place < self->outlet_count && self->outlets[place].number == exit->outlet;
     Outlet *outlet = is_open ? &self->outlets[place] : open_outlet(self, exit);
-    u32 origin = (u32)rule->tag << 16 | (u16)exit->group;
+    u64 origin = (u64)revision << 32 | (u32)rule->tag << 16 | (u16)exit->group;
     append_record(&outlet->records, exit->tag | mark, packet);
     append(&outlet->origins, &origin, sizeof origin);
     if (mark)
         outlet->excess_bytes += RECORD_HEADER_BYTES + packet.length;
 }
 
-static inline void leave(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 mark) {
+static inline void leave(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 mark, u32 revision) {
     if (!exit || exit->outlet == NO_OUTLET)
         count(self, rule, NO_PATH);
     else if ((i64)packet.length > Py_MIN(exit->most_bytes, LARGEST_PACKET_BYTES))
         count(self, rule, TOO_BIG);
     else {
         exit->departures++;
-        put_out(self, rule, exit, packet, mark);
+        put_out(self, rule, exit, packet, mark, revision);
     }
 }
 
-static inline void leave_segment(Loop *self, Rule *rule, Packet packet, u16 mark) {
+static inline void leave_segment(Loop *self, Rule *rule, Packet packet, u16 mark, u32 revision) {
     Exit *exit = find_exit(rule, packet.port);
     count(self, rule, RAN);
     if (packet.port == NO_PORT)
@@ -90,15 +90,16 @@ static inline void leave_segment(Loop *self, Rule *rule, Packet packet, u16 mark
     else if ((i64)packet.carried_bytes > self->most_carried_bytes)
         count(self, rule, OVER_BUDGET);
     else
-        leave(self, rule, exit, packet.frame, mark);
+        leave(self, rule, exit, packet.frame, mark, revision);
 }
 
-/* Packets that came one after another for one machine. */
+/* Packets that came one after another for one machine, and at one revision. */
 typedef struct {
     Packet packets[LANES];
     Rule *rules[LANES];
     u16 marks[LANES];
     size_t count, excess_count;
+    u64 revision;
 } Gathered;
 
 static double cpu_clock(void) {
@@ -109,11 +110,12 @@ static double cpu_clock(void) {
 
 static void run(Loop *self, Gathered *gathered, u64 now_us) {
     double started_s = gathered->excess_count ? cpu_clock() : 0;
+    gathered->rules[0]->machine->revision = gathered->revision;
     machine_run(gathered->rules[0]->machine, gathered->packets, gathered->count, now_us);
     if (gathered->excess_count)
         self->excess_s += cpu_clock() - started_s;
     for (size_t lane = 0; lane < gathered->count; lane++)
-        leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->marks[lane]);
+        leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->marks[lane], gathered->revision);
     gathered->count = gathered->excess_count = 0;
     self->ran = true;
 }
@@ -128,29 +130,96 @@ static inline bool admit(Loop *self, Rule *rule, i64 link) {
     return false;
 }
 
+/* Markers */
+
+enum { MARKER_BYTES = 6, MOST_LINKS = 1 << 16 };
+
+static Markers *markers_of(Loop *self, i64 link) {
+    while (self->markers.used <= (u64)link % MOST_LINKS * sizeof(Markers))
+        append(&self->markers, &(Markers){0}, sizeof(Markers));
+    return (Markers *)self->markers.bytes + (u64)link % MOST_LINKS;
+}
+
+/* Pages that no tag touches cost nothing. */
+static void note_marker(u32 **revisions, u16 tag, u32 revision) {
+    if (!*revisions && !(*revisions = calloc(EXCESS, sizeof **revisions)))
+        abort();
+    (*revisions)[tag & ~EXCESS] = revision;
+}
+
+static inline u32 last_marker(const u32 *revisions, u16 tag) {
+    return revisions ? revisions[tag & ~EXCESS] : 0;
+}
+
+Frame loop_with_markers(Loop *self, i64 link, Frame records, Frame origins) {
+    Markers *markers = markers_of(self, link);
+    const u64 *origin = (const u64 *)origins.bytes, *end = origin + origins.length / sizeof(u64);
+    u64 any = 0;
+    for (const u64 *each = origin; each < end; each++)
+        any |= *each;
+    if (!(any >> 32) && !markers->sent)
+        return records;
+    Frame rest = records, uncopied = records, packet;
+    self->marked.used = 0;
+    for (u16 tag; origin < end && next_record(&rest, &tag, &packet); origin++) {
+        u32 revision = *origin >> 32;
+        if (revision == last_marker(markers->sent, tag))
+            continue;
+        note_marker(&markers->sent, tag, revision);
+        size_t before = packet.bytes - RECORD_HEADER_BYTES - uncopied.bytes;
+        u8 marker[MARKER_BYTES] = {tag, (tag & ~EXCESS) >> 8, revision, revision >> 8, revision >> 16, revision >> 24};
+        append(&self->marked, uncopied.bytes, before);
+        append_record(&self->marked, MARKER, (Frame){marker, sizeof marker});
+        uncopied = from(uncopied, before);
+    }
+    if (!self->marked.used)
+        return records;
+    append(&self->marked, uncopied.bytes, uncopied.length);
+    return contents(self->marked);
+}
+
+static void forget_markers(Markers *markers) {
+    free(markers->sent);
+    free(markers->received);
+    *markers = (Markers){0};
+}
+
 void loop_process(Loop *self, i64 link, Frame records) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
     const u64 now_us = now.tv_sec * 1000000 + now.tv_nsec / 1000;
     Gathered gathered;
     gathered.count = gathered.excess_count = 0;
+    Markers *markers = markers_of(self, link);
     Frame frame;
     for (u16 tag; next_record(&records, &tag, &frame);) {
+        if (tag == MARKER && frame.length == MARKER_BYTES) {
+            const u8 *at = frame.bytes;
+            note_marker(&markers->received, at[0] | at[1] << 8, at[2] | at[3] << 8 | at[4] << 16 | (u32)at[5] << 24);
+            continue;
+        }
         Rule *rule = *find_rule(self, tag & ~EXCESS);
         if (!admit(self, rule, link)) {
             count(self, &self->untagged, UNKNOWN_TAG);
             continue;
         }
-        if (gathered.count && (gathered.count == LANES || gathered.rules[0]->machine != rule->machine))
+        u64 revision = last_marker(markers->received, tag);
+        if (rule->machine && !choose_revision(rule->machine, revision, &revision)) {
+            count(self, rule, TOO_LATE);
+            continue;
+        }
+        if (gathered.count && (gathered.count == LANES || gathered.rules[0]->machine != rule->machine ||
+                               gathered.revision != revision))
             run(self, &gathered, now_us);
         if (!rule->machine) {
-            leave(self, rule, find_exit(rule, 0), frame, tag & EXCESS);
+            leave(self, rule, find_exit(rule, 0), frame, tag & EXCESS, revision);
             continue;
         }
         if (tag & EXCESS && self->excess_s > MOST_EXCESS_S) {
             count(self, rule, OVER_DEMAND);
             continue;
         }
+        gathered.revision = revision;
         gathered.excess_count += tag >= EXCESS;
         gathered.packets[gathered.count] = (Packet){.port = rule->in_port, .frame = frame};
         gathered.marks[gathered.count] = tag & EXCESS;
@@ -172,14 +241,14 @@ void loop_enter(Loop *self, Frame datagram, u16 mark) {
     }
     count(self, rule, ENTERED);
     if ((i64)frame.length > rule->too_big.most_bytes) {
-        put_out(self, rule, &rule->too_big, frame, mark);
+        put_out(self, rule, &rule->too_big, frame, mark, 0);
         return;
     }
     size_t group = 0;
     for (u32 hash = rule->number_count ? flow_hash(frame) : 0; group < rule->number_count; group++)
         if (rule->numbers[group] > hash)
             break;
-    leave(self, rule, find_exit(rule, group), frame, mark);
+    leave(self, rule, find_exit(rule, group), frame, mark, 0);
 }
 
 /* What Python sees */
@@ -224,6 +293,26 @@ static PyObject *loop_take(Loop *self, PyObject *Py_UNUSED(nothing)) {
         outlet->excess_bytes = 0;
     }
     return taken;
+}
+
+static PyObject *with_markers(Loop *self, PyObject *arguments) {
+    i64 link;
+    Py_buffer records;
+    Frame origins;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "Ly*y#", &link, &records, &origins.bytes, &origins.length))
+        return NULL;
+    Frame marked = loop_with_markers(self, link, (Frame){records.buf, records.len}, origins);
+    PyObject *bytes = PyBytes_FromStringAndSize((const char *)marked.bytes, marked.length);
+    PyBuffer_Release(&records);
+    return bytes;
+}
+
+static PyObject *loop_forget_markers(Loop *self, PyObject *arguments) {
+    i64 link;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "L", &link))
+        return NULL;
+    forget_markers(markers_of(self, link));
+    Py_RETURN_NONE;
 }
 
 static PyObject *loop_take_counts(Loop *self, PyObject *Py_UNUSED(nothing)) {
@@ -303,6 +392,10 @@ static void loop_dealloc(Loop *self) {
         release(&self->outlets[i].records);
         release(&self->outlets[i].origins);
     }
+    for (size_t link = 0; link < self->markers.used / sizeof(Markers); link++)
+        forget_markers(markers_of(self, link));
+    release(&self->markers);
+    release(&self->marked);
     free(self->outlets);
     Py_TYPE(self)->tp_free(self);
 }
@@ -319,6 +412,8 @@ PyTypeObject LoopType = {
         {"remove", (PyCFunction)loop_remove, METH_O, NULL},
         {"process", (PyCFunction)process, METH_VARARGS, NULL},
         {"enter", (PyCFunction)enter, METH_O, NULL},
+        {"with_markers", (PyCFunction)with_markers, METH_VARARGS, NULL},
+        {"forget_markers", (PyCFunction)loop_forget_markers, METH_VARARGS, NULL},
         {"take", (PyCFunction)loop_take, METH_NOARGS, NULL},
         {"take_counts", (PyCFunction)loop_take_counts, METH_NOARGS, NULL},
         {0},

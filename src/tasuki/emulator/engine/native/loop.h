@@ -4,7 +4,7 @@
 
 enum {
     ENTERED, RAN, PROGRAM, NO_SUCH_PORT, NO_PATH, TOO_BIG, OVER_BUDGET, UNKNOWN_TAG, UNKNOWN_VNI, MALFORMED,
-    OVER_DEMAND, ARRIVED, EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + EXCESS,
+    OVER_DEMAND, TOO_LATE, ARRIVED, EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + EXCESS,
 };
 enum { BUCKET_COUNT = 256, VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08 };
 
@@ -31,6 +31,11 @@ typedef struct {
     Buffer records, origins;
 } Outlet;
 
+/* By tag, the revision in a link's last marker each way. Either is NULL until there has been one. */
+typedef struct {
+    u32 *sent, *received;
+} Markers;
+
 typedef struct {
     PyObject_HEAD
     i64 most_carried_bytes;
@@ -41,10 +46,14 @@ typedef struct {
     /* The first `outlet_count` have packets. The others keep their buffers for the next to be used. */
     Outlet *outlets;
     size_t outlet_count, outlet_room;
+    Buffer markers, marked; /* `Markers` for each link, and what `loop_with_markers` last returned */
 } Loop;
 
 void loop_process(Loop *, i64 link, Frame records);
 void loop_enter(Loop *, Frame datagram, u16 mark);
+
+/* Returns what to send on a link for these records, which must then be sent. It lasts until the next call. */
+Frame loop_with_markers(Loop *, i64 link, Frame records, Frame origins);
 
 /* Forgets an outlet's packets, which have been sent. The last outlet takes its place. */
 void loop_clear_outlet(Loop *, Outlet *);

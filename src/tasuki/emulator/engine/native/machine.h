@@ -41,7 +41,8 @@ typedef struct {
     u16 masked_words, range_words, data_words;
 } Shape;
 
-/* `find` gives the data of the row that wins for a key. */
+/* `find` gives the data of the row that wins for a key. Once there are `written` rows, as of `revision`. */
+typedef struct Rows Rows;
 typedef struct Table Table;
 typedef const u64 *Find(const Table *, const u64 *key);
 struct Table {
@@ -49,6 +50,8 @@ struct Table {
     const u64 *rows, *index;
     u32 row_count, parts, row_words;
     u16 masked_words, key_words, data_words;
+    Rows *written;
+    const u64 *revision;
 };
 
 /* An array of registers or counters. */
@@ -90,6 +93,7 @@ typedef struct {
     size_t table_count, region_count;
     PyObject *escapes;
     u64 random;
+    u64 revision, floor, through, stamp; /* See tasuki.forwarding.feeds. */
 } Machine;
 
 typedef struct {
@@ -134,13 +138,24 @@ typedef struct {
 #define WITH_WIDEST_VECTORS
 #endif
 
-extern PyTypeObject MachineType;
+extern PyTypeObject MachineType, RowsType;
 
 /* The outcome is as if the packets ran one after another. The caller need not hold the GIL. */
 void machine_run(Machine *, Packet *packets, size_t count, u64 now_us);
 
 /* False means that the bank holds no such table. */
 bool open_table(Table *, Bank, u64 number, Shape);
+
+bool row_matches(const Table *, const u64 *key, const u64 *row);
+
+/* False means that a Python exception is set. */
+bool use_rows(Table *, Rows *, const u64 *revision);
+
+/* The twin of `choose_revision` in tasuki.forwarding.feeds. */
+static inline bool choose_revision(const Machine *machine, u32 carried, u64 *revision) {
+    *revision = carried ? machine->through + (int32_t)(carried - (u32)machine->through) : machine->stamp;
+    return *revision >= machine->floor;
+}
 
 static inline Bank bank_of(const Machine *machine) {
     return (Bank){machine->bank.buf, machine->bank.len / sizeof(u64) - 1};

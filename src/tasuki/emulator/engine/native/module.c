@@ -115,6 +115,8 @@ static PyObject *machine_new(PyTypeObject *type, PyObject *arguments, PyObject *
 static void machine_dealloc(Machine *self) {
     for (size_t i = 0; i < self->region_count; i++)
         PyBuffer_Release(&self->region_buffers[i]);
+    for (size_t i = 0; i < self->table_count; i++)
+        Py_XDECREF(self->tables[i].written);
     PyMem_Free(self->region_buffers);
     PyMem_Free(self->regions);
     PyMem_Free(self->tables);
@@ -136,13 +138,40 @@ static PyObject *machine_process(Machine *self, PyObject *arguments) {
     return Py_BuildValue("Ky#K", packet.port, packet.frame.bytes, packet.frame.length, packet.carried_bytes);
 }
 
+static PyObject *machine_meet(Machine *self, PyObject *arguments) {
+    u32 carried;
+    if (!PyArg_ParseTuple(arguments, "I", &carried))
+        return NULL;
+    return choose_revision(self, carried, &self->revision) ? PyLong_FromLong((u32)self->revision) : Py_NewRef(Py_None);
+}
+
+static PyObject *machine_set_revisions(Machine *self, PyObject *arguments) {
+    return PyArg_ParseTuple(arguments, "KKK", &self->floor, &self->through, &self->stamp) ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *machine_use_rows(Machine *self, PyObject *arguments) {
+    u64 number;
+    Rows *rows;
+    if (!PyArg_ParseTuple(arguments, "KO!", &number, &RowsType, &rows))
+        return NULL;
+    if (number >= self->table_count)
+        return PyErr_Format(PyExc_IndexError, "the machine has no such table");
+    return use_rows(&self->tables[number], rows, &self->revision) ? Py_NewRef(Py_None) : NULL;
+}
+
 PyTypeObject MachineType = {
     PyVarObject_HEAD_INIT(NULL, 0)
     .tp_name = "tasuki.emulator.engine._native.Machine",
     .tp_basicsize = sizeof(Machine),
     .tp_new = machine_new,
     .tp_dealloc = (destructor)machine_dealloc,
-    .tp_methods = (PyMethodDef[]){{"process", (PyCFunction)machine_process, METH_VARARGS, NULL}, {0}},
+    .tp_methods = (PyMethodDef[]){
+        {"meet", (PyCFunction)machine_meet, METH_VARARGS, NULL},
+        {"process", (PyCFunction)machine_process, METH_VARARGS, NULL},
+        {"set_revisions", (PyCFunction)machine_set_revisions, METH_VARARGS, NULL},
+        {"use_rows", (PyCFunction)machine_use_rows, METH_VARARGS, NULL},
+        {0},
+    },
 };
 
 static PyModuleDef definition = {
@@ -165,7 +194,7 @@ static PyModuleDef definition = {
 PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && (PyModule_AddType(module, &MachineType) < 0 || PyModule_AddType(module, &LoopType) < 0 ||
-                   PyModule_AddType(module, &DatapathType) < 0 ||
+                   PyModule_AddType(module, &DatapathType) < 0 || PyModule_AddType(module, &RowsType) < 0 ||
                    PyModule_AddType(module, &MachineCodeType) < 0 ||
                    PyModule_AddIntConstant(module, "LANES", LANES) < 0 ||
                    PyModule_AddIntConstant(module, "MAX_OUTPUT_BYTES", MAX_OUTPUT_BYTES) < 0 ||

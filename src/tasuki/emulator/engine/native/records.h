@@ -3,7 +3,7 @@
 #pragma once
 #include "machine.h"
 
-enum { RECORD_HEADER_BYTES = 4, LARGEST_PACKET_BYTES = 0xFFFF, EXCESS = 0x8000 };
+enum { RECORD_HEADER_BYTES = 4, LARGEST_PACKET_BYTES = 0xFFFF, EXCESS = 0x8000, MARKER = 0xFFFF };
 
 typedef int64_t i64;
 

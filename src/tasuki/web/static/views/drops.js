@@ -22,6 +22,7 @@ const MEANINGS = new Map(
     unknown_tag: "Its routes were gone.",
     malformed: "Not VXLAN, or cut short.",
     endpoint_overload: "Hosts sent faster than their endpoint could read.",
+    too_late: "So long on its way that the entries it had begun with were gone.",
     over_demand: "Beyond its declared demand, with no capacity to spare.",
     fabric_overload: "Shed where it entered, since a switch could not keep up.",
   }),

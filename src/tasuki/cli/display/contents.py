@@ -1,0 +1,38 @@
+"""A deployment's tables and their entries."""
+
+import itertools
+from collections.abc import Mapping, Sequence
+from operator import itemgetter
+
+from tasuki import api
+from tasuki.cli.display.words import Lines, counted, few, plain, table
+from tasuki.client import rows
+
+
+def entries(found: api.Entries, signatures: Mapping[str, api.TableSummary]) -> Lines:
+    """Plain lines and no grid, since a table may have a million rows and is most often searched."""
+    count = counted(len(found.table_entries), "entry", "entries")
+    yield plain(f"Version {found.version} has {count} at revision {found.revision}.")
+    for name, held in itertools.groupby(found.table_entries, key=itemgetter("table")):
+        if name in signatures:
+            yield plain(f"\n{name}", "bold")
+            yield plain("\n".join(f"  {_entry(row, signatures[name])}" for row in held))
+
+
+def _entry(row: api.Row, signature: api.TableSummary) -> str:
+    calls = " | ".join(rows.show_call(call, signature) for call in row.get("actions", [row]))
+    if row.get("default_action"):
+        return f"default  ->  {calls}"
+    priority = f"  (priority {row['priority']})" if "priority" in row else ""
+    return (
+        f"{rows.show_match(row['match'], signature) or 'anything'}  ->  {calls or 'an empty group'}{priority}"
+    )
+
+
+def tables(found: Sequence[api.TableSummary]) -> Lines:
+    lines = []
+    for each in found:
+        if each.keys:
+            keys = few([f"{key.name} ({key.kind})" for key in each.keys], 4)
+            lines.append((each.name, each.entries, each.max_size, keys, few(each.actions, 4)))
+    yield table(("TABLE", ">ENTRIES", ">SIZE", "KEYS", "ACTIONS"), lines)

@@ -1,0 +1,147 @@
+"""`tasuki entries`: a deployment's tables, as if they were all on one switch."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from tasuki.cli.remote.options import Name, remote
+
+if TYPE_CHECKING:
+    from tasuki import api
+    from tasuki.cli.remote.session import Session
+
+app = typer.Typer(no_args_is_help=True, help="Read and write a deployment's table entries, under traffic.")
+
+TableName = Annotated[str | None, typer.Argument(help="By its name in the source, or the last part of that.")]
+Words = Annotated[
+    list[str] | None,
+    typer.Argument(
+        metavar="[KEY=MATCH]... [ACTION [PARAMETER=VALUE]...]",
+        help="A match is VALUE, VALUE/PREFIX, VALUE&&&MASK or LOW..HIGH.",
+    ),
+]
+Priority = Annotated[int, typer.Option(min=0, help="In a table with ternary or range keys. The higher wins.")]
+Default = Annotated[bool, typer.Option("--default", help="The table's default action, which has no match.")]
+RowsFile = Annotated[
+    Path | None, typer.Option("--file", "-f", help="Or all the `table_entries` of a file, as one write.")
+]
+
+
+@app.command("list")
+@remote
+def list_entries(session: "Session", name: Name, table: TableName = None) -> None:
+    """List entries, with every write so far. JSON has them as a deployment's entries file does.
+
+    Example:
+      tasuki entries list firewall
+    """
+    from tasuki.cli import display
+    from tasuki.client import rows
+
+    tables = {each.name: each for each in session.client.tables(name)}
+    found = session.client.entries(name, table=rows.resolve(table, tables, "table") if table else None)
+    session.show(found, lambda _: display.entries(found, tables))
+
+
+@app.command()
+@remote
+def tables(session: "Session", name: Name) -> None:
+    """List the tables that can be written to, with their keys, their actions and how full they are.
+
+    Example:
+      tasuki entries tables firewall
+    """
+    from tasuki.cli import display
+
+    session.show(session.client.tables(name), display.tables)
+
+
+@app.command()
+@remote
+def add(
+    session: "Session",
+    name: Name,
+    table: TableName = None,
+    words: Words = None,
+    priority: Priority = 0,
+    default: Default = False,
+    file: RowsFile = None,
+) -> None:
+    """Insert an entry. When this returns it is durable, and every packet that enters meets it.
+
+    Examples:
+      tasuki entries add router ipv4_lpm dstAddr=10.0.9.0/24 ipv4_forward dstAddr=08:00:00:00:09:01 port=2
+      tasuki entries add router -f more-routes.json
+    """
+    wanted = _rows(session, name, table, words, priority, default, file)
+    _report(session, "Added", wanted, session.client.write(name, insert=wanted))
+
+
+@app.command()
+@remote
+def modify(
+    session: "Session",
+    name: Name,
+    table: TableName = None,
+    words: Words = None,
+    priority: Priority = 0,
+    default: Default = False,
+    file: RowsFile = None,
+) -> None:
+    """Give an entry, or with --default a table, another action.
+
+    Examples:
+      tasuki entries modify router ipv4_lpm dstAddr=10.0.9.0/24 drop
+      tasuki entries modify router ipv4_lpm --default drop
+    """
+    wanted = _rows(session, name, table, words, priority, default, file)
+    _report(session, "Modified", wanted, session.client.write(name, modify=wanted))
+
+
+@app.command()
+@remote
+def delete(
+    session: "Session",
+    name: Name,
+    table: TableName = None,
+    words: Words = None,
+    priority: Priority = 0,
+    default: Default = False,
+    file: RowsFile = None,
+) -> None:
+    """Delete an entry, or with --default give a table the program's own default action again.
+
+    Example:
+      tasuki entries delete router ipv4_lpm dstAddr=10.0.9.0/24
+    """
+    wanted = _rows(session, name, table, words, priority, default, file)
+    _report(session, "Deleted", wanted, session.client.write(name, delete=wanted))
+
+
+def _rows(
+    session: "Session",
+    name: str,
+    table: str | None,
+    words: Iterable[str] | None,
+    priority: int,
+    default: bool,
+    file: Path | None,
+) -> list[dict[str, Any]]:
+    from tasuki.client import files, rows
+
+    if (table is None) == (file is None):
+        raise typer.BadParameter("give either a table and an entry, or --file")
+    if file:
+        return files.read_rows(file)
+    tables = {each.name: each for each in session.client.tables(name)}
+    row = rows.parse_row(tables[rows.resolve(table or "", tables, "table")], words or ())
+    return [row | ({"default_action": True} if default else {"priority": priority})]
+
+
+def _report(session: "Session", verb: str, wanted: list[dict[str, Any]], written: "api.Written") -> None:
+    from tasuki.cli.display.words import counted
+
+    count = counted(len(wanted), "entry", "entries")
+    session.say(written, f"{verb} {count}: version {written.version} is live at revision {written.revision}.")

@@ -1,0 +1,288 @@
+"""The thin shell around the leader's `Writer`, and the way in for HTTP and P4Runtime alike."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+import weakref
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Generic, TypeVar
+
+import structlog
+
+from tasuki.control.blobs import Blobs
+from tasuki.control.request import Kept
+from tasuki.control.workers import Workers
+from tasuki.digests import digest
+from tasuki.entries import MOST_UPDATES, Catalog, CheckedUpdate, Rejection, Schema, Update, View, read_write
+from tasuki.entries.items import encode
+from tasuki.errors import ConflictError, DeposedError, InputError, TasukiError, UnavailableError
+from tasuki.forwarding.feeds import Fed, Feed
+from tasuki.rollout import Deployment, Release, Situation, intent
+from tasuki.store import Term
+from tasuki.writes import DeploymentWrites, Rates, Write, Writer, Written, compact, writer
+
+LONGEST_WAIT_S = 30.0
+LARGEST_INLINE_BYTES = 16 << 10
+"""A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
+_CHECKS_IN_A_STEP = 250
+
+Found = TypeVar("Found")
+Checked = Sequence[CheckedUpdate | Rejection]
+
+log = structlog.get_logger()
+
+
+@dataclass(frozen=True, slots=True)
+class Reading(Generic[Found]):
+    """What was found in a version's entries, with all writes up to `revision`."""
+
+    version: int
+    revision: int
+    found: Found
+
+
+@dataclass(frozen=True, slots=True)
+class Keeping:
+    """Whether a version that follows `version` can keep its entries. With `misfits` it cannot."""
+
+    version: int
+    kept: Kept | None
+    misfits: Sequence[str] = ()
+
+
+class Entries:
+    """One leader's term. Deployments go by their full names, and whoever calls has checked the caller."""
+
+    def __init__(
+        self,
+        term: Term,
+        stored: Mapping[str, bytes],
+        situation: Situation,
+        *,
+        blobs: Blobs,
+        workers: Workers,
+        send: Callable[[str, Feed], None],
+    ) -> None:
+        self._term, self._blobs, self._workers, self._send = term, blobs, workers, send
+        self._writer = Writer(stored, situation)
+        self._state = situation.state
+        self._rates = Rates()
+        self._turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._answers: dict[int, asyncio.Future[None]] = {}
+        self._tickets = itertools.count()
+        self._woken = asyncio.Event()
+        self._has_ended = False
+
+    # For clients
+
+    async def write(
+        self,
+        name: str,
+        updates: Sequence[Update],
+        *,
+        atomic: bool,
+        tenant: str | None = None,
+        idempotency_key: str | None = None,
+    ) -> Written:
+        """Return once the updates that were not rejected are durable and live."""
+        if len(updates) > MOST_UPDATES:
+            raise InputError(f"A write may have {MOST_UPDATES} updates.")
+
+        async def check(schema: Schema) -> Checked:
+            checked = []
+            for update in updates:
+                checked.append(schema.check(update))
+                if not len(checked) % _CHECKS_IN_A_STEP:
+                    await asyncio.sleep(0)
+            return checked
+
+        return await self._write(name, check, atomic=atomic, tenant=tenant, key=idempotency_key)
+
+    async def write_document(
+        self, name: str, document: bytes, *, tenant: str | None, idempotency_key: str | None
+    ) -> Written:
+        """Make an all-or-nothing write that is given in JSON. Raises `InputError` for an unsound row."""
+
+        async def check(schema: Schema) -> Checked:
+            if len(document) <= LARGEST_INLINE_BYTES:
+                return read_write(document, schema)
+            packed = await self._workers.run(partial(_read_packed, document, schema.encoded), tenant)
+            return CheckedUpdate.decode_all(packed)
+
+        return await self._write(name, check, atomic=True, tenant=tenant, key=idempotency_key)
+
+    async def read(
+        self, name: str, pick: Callable[[View], Found], *, of: Release | None = None
+    ) -> Reading[Found]:
+        """Look at the entries of the latest version, or `of` another that serves, with all answered writes.
+
+        The caller must have confirmed that this orchestrator leads.
+        """
+        async with self._opened(intent.find(self._state, name)) as writes:
+            release = of or writes.latest
+            if release.serial not in [each.serial for each in writes.releases]:
+                raise UnavailableError(f"Version {release.version} of {name} has just been replaced.")
+            reading = Reading(release.version, writes.revision, pick(writes.view(release)))
+        if reading.revision > writes.feeding.revision:
+            await self._wait(writes, live=0)
+        return reading
+
+    @contextlib.asynccontextmanager
+    async def keeping(self, name: str, schema: Schema) -> AsyncIterator[Keeping]:
+        """See whether a new version can keep the present entries. If so, writes meanwhile must fit it too."""
+        holder = object()
+        async with self._opened(intent.find(self._state, name)) as writes:
+            latest, misfits = writes.latest, writes.guard(holder, schema)
+            kept = None if misfits else Kept(latest.build.lineage, writes.base_to_keep(schema).encode())
+        try:
+            await self._wait(writes, live=0)  # The new base may leave out rows that a write has just deleted.
+            yield Keeping(latest.version, kept, misfits)
+        finally:
+            writes.unguard(holder)
+
+    def writes_before(self, deployment: str, version: int) -> int:
+        """Count the writes to the entries that were the latest before a version, which may not exist yet."""
+        return self._writer.deployment(deployment).writes_before(version)
+
+    async def _write(
+        self,
+        name: str,
+        check: Callable[[Schema], Awaitable[Checked]],
+        *,
+        atomic: bool,
+        tenant: str | None,
+        key: str | None,
+    ) -> Written:
+        deployment, is_charged = intent.find(self._state, name), False
+        while True:
+            async with self._opened(deployment) as writes:
+                schema = writes.schema
+            updates = await check(schema)
+            if not is_charged:
+                is_charged = True
+                if wait_s := self._rates.wait_s(tenant or deployment.id, len(updates), time.monotonic()):
+                    await asyncio.sleep(wait_s)
+            write = Write(
+                updates, atomic, key and digest(key.encode()), digest(encode(updates)) if key else ""
+            )
+            async with self._opened(deployment) as writes:
+                if writes.schema is schema:  # Or else an edit has come in between.
+                    written = await _in_steps(writes.decide(write))
+                    break
+        has_changed_nothing = written.rejections and (atomic or len(written.rejections) == len(updates))
+        await self._wait(writes, live=0 if has_changed_nothing else written.revision)
+        return written
+
+    @contextlib.asynccontextmanager
+    async def _opened(self, deployment: Deployment) -> AsyncIterator[DeploymentWrites]:
+        """Take a deployment's turn, with the entries of all its versions in memory."""
+        async with self._turns.setdefault(deployment.id, asyncio.Lock()):
+            writes = self._writer.deployment(deployment.id)
+            while not writes.is_open:
+                for name in writes.missing_catalogs():
+                    if not name:
+                        raise ConflictError(f"{deployment.name} predates writes. Apply it once more, first.")
+                    writes.catalogs[name] = Catalog.decode(await self._blobs.get(name))
+                if not writes.missing_catalogs():
+                    await _in_steps(writes.open())
+            yield writes
+
+    async def _wait(self, writes: DeploymentWrites, *, live: int) -> None:
+        if self._has_ended:
+            raise DeposedError("This orchestrator no longer leads.")
+        ticket, loop = next(self._tickets), asyncio.get_running_loop()
+        answer = self._answers[ticket] = loop.create_future()
+        self._writer.wait(ticket, writes.id, live=live)
+        self._woken.set()
+        try:
+            async with asyncio.timeout(LONGEST_WAIT_S):
+                await answer
+        except TimeoutError:
+            raise UnavailableError("The write has not yet reached all its switches. It still may.") from None
+        finally:
+            del self._answers[ticket]
+            if answer.cancelled():
+                self._writer.give_up(ticket, writes.id)
+
+    # For the leader
+
+    @property
+    def lagging(self) -> frozenset[int]:
+        return self._writer.lagging
+
+    def follow(self, situation: Situation) -> None:
+        self._state = situation.state
+        self._writer.follow(situation)
+        self._woken.set()
+
+    def hear(self, node: str, fed: Fed) -> None:
+        self._writer.hear(node, fed)
+        self._woken.set()
+
+    async def run(self, on_caught_up: Callable[[], None]) -> None:
+        """Run until cancelled, or until the store shows that the term is over."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                while True:
+                    await self._woken.wait()
+                    self._woken.clear()
+                    for output in self._writer.advance(time.time()):
+                        self._carry_out(output, tasks, on_caught_up)
+        finally:
+            self._has_ended = True
+            for ticket in self._answers:
+                self._settle(ticket, DeposedError("This orchestrator no longer leads."))
+
+    def _carry_out(
+        self, output: writer.Output, tasks: asyncio.TaskGroup, on_caught_up: Callable[[], None]
+    ) -> None:
+        match output:
+            case writer.Send(node, feed):
+                self._send(node, feed)
+            case writer.Answer(ticket, error):
+                self._settle(ticket, error)
+            case writer.Save():
+                tasks.create_task(self._save(output))
+            case writer.Compact():
+                tasks.create_task(self._compact(output))
+            case writer.CaughtUp():
+                on_caught_up()
+
+    def _settle(self, ticket: int, error: Exception | None) -> None:
+        answer = self._answers.get(ticket)
+        if answer is not None and not answer.done():
+            answer.set_exception(error) if error else answer.set_result(None)
+
+    async def _save(self, save: writer.Save) -> None:
+        await (self._term.commit(save.changes) if save.changes else self._term.confirm())
+        self._writer.saved()
+        self._woken.set()
+
+    async def _compact(self, job: writer.Compact) -> None:
+        try:
+            records = await self._workers.run(partial(compact, job.records), None)
+        except TasukiError as error:
+            log.warning("a log was not compacted", deployment=job.deployment, why=str(error))
+            records = None
+        self._writer.compacted(records)
+        self._woken.set()
+
+
+async def _in_steps(steps: Generator[None, None, Found]) -> Found:
+    """Let the event loop do other work after each step."""
+    with contextlib.closing(steps):
+        while True:
+            try:
+                next(steps)
+            except StopIteration as end:
+                result: Found = end.value
+                return result
+            await asyncio.sleep(0)
+
+
+def _read_packed(document: bytes, schema: bytes) -> bytes:
+    """Parse a write in a worker. Both ways go as MessagePack, which the leader reads ten times faster."""
+    return encode(read_write(document, Schema.decode(schema)))

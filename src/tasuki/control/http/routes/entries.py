@@ -1,0 +1,117 @@
+"""Writing and reading a deployment's entries."""
+
+import asyncio
+import itertools
+from collections.abc import AsyncIterator, Iterator
+from typing import Annotated
+
+import msgspec
+from fastapi import APIRouter, Query, Request, Response
+from fastapi.responses import StreamingResponse
+
+from tasuki import api
+from tasuki.control.entries import Reading
+from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
+from tasuki.control.http.openapi import WRITE_BODY
+from tasuki.control.http.routes.submissions import IdempotencyKey
+from tasuki.entries import (
+    Code,
+    DefaultAction,
+    Entity,
+    Kind,
+    Schema,
+    Space,
+    TableEntry,
+    View,
+    dump_row,
+    name_update,
+)
+from tasuki.errors import InputError, NotFoundError
+from tasuki.p4.faults import unknown
+
+router = APIRouter(prefix="/v1/deployments", tags=["entries"], route_class=SubmissionRoute)
+
+_ROWS_IN_A_CHUNK = 250
+_REASONS = {
+    Code.ALREADY_EXISTS: "entry_exists",
+    Code.NOT_FOUND: "entry_missing",
+    Code.RESOURCE_EXHAUSTED: "table_full",
+    Code.FAILED_PRECONDITION: "entry_does_not_fit",
+}
+
+
+@router.post("/{name}/entries", openapi_extra=WRITE_BODY)
+async def write_entries(
+    name: str, request: Request, context: Context, idempotency_key: IdempotencyKey = None
+) -> api.Written:
+    """Delete, insert and modify rows, in that order, all or nothing. A success is durable and live."""
+    return await write(context, name, await request.body(), idempotency_key)
+
+
+async def write(context: RequestContext, name: str, body: bytes, idempotency_key: str | None) -> api.Written:
+    leader = context.leader
+    try:
+        written = await leader.entries.write_document(
+            context.full_name(name), body, tenant=context.tenant, idempotency_key=idempotency_key
+        )
+    except (InputError, NotFoundError):
+        await leader.term.confirm()  # A deposed leader may not know the latest version.
+        raise
+    for index, rejection in written.rejections.items():
+        message = f"{name_update(body, index)}: {rejection.message}."
+        reason = api.Reason(code=_REASONS[rejection.code], message=message, proven=True)
+        raise api.RefusedError(f"The write is refused. {message}", [reason])
+    return api.Written(version=written.version, revision=written.revision)
+
+
+@router.get("/{name}/entries", response_model=api.Entries)
+async def list_entries(
+    name: str, context: Context, table: Annotated[str | None, Query(description="Only this table's.")] = None
+) -> Response:
+    """The latest version's entries with every write that has been answered, but not its const entries."""
+
+    def pick(view: View) -> tuple[Schema, Iterator[Entity]]:
+        tables = view.schema.tables
+        if table is not None and table not in tables:
+            raise NotFoundError(f"In {name} {unknown('table', table, tables)}")
+        spaces = []
+        for each in sorted(tables) if table is None else [table]:
+            spaces.append(Space(Kind.DEFAULT, each))
+            if not tables[each].has_const_entries:
+                spaces.append(Space(Kind.ROW, each))
+        return view.schema, itertools.chain(*map(view.all_in, spaces))
+
+    reading = await context.leader.entries.read(context.full_name(name), pick)
+    return StreamingResponse(_as_json(reading), media_type="application/json")
+
+
+@router.get("/{name}/tables")
+async def list_tables(name: str, context: Context) -> list[api.TableSummary]:
+    """The latest version's tables: what an entry of each looks like, and how many it holds."""
+
+    def pick(view: View) -> list[api.TableSummary]:
+        return [
+            api.TableSummary(
+                name=table.name,
+                keys=tuple(api.TableKey(name=key.name, kind=key.kind, bits=key.bits) for key in table.keys),
+                actions={action: {p.name: p.bits for p in given} for action, given in table.actions.items()},
+                entries=view.count(Space(Kind.ROW, table.name)),
+                max_size=table.max_size,
+            )
+            for table in view.schema.tables.values()
+        ]
+
+    return (await context.leader.entries.read(context.full_name(name), pick)).found
+
+
+async def _as_json(reading: Reading[tuple[Schema, Iterator[Entity]]]) -> AsyncIterator[bytes]:
+    """Write a few rows at a time, so that a million neither stall the leader nor fill its memory."""
+    schema, entities = reading.found
+    yield b'{"version":%d,"revision":%d,"table_entries":[' % (reading.version, reading.revision)
+    separator = b""
+    while chunk := list(itertools.islice(entities, _ROWS_IN_A_CHUNK)):
+        rows = [dump_row(each, schema) for each in chunk if isinstance(each, TableEntry | DefaultAction)]
+        yield separator + msgspec.json.encode(rows)[1:-1]
+        separator = b","
+        await asyncio.sleep(0)
+    yield b"]}"

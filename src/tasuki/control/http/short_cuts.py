@@ -1,0 +1,69 @@
+"""Short cuts past FastAPI for the two requests that come hundreds or thousands of times a second."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+from fastapi import APIRouter, HTTPException, Request, Response
+from starlette.routing import BaseRoute
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from tasuki import api
+from tasuki.control.entries import LARGEST_INLINE_BYTES
+from tasuki.control.http import access, problems
+from tasuki.control.http.routes import deployments, entries
+from tasuki.control.http.routes.submissions import LONGEST_KEY
+from tasuki.errors import TasukiError
+
+_FOLDER = deployments.router.prefix + "/"
+
+_Handler = Callable[[Request, str], Awaitable[api.Document]]
+
+
+def _route_to(endpoint: object, router: APIRouter) -> BaseRoute:
+    return next(route for route in router.routes if getattr(route, "endpoint", None) is endpoint)
+
+
+_POLL = _route_to(deployments.get_deployment, deployments.router)
+_WRITE = _route_to(entries.write_entries, entries.router)
+
+
+@dataclass(frozen=True, slots=True)
+class ShortCuts:
+    """Middleware. It answers the operator's polls and anyone's small writes, and passes the rest on."""
+
+    app: ASGIApp
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        answer, request = self.app, Request(scope, receive)
+        if scope["path"].startswith(_FOLDER):
+            name, slash, rest = scope["path"].removeprefix(_FOLDER).partition("/")
+            if scope["method"] == "GET" and not slash and access.is_operator(request):
+                scope["route"], answer = _POLL, await _answer(_poll, request, name)
+            elif (scope["method"], rest) == ("POST", "entries") and _is_plain(request):
+                scope["route"], answer = _WRITE, await _answer(_write, request, name)
+        await answer(scope, receive, send)
+
+
+def _is_plain(request: Request) -> bool:
+    is_small = int(request.headers.get("Content-Length", LARGEST_INLINE_BYTES)) < LARGEST_INLINE_BYTES
+    return is_small and len(request.headers.get("Idempotency-Key", "")) <= LONGEST_KEY
+
+
+async def _answer(handler: _Handler, request: Request, name: str) -> Response:
+    try:
+        return Response((await handler(request, name)).model_dump_json(), media_type="application/json")
+    except (HTTPException, TasukiError) as error:
+        return await problems.answer_error(request, error)
+
+
+async def _poll(request: Request, name: str) -> api.Document:
+    return await deployments.get_deployment(name, await access.admit(request))
+
+
+async def _write(request: Request, name: str) -> api.Document:
+    context = await access.admit(request, confirm=False)
+    with context.server.serving(context.tenant):
+        body = await access.read_body(request, LARGEST_INLINE_BYTES)
+        if context.tenant and context.leader.state is not context.state:  # Its token may have ended.
+            context = await access.admit(request, confirm=False)
+        return await entries.write(context, name, body, request.headers.get("Idempotency-Key"))

@@ -1,0 +1,71 @@
+"""A switch's replicas of written entries, and the feeds that wait to be applied to them."""
+
+import asyncio
+import weakref
+from collections import deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import cast
+
+import structlog
+
+from tasuki.emulator import engine
+from tasuki.emulator.node import Node
+from tasuki.forwarding import Binding
+from tasuki.forwarding.feeds import Fed, Feed, take_feed
+
+log = structlog.get_logger()
+
+
+@dataclass(frozen=True, slots=True)
+class _Job:
+    generation: int
+    segment: int
+    steps: Iterator[Fed | None]
+    answer: Callable[[Fed], None]
+
+
+class Replicas:
+    """A replica lasts while some generation runs it.
+
+    Replicas with feeds take turns, a step each, so one tenant's large write does not hold up another's.
+    """
+
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._replicas: weakref.WeakValueDictionary[tuple[str, str, int], engine.Replica]
+        self._replicas = weakref.WeakValueDictionary()
+        self._queues: dict[engine.Replica, deque[_Job]] = {}
+
+    def of(self, binding: Binding, segment: engine.RunningSegment, bank: engine.Bank) -> engine.Replica:
+        key = binding.segment, binding.bank, binding.lineage
+        replica = self._replicas.get(key)
+        if replica is None or replica.bank is not bank:
+            replica = self._replicas[key] = segment.replica(bank, self._node.exclusive)
+        return replica
+
+    def feed(self, feed: Feed, answer: Callable[[Fed], None]) -> None:
+        """Queue a feed, in place of any that it repeats. One for a generation that is not here is dropped."""
+        runner = cast(engine.Runner | None, self._node.runner(feed.generation, feed.segment))
+        if runner is None:
+            return
+        is_idle = runner.replica not in self._queues
+        queue = self._queues.setdefault(runner.replica, deque())
+        for job in list(queue)[1:]:
+            if (job.generation, job.segment) == (feed.generation, feed.segment):
+                queue.remove(job)
+        queue.append(_Job(feed.generation, feed.segment, take_feed(feed, runner), answer))
+        if is_idle:
+            self._step(runner.replica)
+
+    def _step(self, replica: engine.Replica) -> None:
+        queue = self._queues[replica]
+        try:
+            if fed := next(queue[0].steps):
+                queue.popleft().answer(fed)
+        except Exception:
+            log.exception("a feed was not applied", generation=queue.popleft().generation)
+        if queue:
+            asyncio.get_running_loop().call_soon(self._step, replica)
+        else:
+            del self._queues[replica]

@@ -1,0 +1,258 @@
+/* A table that has been written to. See ../replica.py. Its twin is the interpreter, given the
+ * entries as they were at one revision.
+ *
+ * A row is met by the revisions from `first` until before `last`. Only the newest row for each match is in
+ * the hash table, and the older ones hang from it. A lookup probes once for each distinct mask, best rank
+ * first (Srinivasan, Suri and Varghese, "Packet classification using tuple space search", 1999).
+ */
+#include "records.h"
+
+enum { DELETE, PUT, SET_DEFAULT };
+enum { CHANGE_KIND, CHANGE_RANK, CHANGE_ORDER, CHANGE_HEAD_WORDS };
+static const u64 NEVER = UINT64_MAX;
+
+/* `words` are as in a bank: masks and lower bounds, values and upper bounds, and data. */
+typedef struct Row {
+    struct Row *next, *older, *newer, *next_ended;
+    u64 first, last, rank, order, words[];
+} Row;
+
+/* No row with this mask has a rank above `best_rank`. */
+typedef struct {
+    u64 row_count, best_rank, words[];
+} Mask;
+
+struct Rows {
+    PyObject_HEAD
+    Table shape; /* the bank's table, of which only the widths and the ends of ranges are used */
+    Py_buffer bank;
+    u64 seed, wrap, match_count;
+    Row **buckets, *defaults, *ended, **ended_tail; /* `ended` is in the order of `last`. */
+    Mask **masks;
+    size_t mask_count;
+};
+
+static inline u64 hash_of(const Rows *self, const u64 *key, const u64 *mask) {
+    u64 hash = self->seed;
+    for (u64 i = 0; i < self->shape.masked_words; i++)
+        hash = mix(mix(hash, mask[i]), key[i] & mask[i]);
+    return hash;
+}
+
+static inline Row **bucket_of(const Rows *self, const u64 *words) {
+    return &self->buckets[hash_of(self, words + self->shape.key_words, words) & self->wrap];
+}
+
+static inline const Row *as_of(const Row *row, u64 revision) {
+    while (row && row->first > revision)
+        row = row->older;
+    return row && revision < row->last ? row : NULL;
+}
+
+static inline bool beats(const Row *row, const Row *best) {
+    return !best || row->rank > best->rank || (row->rank == best->rank && row->order < best->order);
+}
+
+static const u64 *find_written(const Table *table, const u64 *key) {
+    const Rows *self = table->written;
+    const Row *best = NULL;
+    for (size_t i = 0; i < self->mask_count && !(best && best->rank > self->masks[i]->best_rank); i++)
+        for (Row *newest = self->buckets[hash_of(self, key, self->masks[i]->words) & self->wrap]; newest;
+             newest = newest->next) {
+            const Row *row = row_matches(&self->shape, key, newest->words) ? as_of(newest, *table->revision) : NULL;
+            if (row && beats(row, best))
+                best = row;
+        }
+    if (!best)
+        for (best = self->defaults; best->older && best->first > *table->revision;)
+            best = best->older;
+    return best->words + 2 * table->key_words;
+}
+
+/* Changing */
+
+static void *zeros(size_t size) {
+    return memset(resized(NULL, size), 0, size);
+}
+
+static size_t place_of_mask(Rows *self, const u64 *words) {
+    size_t size = self->shape.masked_words * sizeof(u64), at = 0;
+    while (at < self->mask_count && memcmp(self->masks[at]->words, words, size))
+        at++;
+    if (at == self->mask_count) {
+        self->masks = resized(self->masks, ++self->mask_count * sizeof *self->masks);
+        self->masks[at] = zeros(sizeof(Mask) + size);
+        memcpy(self->masks[at]->words, words, size);
+    }
+    return at;
+}
+
+static void count_in(Rows *self, const Row *row) {
+    size_t at = place_of_mask(self, row->words);
+    Mask *mask = self->masks[at];
+    mask->row_count++;
+    mask->best_rank = Py_MAX(mask->best_rank, row->rank);
+    for (; at && self->masks[at - 1]->best_rank < mask->best_rank; at--)
+        self->masks[at] = self->masks[at - 1];
+    self->masks[at] = mask;
+    self->match_count++;
+}
+
+static void count_out(Rows *self, const Row *row) {
+    size_t at = place_of_mask(self, row->words);
+    self->match_count--;
+    if (--self->masks[at]->row_count)
+        return;
+    free(self->masks[at]);
+    memmove(self->masks + at, self->masks + at + 1, (--self->mask_count - at) * sizeof *self->masks);
+}
+
+static void grow(Rows *self) {
+    Row **old = self->buckets;
+    u64 old_count = self->wrap + 1;
+    self->wrap = 2 * old_count - 1;
+    self->buckets = zeros(2 * old_count * sizeof *old);
+    for (u64 i = 0; i < old_count; i++)
+        for (Row *row; (row = old[i]);) {
+            Row **bucket = bucket_of(self, row->words);
+            old[i] = row->next;
+            row->next = *bucket;
+            *bucket = row;
+        }
+    free(old);
+}
+
+/* Where the newest row with this match and rank is, or would go. */
+static Row **place_of(Rows *self, const u64 *words, u64 rank) {
+    Row **place = bucket_of(self, words);
+    size_t size = 2 * self->shape.key_words * sizeof(u64);
+    while (*place && ((*place)->rank != rank || memcmp((*place)->words, words, size)))
+        place = &(*place)->next;
+    return place;
+}
+
+static void change(Rows *self, u64 revision, u64 kind, u64 rank, u64 order, const u64 *words) {
+    Row **place = kind == SET_DEFAULT ? &self->defaults : place_of(self, words, rank), *old = *place;
+    if (old && old->last == NEVER) {
+        old->last = revision;
+        *self->ended_tail = old;
+        self->ended_tail = &old->next_ended;
+    }
+    if (kind == DELETE)
+        return;
+    Row *row = *place = resized(NULL, sizeof(Row) + self->shape.row_words * sizeof(u64));
+    *row = (Row){.next = old ? old->next : NULL, .older = old, .first = revision, .last = NEVER,
+                 .rank = rank, .order = order};
+    memcpy(row->words, words, self->shape.row_words * sizeof(u64));
+    if (old)
+        old->newer = row;
+    else if (kind == PUT)
+        count_in(self, row);
+    if (self->match_count > self->wrap)
+        grow(self);
+}
+
+/* What Python sees */
+
+static PyObject *rows_apply(Rows *self, PyObject *arguments) {
+    u64 revision, stride = CHANGE_HEAD_WORDS + self->shape.row_words;
+    Frame changes;
+    if (!PyArg_ParseTuple(arguments, "Ky#", &revision, &changes.bytes, &changes.length))
+        return NULL;
+    const u64 *at = (const u64 *)changes.bytes;
+    for (size_t left = changes.length / sizeof(u64) / stride; left--; at += stride)
+        change(self, revision, Py_MIN(at[CHANGE_KIND], SET_DEFAULT), at[CHANGE_RANK], at[CHANGE_ORDER],
+               at + CHANGE_HEAD_WORDS);
+    Py_RETURN_NONE;
+}
+
+static PyObject *rows_collect(Rows *self, PyObject *arguments) {
+    u64 floor, most;
+    if (!PyArg_ParseTuple(arguments, "KK", &floor, &most))
+        return NULL;
+    Buffer data = {0};
+    for (Row *row; most-- && (row = self->ended) && row->last <= floor; free(row)) {
+        if (!(self->ended = row->next_ended))
+            self->ended_tail = &self->ended;
+        if (row->newer)
+            row->newer->older = NULL;
+        else {
+            *place_of(self, row->words, row->rank) = row->next;
+            count_out(self, row);
+        }
+        append(&data, row->words + 2 * self->shape.key_words, self->shape.data_words * sizeof(u64));
+    }
+    return bytes_of(&data);
+}
+
+static PyObject *rows_new(PyTypeObject *type, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
+    Rows *self = (Rows *)type->tp_alloc(type, 0);
+    u64 number;
+    Shape shape;
+    Frame ranks;
+    if (!self || !PyArg_ParseTuple(arguments, "y*K(HHH)y#K", &self->bank, &number, &shape.masked_words,
+                                   &shape.range_words, &shape.data_words, &ranks.bytes, &ranks.length, &self->seed)) {
+        Py_XDECREF(self);
+        return NULL;
+    }
+    Bank bank = {self->bank.buf, self->bank.len / sizeof(u64) - 1};
+    if (self->bank.len < 8 || !open_table(&self->shape, bank, number, shape) ||
+        ranks.length != self->shape.row_count * sizeof(u64)) {
+        Py_DECREF(self);
+        return PyErr_Format(PyExc_ValueError, "the bank must hold the table, and each row have a rank");
+    }
+    self->buckets = zeros(sizeof *self->buckets);
+    self->ended_tail = &self->ended;
+    const u64 *words = self->shape.rows;
+    for (u64 i = 0; i < self->shape.row_count; i++, words += self->shape.row_words) {
+        u64 rank_and_order = ((const u64 *)ranks.bytes)[i];
+        if (!*place_of(self, words, rank_and_order >> 32))
+            change(self, 0, PUT, rank_and_order >> 32, (u32)rank_and_order, words);
+    }
+    change(self, 0, SET_DEFAULT, 0, 0, words);
+    return (PyObject *)self;
+}
+
+static void free_with_older(Row *row) {
+    for (Row *older; row; row = older) {
+        older = row->older;
+        free(row);
+    }
+}
+
+static void rows_dealloc(Rows *self) {
+    for (u64 i = 0; self->buckets && i <= self->wrap; i++)
+        for (Row *row; (row = self->buckets[i]); free_with_older(row))
+            self->buckets[i] = row->next;
+    free_with_older(self->defaults);
+    while (self->mask_count)
+        free(self->masks[--self->mask_count]);
+    free(self->masks);
+    free(self->buckets);
+    PyBuffer_Release(&self->bank);
+    Py_TYPE(self)->tp_free(self);
+}
+
+bool use_rows(Table *table, Rows *rows, const u64 *revision) {
+    const Table *shape = &rows->shape;
+    if (table->masked_words != shape->masked_words || table->key_words != shape->key_words ||
+        table->data_words != shape->data_words)
+        return PyErr_Format(PyExc_ValueError, "the rows must have the table's shape");
+    Py_XSETREF(table->written, (Rows *)Py_NewRef(rows));
+    table->revision = revision;
+    table->find = find_written;
+    return true;
+}
+
+PyTypeObject RowsType = {
+    PyVarObject_HEAD_INIT(NULL, 0)
+    .tp_name = "tasuki.emulator.engine._native.Rows",
+    .tp_basicsize = sizeof(Rows),
+    .tp_new = rows_new,
+    .tp_dealloc = (destructor)rows_dealloc,
+    .tp_methods = (PyMethodDef[]){
+        {"apply", (PyCFunction)rows_apply, METH_VARARGS, NULL},
+        {"collect", (PyCFunction)rows_collect, METH_VARARGS, NULL},
+        {0},
+    },
+};

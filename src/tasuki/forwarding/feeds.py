@@ -1,0 +1,105 @@
+"""How written entries reach the switches that run a segment, and when packets begin to meet them.
+
+A switch keeps a *replica* of the writes for each bank that it runs. It can answer for any revision from its
+`floor` up to `through`. The first segment gives each packet a revision, its *stamp*, and every later one
+looks its tables up as of that. So a write is first fed to all who need it, and only then stamped.
+"""
+
+from collections.abc import Iterator, Mapping
+from typing import Protocol
+
+import msgspec
+
+from tasuki.entries import Space
+from tasuki.forwarding.packets import REVISIONS
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What changed up to `revision`, since the record before. Each space has an encoded list of `Change`."""
+
+    revision: int
+    changes: Mapping[Space, bytes]
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(map(len, self.changes.values()))
+
+
+class Feed(msgspec.Struct, frozen=True, array_like=True):
+    """For one segment of one generation: all that concerns it after one revision and through another.
+
+    With no `after` it only asks where the replica is. What is older than `floor` may be forgotten. Applying
+    a feed twice, or late, does no harm.
+    """
+
+    number: int
+    generation: int
+    segment: int
+    after: int | None = None
+    through: int = 0
+    records: tuple[Record, ...] = ()
+    floor: int = 0
+    stamp: int = 0
+
+
+class Fed(msgspec.Struct, frozen=True, array_like=True):
+    """A switch's answer to a feed. It names the segment's `tables` only if the feed had no `after`."""
+
+    number: int
+    generation: int
+    segment: int
+    through: int
+    stamp: int
+    tables: tuple[str, ...] = ()
+
+
+class Replica(Protocol):
+    """Generations that run the same bank, with the same writes, share one."""
+
+    through: int
+    floor: int
+
+    @property
+    def tables(self) -> tuple[str, ...]: ...
+    def clear(self) -> None: ...
+    def apply(self, record: Record, /) -> Iterator[None]:
+        """Give rows a new state from the record's revision on. It yields now and then, as that takes time."""
+
+    def publish(self) -> Iterator[None]:
+        """Put `through`, `floor` and the stamps in force, and forget what no packet may meet any more."""
+
+
+class Stamping(Protocol):
+    """One generation's use of a replica."""
+
+    stamp: int
+
+    @property
+    def replica(self) -> Replica: ...
+
+
+def choose_revision(carried: int, runner: Stamping) -> int | None:
+    """Return the revision that a packet meets, given the one it has. None if that has been forgotten."""
+    through, half = runner.replica.through, REVISIONS // 2
+    revision = through + (carried - through + half) % REVISIONS - half if carried else runner.stamp
+    return revision if revision >= runner.replica.floor else None
+
+
+def take_feed(feed: Feed, runner: Stamping) -> Iterator[Fed | None]:
+    """Apply a feed in short steps, the last of which gives the answer. One feed at a time."""
+    replica = runner.replica
+    if feed.after == 0 and 0 < replica.through < feed.floor:
+        # The records that it lacks have been compacted, and so no longer say what was deleted.
+        replica.through, replica.floor = 0, feed.floor
+        yield from replica.publish()
+        replica.clear()
+    if feed.after is not None and feed.after <= replica.through:
+        for record in feed.records:
+            if record.revision > replica.through:
+                yield from replica.apply(record)
+        replica.through = max(replica.through, feed.through)
+        replica.floor = max(replica.floor, feed.floor)
+        runner.stamp = max(runner.stamp, feed.stamp)
+        yield from replica.publish()
+    tables = replica.tables if feed.after is None else ()
+    yield Fed(feed.number, feed.generation, feed.segment, replica.through, runner.stamp, tables)

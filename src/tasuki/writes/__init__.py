@@ -1,0 +1,18 @@
+"""Takes a write from its decision to the store and to the switches. No I/O. See docs/entries.md.
+
+```
+writer        the state machine: saves, feeds, answers and compaction, for all deployments
+deployment    one deployment's entries and revisions
+versions      a write, applied to every version that still serves
+feeding       which host is sent what, and which revision is live
+log           the records, their keys in the store, and how they are compacted
+rates         how fast a tenant may write
+```
+"""
+
+from tasuki.writes.deployment import DeploymentWrites, Write, Written
+from tasuki.writes.log import compact
+from tasuki.writes.rates import Rates
+from tasuki.writes.writer import Writer
+
+__all__ = ["DeploymentWrites", "Rates", "Write", "Writer", "Written", "compact"]

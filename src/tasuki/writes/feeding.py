@@ -1,0 +1,222 @@
+"""Brings one deployment's durable writes to its hosts, and works out which of them are live.
+
+Three rules give each packet all the writes up to one revision, and none after:
+
+1. A generation's first segment stamps a revision only once every later segment has it, on all their copies.
+   That includes the copies in newer generations, which may resume this one's packets.
+2. A revision is *live* once every copy of the first segment stamps it, in each generation that packets may
+   still enter, or may be about to. Nobody gives up on a silent host: the planner replaces its generation.
+3. A generation that is born behind the log is *lagging*, and is not committed. Writes do not wait for it
+   until it has nearly caught up. It then *joins*, and stops lagging once it stamps all that was durable then.
+"""
+
+import itertools
+import math
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+
+from tasuki.forwarding import Run
+from tasuki.forwarding.feeds import Fed, Feed, Record
+from tasuki.rollout import Generation, Situation, Stage, admits_packets
+from tasuki.writes.log import RECORD_OVERHEAD_BYTES, Log, tables_in
+
+RETRY_S = 0.25
+FEED_BYTES = 128 << 10
+"""About 2,000 rows, which keep a switch from another tenant's feed for some 20 ms."""
+
+
+@dataclass(slots=True)
+class _Host:
+    """One copy of one segment, in one generation, as far as its answers have shown.
+
+    `through` is None until it has answered. `covered` may be later: nothing in between concerns it.
+    """
+
+    node: str
+    segment: int
+    tables: frozenset[str] = frozenset()
+    through: int | None = None
+    covered: int = 0
+    needs: int = 0
+    stamp: int = 0
+    floor: int = 0
+    has_seen_the_end: bool = False
+    under_way: Feed | None = None
+    retry_s: float = 0.0
+
+
+@dataclass(slots=True)
+class _Audience:
+    """A generation's hosts. Writes wait for them once it has `joined_at` some revision."""
+
+    generation: Generation
+    lineage: int
+    log: Log
+    hosts: dict[tuple[str, int], _Host]
+    joined_at: int | None
+    is_lagging: bool
+    firsts: list[_Host] = field(init=False)
+    laters: list[_Host] = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.firsts = [host for host in self.hosts.values() if host.segment == 0]
+        self.laters = [host for host in self.hosts.values() if host.segment > 0]
+
+    def prepared(self) -> float:
+        """Return the last revision that every later segment could look up."""
+        return min([host.covered for host in self.laters], default=math.inf)
+
+    def live(self) -> float:
+        """Return the revision that a packet which entered now would meet, at the least."""
+        return math.inf if self.log.is_empty else min([host.stamp for host in self.firsts], default=math.inf)
+
+
+class Feeding:
+    """`revision` is the last durable one. `is_ahead` says that a host has writes which the store lacks."""
+
+    def __init__(self, revision: int, logs: Mapping[int, Log]) -> None:
+        self.revision = revision
+        self.is_ahead = False
+        self.wanted_floor = 0
+        self._logs = logs
+        self._audiences: dict[int, _Audience] = {}
+        self._shut: set[int] = set()
+        self._numbers = itertools.count()
+
+    @property
+    def live(self) -> int:
+        joined = (each.live() for each in self._audiences.values() if each.joined_at is not None)
+        return int(min([self.revision, *joined]))
+
+    @property
+    def lagging(self) -> list[int]:
+        return [number for number, audience in self._audiences.items() if audience.is_lagging]
+
+    @property
+    def generations(self) -> list[Generation]:
+        """Those that packets may enter, now or soon."""
+        return [audience.generation for audience in self._audiences.values()]
+
+    def follow(self, situation: Situation, generations: list[Generation]) -> None:
+        """Take in a deployment's generations, oldest first, before their nodes hear of them."""
+        committed = [generation for generation in generations if generation.stage is not Stage.PENDING]
+        self._shut &= {generation.number for generation in generations}
+        for old in committed[:-1]:
+            if old.number not in self._shut and not admits_packets(situation, old):
+                self._shut.add(old.number)
+        known, self._audiences = self._audiences, {}
+        for generation in generations:
+            release = situation.state.release(generation.release)
+            if release and generation.number not in self._shut:
+                audience = known.get(generation.number) or self._audience(generation, release.build.lineage)
+                self._audiences[generation.number] = audience
+
+    def _audience(self, generation: Generation, lineage: int) -> _Audience:
+        hosts = {}
+        for node, entries in generation.routing.entries.items():
+            for entry in entries:
+                if isinstance(entry.action, Run):
+                    hosts[node, entry.action.segment] = _Host(node, entry.action.segment)
+        log = self._logs[lineage]
+        is_lagging = generation.stage is Stage.PENDING and not log.is_empty
+        return _Audience(generation, lineage, log, hosts, None if is_lagging else 0, is_lagging)
+
+    def note_durable(self, revision: int, records: Mapping[int, Record]) -> None:
+        """These records, by lineage, have just been added to their logs."""
+        self.revision = revision
+        for audience in self._audiences.values():
+            record = records.get(audience.lineage)
+            changed = tables_in(record) if record else set()
+            for host in audience.hosts.values():
+                if not changed.isdisjoint(host.tables):
+                    host.needs = revision
+                elif host.through is not None and host.through >= host.needs:
+                    host.covered = revision
+
+    def hear(self, node: str, fed: Fed) -> None:
+        audience = self._audiences.get(fed.generation)
+        host = audience.hosts.get((node, fed.segment)) if audience else None
+        if audience is None or host is None or host.under_way is None or host.under_way.number != fed.number:
+            return
+        feed, host.under_way = host.under_way, None
+        if feed.after is None:
+            self._begin(host, fed, audience.log)
+        elif fed.through < feed.after:
+            host.through, host.covered = None, 0  # A stray feed has made it start again.
+        else:
+            host.through, host.floor, host.stamp = max(feed.through, feed.after), feed.floor, fed.stamp
+        if host.through is not None:
+            host.covered = self.revision if host.through >= host.needs else max(host.covered, host.through)
+
+    def _begin(self, host: _Host, fed: Fed, log: Log) -> None:
+        self.is_ahead |= fed.through > self.revision
+        host.tables, host.stamp = frozenset(fed.tables), fed.stamp
+        host.through = fed.through if fed.through >= log.floor else 0
+        changed = [log.last_changed[table] for table in host.tables & log.last_changed.keys()]
+        host.needs = max([log.floor, *changed])
+
+    def has_reached(self, floor: int) -> bool:
+        """Say whether no host will ever ask for a record up to `floor`, unless it starts again."""
+        for audience in self._audiences.values():
+            if not audience.log.is_empty and any((h.through or 0) < floor for h in audience.hosts.values()):
+                return False
+        return True
+
+    def feeds(self, situation: Situation, now_s: float) -> Iterator[tuple[str, Feed]]:
+        """Yield what each node is to be sent now."""
+        prepared_in_newer: dict[int, float] = {}
+        for audience in reversed(self._audiences.values()):
+            if audience.log.is_empty:
+                continue
+            self._catch_up(audience)
+            may_stamp = min(audience.prepared(), prepared_in_newer.get(audience.lineage, math.inf))
+            if audience.joined_at is not None:
+                prepared_in_newer[audience.lineage] = may_stamp
+            for host in audience.hosts.values():
+                stamp = int(min(may_stamp, self.revision)) if host.segment == 0 else 0
+                if self._is_due(host, audience.log, stamp, now_s) and situation.holds(
+                    host.node, audience.generation
+                ):
+                    feed = host.under_way = self._feed(audience, host, stamp)
+                    size_bytes = sum(record.size_bytes for record in feed.records)
+                    host.retry_s = now_s + RETRY_S * (1 + size_bytes / FEED_BYTES)
+                    yield host.node, feed
+
+    def _catch_up(self, audience: _Audience) -> None:
+        if not audience.is_lagging:
+            return
+        hosts = audience.hosts.values()
+        if audience.joined_at is None and all(
+            h.has_seen_the_end or h.covered == self.revision for h in hosts
+        ):
+            audience.joined_at = self.revision
+        if audience.joined_at is not None:
+            audience.is_lagging = min(audience.live(), audience.prepared()) < audience.joined_at
+
+    def _is_due(self, host: _Host, log: Log, stamp: int, now_s: float) -> bool:
+        if host.under_way is not None:
+            return not host.retry_s - 60 < now_s < host.retry_s  # The clock may have been set back.
+        if host.through is None:
+            return True
+        return (
+            host.through < max(host.needs, self.wanted_floor) or host.stamp < stamp or host.floor < log.floor
+        )
+
+    def _feed(self, audience: _Audience, host: _Host, stamp: int) -> Feed:
+        number, generation = next(self._numbers), audience.generation.number
+        if host.through is None:
+            return Feed(number, generation, host.segment)
+        records, size_bytes, through = [], 0, self.revision
+        for record in audience.log.after(max(host.through, host.covered)):
+            changes = {space: each for space, each in record.changes.items() if space.name in host.tables}
+            if changes:
+                records.append(Record(record.revision, changes))
+                size_bytes += records[-1].size_bytes + RECORD_OVERHEAD_BYTES
+            if size_bytes >= FEED_BYTES:
+                through = record.revision
+                break
+        host.has_seen_the_end |= through == self.revision
+        stamp = min(stamp, through) if through >= audience.log.floor else 0
+        return Feed(
+            number, generation, host.segment, host.through, through, tuple(records), audience.log.floor, stamp
+        )

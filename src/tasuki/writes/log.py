@@ -1,0 +1,172 @@
+"""The writes to one lineage of entries, in order, and how they are stored and compacted.
+
+A *lineage* begins with a version that brings its own entries, and goes on through those that keep them. Its
+present entries are that version's, with the log applied. The log is also what a new host catches up from.
+"""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from operator import attrgetter
+
+import msgspec
+
+from tasuki.entries import Change, Changes, Kind, Rejection, Space
+from tasuki.entries.items import decode_changes, encode
+from tasuki.forwarding.feeds import Record
+
+RECORD_OVERHEAD_BYTES = 128
+"""About what a record's key and framing take, in the store and in memory."""
+_LEAST_COMPACTED_BYTES = 4 << 10
+_MERGED_CHANGES = 2000
+_revision_of = attrgetter("revision")
+
+
+def record_of(revision: int, changes: Changes) -> Record:
+    return Record(revision, {space: encode(each) for space, each in changes.items() if each})
+
+
+def tables_in(record: Record) -> set[str]:
+    """Return the tables that a record changes. Members and groups reach packets only through rows."""
+    return {space.name for space in record.changes if space.kind in (Kind.ROW, Kind.DEFAULT)}
+
+
+@dataclass(slots=True)
+class Log:
+    """Durable records, oldest first. Those up to `floor` are compacted: only their sum is true."""
+
+    records: list[Record] = field(default_factory=list)
+    floor: int = 0
+    last_changed: dict[str, int] = field(default_factory=dict)
+    """For each table, the revision of the last record that changes it."""
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.records or self.floor)
+
+    def append(self, record: Record) -> None:
+        self.records.append(record)
+        self.last_changed.update(dict.fromkeys(tables_in(record), record.revision))
+
+    def after(self, revision: int) -> Iterator[Record]:
+        for index in range(bisect_right(self.records, revision, key=_revision_of), len(self.records)):
+            yield self.records[index]
+
+    def through(self, revision: int) -> list[Record]:
+        return self.records[: bisect_right(self.records, revision, key=_revision_of)]
+
+    def is_worth_compacting(self, floor: int) -> bool:
+        """Say whether enough is new below `floor`. So compacting costs a fixed share of what writing does."""
+        old_bytes = new_bytes = 0
+        for record in self.through(floor):
+            if record.revision <= self.floor:
+                old_bytes += record.size_bytes
+            else:
+                new_bytes += record.size_bytes + RECORD_OVERHEAD_BYTES
+        return new_bytes >= max(_LEAST_COMPACTED_BYTES, old_bytes // 2)
+
+    def replace(self, floor: int, compacted: list[Record]) -> dict[int, Record | None]:
+        """Put compacted records in place of those up to `floor`. Return what differs, by revision."""
+        old = {record.revision: record for record in self.through(floor)}
+        new = {record.revision: record for record in compacted}
+        self.records, self.floor = compacted + self.records[len(old) :], floor
+        return {revision: new.get(revision) for revision in old if new.get(revision) != old[revision]}
+
+
+def compact(records: Sequence[Record]) -> list[Record]:
+    """Keep only each key's last change, and none of a key that came and went.
+
+    A change stays in its own record unless that has become small, so a large load is not written twice.
+    """
+    last: dict[Space, dict[bytes, tuple[int, Change]]] = defaultdict(dict)
+    for record in records:
+        for space, encoded in record.changes.items():
+            found = last[space]
+            for change in decode_changes(encoded):
+                earlier = found.get(change.key)
+                is_new = earlier[1].is_new if earlier else change.is_new
+                found[change.key] = record.revision, Change(change.key, change.value, is_new)
+    kept: dict[int, list[tuple[Space, Change]]] = defaultdict(list)
+    for space, found in last.items():
+        for revision, change in found.values():
+            if change.value is not None or not change.is_new:
+                kept[revision].append((space, change))
+    return _merged(kept)
+
+
+def _merged(kept: Mapping[int, list[tuple[Space, Change]]]) -> list[Record]:
+    """Join small neighbours, under the revision of the last of them."""
+    records, last_revision = [], max(kept, default=0)
+    changes: dict[Space, list[Change]] = defaultdict(list)
+    count = 0
+    for revision in sorted(kept):
+        for space, change in kept[revision]:
+            changes[space].append(change)
+        count += len(kept[revision])
+        if count >= _MERGED_CHANGES // 2 or revision == last_revision:
+            records.append(record_of(revision, changes))
+            changes, count = defaultdict(list), 0
+    return records
+
+
+# In the store
+
+PREFIX = "entries:"
+
+
+class Head(msgspec.Struct, frozen=True):
+    """A deployment's last revision, and each lineage's floor and number of writes while it was the latest."""
+
+    revision: int = 0
+    floors: Mapping[int, int] = {}
+    writes: Mapping[int, int] = {}
+
+
+class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a write with an idempotency key was answered. `request` is the digest of its updates."""
+
+    request: str
+    version: int
+    revision: int
+    rejections: Mapping[int, Rejection]
+
+
+@dataclass(slots=True)
+class Stored:
+    """All that the store holds of one deployment's writes. Receipts are by the digest of their key."""
+
+    head: Head = field(default_factory=Head)
+    logs: defaultdict[int, Log] = field(default_factory=lambda: defaultdict(Log))
+    receipts: dict[str, Receipt] = field(default_factory=dict)
+
+
+def head_key(deployment: str) -> str:
+    return f"{PREFIX}{deployment}:head:"
+
+
+def record_key(deployment: str, lineage: int, revision: int) -> str:
+    return f"{PREFIX}{deployment}:record:{lineage}.{revision:016}"
+
+
+def receipt_key(deployment: str, key: str) -> str:
+    return f"{PREFIX}{deployment}:receipt:{key}"
+
+
+def load(values: Mapping[str, bytes]) -> dict[str, Stored]:
+    """Pick the writes out of the store's ledger, by deployment."""
+    found: dict[str, Stored] = defaultdict(Stored)
+    for key in sorted(key for key in values if key.startswith(PREFIX)):
+        deployment, kind, name = key.removeprefix(PREFIX).rsplit(":", 2)
+        stored = found[deployment]
+        if kind == "head":
+            stored.head = msgspec.msgpack.decode(values[key], type=Head)
+        elif kind == "record":
+            stored.logs[int(name.partition(".")[0])].append(msgspec.msgpack.decode(values[key], type=Record))
+        else:
+            stored.receipts[name] = msgspec.msgpack.decode(values[key], type=Receipt)
+    for stored in found.values():
+        for lineage, floor in stored.head.floors.items():
+            stored.logs[lineage].floor = floor
+        stored.receipts = dict(sorted(stored.receipts.items(), key=lambda item: item[1].revision))
+    return dict(found)

@@ -1,0 +1,73 @@
+"""The versions that a write must fit, and the one transaction that it makes on all their entries."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+from tasuki.entries import Changes, CheckedUpdate, Code, Contents, Rejection, Schema, Space, Transaction
+from tasuki.entries.items import body_in, order_in, value_of
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Version:
+    """A version's schema and its lineage's entries. `label` names it in a message."""
+
+    label: str
+    schema: Schema
+    lineage: int
+    contents: Contents
+
+
+class JointTransaction:
+    """An update is judged by the latest version's entries. What it does there is then done to the others'.
+
+    So an insert replaces a row that only an older version has, and a delete passes over one that it lacks.
+    """
+
+    def __init__(self, latest: Version, others: Sequence[Version]) -> None:
+        self._latest, self._others = latest, others
+        self._own = Transaction(latest.contents)
+        self._transactions = {version.lineage: Transaction(version.contents) for version in others}
+        self._transactions[latest.lineage] = self._own
+        self._differs: dict[tuple[Version, Space], bool] = {}
+
+    def apply(self, update: CheckedUpdate, order: int) -> Rejection | None:
+        """Carry out one update everywhere, or else nowhere."""
+        marks = [len(transaction.steps) for transaction in self._transactions.values()]
+        first_step = len(self._own.steps)
+        rejection = self._own.apply(update, self._latest.schema, order)
+        if self._others and not rejection:
+            rejection = self._repeat(self._own.steps[first_step:])
+        if rejection:
+            for transaction, mark in zip(self._transactions.values(), marks, strict=True):
+                transaction.roll_back(mark)
+        return rejection
+
+    def roll_back(self) -> None:
+        for transaction in self._transactions.values():
+            transaction.roll_back()
+
+    def changes(self) -> dict[int, Changes]:
+        """Return what has changed, by lineage."""
+        return {lineage: each.changes() for lineage, each in self._transactions.items() if each.steps}
+
+    def _repeat(self, steps: Iterable[tuple[Space, bytes, bytes | None, bytes | None]]) -> Rejection | None:
+        for space, key, _, value in steps:
+            for transaction in self._transactions.values():
+                if transaction is not self._own:
+                    old = transaction.contents.get(space, key)
+                    in_old_order = value_of(order_in(old), body_in(value)) if old and value else value
+                    transaction.put(space, key, in_old_order)
+            for version in self._others:
+                if value is not None and (rejection := self._why_unfit(version, space, key, value)):
+                    return rejection
+        return None
+
+    def _why_unfit(self, version: Version, space: Space, key: bytes, value: bytes) -> Rejection | None:
+        origin, schema = self._latest.schema, version.schema
+        if (version, space) not in self._differs:
+            self._differs[version, space] = not schema.is_same_as(origin, space)
+        if self._differs[version, space] and (why := schema.why_unfit(origin, space, key, body_in(value))):
+            return Rejection(Code.FAILED_PRECONDITION, f"it does not fit {version.label}: {why}")
+        if len(version.contents.spaces[space]) > schema.capacity(space):
+            return Rejection(Code.RESOURCE_EXHAUSTED, f"{space} is full in {version.label}")
+        return None

@@ -1,0 +1,224 @@
+"""The leader's writes as one state machine, beside the reconciler and never waiting for it.
+
+It does no I/O and has no clock. `control/entries.py` drives it with a store and sockets, and the simulator
+with neither. Call its methods as things happen, and then `advance`.
+
+One `Save` is under way at a time, and takes in all that any tenant has written since the last. No switch and
+no client hears of a write before its save has returned. Even a rejection waits for one, since it may rest on
+a write that is still on its way, or come from a leader that has been deposed.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from tasuki.errors import NotFoundError
+from tasuki.forwarding.feeds import Fed, Feed, Record
+from tasuki.rollout import Generation, Situation
+from tasuki.writes import log
+from tasuki.writes.deployment import DeploymentWrites, StoreChanges
+
+HISTORY_S = 30.0
+"""For how long old rows are kept for packets on their way. Those that have no route are buffered for 20 s."""
+
+
+@dataclass(frozen=True, slots=True)
+class Save:
+    """Store these, all or nothing, and call `saved`. With none, make sure that the term is not over."""
+
+    changes: StoreChanges
+
+
+@dataclass(frozen=True, slots=True)
+class Send:
+    """It may be lost. Pass any answer to `hear`."""
+
+    node: str
+    feed: Feed
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    ticket: int
+    error: Exception | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Compact:
+    """Give `log.compact` of the records to `compacted`, or None if that fails."""
+
+    deployment: str
+    lineage: int
+    floor: int
+    records: list[Record]
+
+
+@dataclass(frozen=True, slots=True)
+class CaughtUp:
+    """A generation is no longer `lagging`, so the planner should look again."""
+
+
+Output = Save | Send | Answer | Compact | CaughtUp
+
+
+@dataclass(frozen=True, slots=True)
+class _Waiter:
+    ticket: int
+    deployment: str
+    live: int
+    """The revision that must be live."""
+
+
+class Writer:
+    """One leader's term. `stored` is the store's ledger."""
+
+    def __init__(
+        self, stored: Mapping[str, bytes], situation: Situation, *, history_s: float = HISTORY_S
+    ) -> None:
+        self._deployments = {name: DeploymentWrites(name, each) for name, each in log.load(stored).items()}
+        self._history_s = history_s
+        self._situation = situation
+        self._unsaved: list[_Waiter] = []
+        self._saving: tuple[list[_Waiter], list[DeploymentWrites]] | None = None
+        self._not_live: defaultdict[str, list[_Waiter]] = defaultdict(list)
+        self._to_save: dict[str, None] = {}
+        self._to_feed: dict[str, None] = {}
+        self._to_delete: StoreChanges = {}
+        self._owners: dict[int, DeploymentWrites] = {}
+        self._compacting: Compact | None = None
+        self._outputs: list[Output] = []
+        self.follow(situation)
+
+    def deployment(self, deployment: str) -> DeploymentWrites:
+        if deployment not in self._deployments:
+            raise NotFoundError("The deployment is deleted.")
+        return self._deployments[deployment]
+
+    @property
+    def lagging(self) -> frozenset[int]:
+        """The pending generations that must not be committed yet. None enters this set but at its birth."""
+        return frozenset(number for each in self._deployments.values() for number in each.feeding.lagging)
+
+    # Events
+
+    def follow(self, situation: Situation) -> None:
+        """Take in the state and the reports. Call it before any node hears of that state, and often."""
+        self._situation, state = situation, situation.state
+        generations: dict[str, list[Generation]] = defaultdict(list)
+        for generation in state.generations.values():
+            generations[generation.deployment].append(generation)
+        for name in self._deployments.keys() - state.deployments.keys():
+            self._to_delete.update(dict.fromkeys(self._deployments.pop(name).all_keys()))
+            self._to_feed[name] = None
+        self._owners = {}
+        for name, deployment in state.deployments.items():
+            if name not in self._deployments:
+                self._deployments[name] = DeploymentWrites(name, log.Stored())
+            writes = self._deployments[name]
+            writes.follow(situation, deployment, generations[name])
+            self._owners.update((generation.number, writes) for generation in generations[name])
+            if writes.has_garbage:
+                self._to_save[name] = None
+            if writes.revision:
+                self._to_feed[name] = None
+                self._consider_compacting(writes, is_settled=len(generations[name]) <= 1)
+
+    def wait(self, ticket: int, deployment: str, *, live: int) -> None:
+        """Have a ticket answered once all that is decided by now is durable, and revision `live` is live."""
+        self._unsaved.append(_Waiter(ticket, deployment, live))
+        self._to_save[deployment] = None
+
+    def give_up(self, ticket: int, deployment: str) -> None:
+        """Nobody waits for this answer any more. The write goes on."""
+        self._not_live[deployment] = [each for each in self._not_live[deployment] if each.ticket != ticket]
+        self._to_feed[deployment] = None
+
+    def saved(self) -> None:
+        if self._saving is None:
+            raise RuntimeError("No save is under way.")
+        (waiters, deployments), self._saving = self._saving, None
+        for writes in deployments:
+            writes.finish_save()
+            self._to_feed[writes.id] = None
+        for waiter in waiters:
+            self._not_live[waiter.deployment].append(waiter)
+            self._to_feed[waiter.deployment] = None
+
+    def hear(self, node: str, fed: Fed) -> None:
+        if writes := self._owners.get(fed.generation):
+            writes.feeding.hear(node, fed)
+            self._to_feed[writes.id] = None
+
+    def compacted(self, records: list[Record] | None) -> None:
+        """The result is thrown away if a new host has begun to read the old records meanwhile."""
+        job, self._compacting = self._compacting, None
+        writes = self._deployments.get(job.deployment) if job else None
+        if job is None or writes is None or records is None:
+            return
+        if job.lineage in writes.logs and writes.feeding.has_reached(job.floor):
+            writes.replace_records(job.lineage, job.floor, records)
+            self._to_save[writes.id] = None
+
+    # Outputs
+
+    def advance(self, now_s: float) -> list[Output]:
+        """Return what is to be done now."""
+        to_feed, self._to_feed = self._to_feed, {}
+        for name in to_feed:
+            if writes := self._deployments.get(name):
+                self._feed(writes, now_s)
+            self._answer(name, writes)
+        if self._saving is None and (self._to_save or self._to_delete):
+            self._begin_save()
+        outputs, self._outputs = self._outputs, []
+        return outputs
+
+    def _feed(self, writes: DeploymentWrites, now_s: float) -> None:
+        lagging = writes.feeding.lagging
+        self._outputs += [Send(node, feed) for node, feed in writes.feeding.feeds(self._situation, now_s)]
+        if lagging and lagging != writes.feeding.lagging:
+            self._outputs.append(CaughtUp())
+
+    def _answer(self, name: str, writes: DeploymentWrites | None) -> None:
+        live = writes.feeding.live if writes and not writes.feeding.is_ahead else 0
+        for waiter in self._not_live.pop(name, ()):
+            if writes is None:
+                self._outputs.append(Answer(waiter.ticket, NotFoundError("The deployment is deleted.")))
+            elif waiter.live <= live:
+                self._outputs.append(Answer(waiter.ticket))
+            else:
+                self._not_live[name].append(waiter)
+
+    def _begin_save(self) -> None:
+        changes, self._to_delete = self._to_delete, {}
+        deployments = [self._deployments[name] for name in self._to_save if name in self._deployments]
+        for writes in deployments:
+            changes.update(writes.begin_save())
+        self._saving, self._unsaved, self._to_save = (self._unsaved, deployments), [], {}
+        self._outputs.append(Save(changes))
+
+    # Compacting
+
+    def _consider_compacting(self, writes: DeploymentWrites, *, is_settled: bool) -> None:
+        """Compact what has been live for long, once every host is past it.
+
+        While an older generation is closing, its packets may have any older stamp, so the wait starts anew.
+        Safety rests on neither: a switch drops a packet that is older than its floor.
+        """
+        now_s, samples, feeding = self._situation.now_s, writes.live_since, writes.feeding
+        if not samples or abs(now_s - samples[-1][0]) >= self._history_s / 10:
+            samples.append((now_s, feeding.live))
+        if self._compacting or not is_settled:
+            return
+        floor = None
+        while samples and not now_s - self._history_s < samples[0][0] <= now_s:
+            floor = samples.popleft()[1]
+        if floor is not None and any(each.is_worth_compacting(floor) for each in writes.logs.values()):
+            feeding.wanted_floor = floor
+        if feeding.wanted_floor and feeding.has_reached(feeding.wanted_floor):
+            floor, feeding.wanted_floor = feeding.wanted_floor, 0
+            for lineage, each in writes.logs.items():
+                if each.is_worth_compacting(floor):
+                    self._compacting = Compact(writes.id, lineage, floor, each.through(floor))
+                    self._outputs.append(self._compacting)
+                    return

@@ -1,0 +1,172 @@
+"""Writes to a split program, over HTTP, as its packets and its tenant see them."""
+
+import json
+import socket
+from contextlib import contextmanager
+
+import pytest
+
+from tasuki import api
+from tasuki.client import Client
+from tasuki.errors import InputError, NotFoundError
+from tests.support.cluster import DEPTH, body, deployment, entries
+from tests.support.programs import samples
+
+LAST = f"step{DEPTH - 1}"
+
+
+def row(table, key, to=None):
+    action = {} if to is None else {"action_name": "set", "action_params": {"to": to}}
+    return {"table": table, "match": {"key": key}} | action
+
+
+def chain(a, value):
+    """Rows in every table, and so in every segment, that turn a frame's `a` into `value`."""
+    return [row("step0", a, value), *(row(f"step{i}", value, value) for i in range(1, DEPTH))]
+
+
+class App:
+    def __init__(self, rig, host):
+        self.rig, self.client, self.vni, self._host = rig, rig.client, rig.vni(), host
+        self.deliver_to = "{}:{}".format(*host.getsockname())
+        assert rig.deploy("app", self.vni, deliver_to=self.deliver_to).segments > 1
+
+    def body(self, **keys):
+        return body(self.vni, deliver_to=self.deliver_to, **keys)
+
+    def edit(self, **keys):
+        acknowledgement = self.client.apply("app", self.body(**keys))
+        self.client.wait_until_live("app", acknowledgement.version)
+        return acknowledgement
+
+    def answer_to(self, a):
+        self.rig.send(self.vni, samples.frame(a=a))
+        return int.from_bytes(self._host.recv(2000)[8:][5:13])
+
+
+@pytest.fixture
+def app(rig):
+    with socket.socket(type=socket.SOCK_DGRAM) as host:
+        host.bind(("127.0.0.1", 0))
+        host.settimeout(30)
+        yield App(rig, host)
+
+
+@contextmanager
+def refused(code, words=""):
+    with pytest.raises(api.RefusedError) as caught:
+        yield
+    assert caught.value.reasons[0].code == code
+    assert words in caught.value.reasons[0].message
+
+
+def test_the_very_next_packet_meets_a_write_and_no_switch_is_touched(app):
+    client, before = app.client, app.client.routes("app").generation
+    assert client.write("app", insert=chain(2, 50)) == api.Written(version=1, revision=1)
+    assert app.answer_to(2) == 50
+    for value in range(60, 80):
+        client.write("app", modify=[row(LAST, 50, value)])
+        assert app.answer_to(2) == value
+    client.write("app", delete=[row(LAST, 50)], modify=[{"table": LAST, "default_action": True} | action(9)])
+    assert (app.answer_to(2), app.answer_to(1)) == (9, 7)
+    client.write("app", delete=[{"table": LAST, "default_action": True}, row(LAST, 1000 + DEPTH - 1)])
+    assert (app.answer_to(2), app.answer_to(1)) == (0, 0)
+    assert client.routes("app").generation == before
+    traced = client.trace("app", api.TraceRequest(port=1, frame=samples.frame(a=2).hex()))
+    assert [each.hit for hop in traced.hops for each in hop.lookups if each.key] == [True] * (DEPTH - 1) + [
+        False
+    ]
+
+
+def action(to):
+    return {"action_name": "set", "action_params": {"to": to}}
+
+
+def test_entries_are_read_back_with_every_write(app):
+    app.client.write("app", insert=[row("step1", 5, 6)])
+    found = app.client.entries("app")
+    assert (found.version, found.revision) == (1, 1)
+    assert sorted(found.table_entries, key=str) == sorted(
+        [*entries(7)["table_entries"], row("step1", 5, 6)], key=str
+    )
+    assert app.client.entries("app", table="step0").table_entries == [row("step0", 1, 1001)]
+    with pytest.raises(NotFoundError, match="did you mean 'step"):
+        app.client.entries("app", table="stpe0")
+
+
+def test_a_write_that_fails_anywhere_changes_nothing(app):
+    client, before = app.client, app.client.entries("app")
+    with refused("entry_exists", "insert 1"):
+        client.write("app", insert=[row("step3", 5, 5), row("step0", 1, 5)])
+    with refused("entry_missing", "modify 0"):
+        client.write("app", delete=[row("step0", 1)], modify=[row("step1", 9, 9)])
+    with refused("table_full", "insert 63"):
+        client.write("app", insert=[row("step2", key, 1) for key in range(300)])
+    with pytest.raises(InputError, match="insert 1: key 'key': 256 does not fit in 8 bits"):
+        client.write("app", insert=[row("step1", 5, 5), row("step0", 256, 5)])
+    assert client.entries("app") == before
+
+
+def test_a_key_makes_a_write_safe_to_repeat(app):
+    first = app.client.write("app", insert=chain(2, 50), idempotency_key="k/1")
+    app.client.write("app", delete=[row("step0", 2)])
+    assert app.client.write("app", insert=chain(2, 50), idempotency_key="k/1") == first
+    assert app.answer_to(2) == 0
+    with pytest.raises(InputError, match="different request"):
+        app.client.write("app", insert=chain(3, 51), idempotency_key="k/1")
+
+
+def test_an_edit_keeps_entries_or_says_how_many_writes_it_discards(app):
+    app.client.write("app", insert=chain(2, 50))
+    assert app.edit(size=128, mark=8, keep_entries=True).discarded_writes == 0
+    assert (app.answer_to(2), app.answer_to(1)) == (50, 7)
+    app.client.write("app", insert=chain(3, 51))
+    app.client.wait_until_live("app", app.client.restore("app", 1).version)
+    assert app.answer_to(3) == 51
+    assert app.client.plan("app", app.body()).discarded_writes == 2
+    assert app.edit().discarded_writes == 2
+    assert (app.answer_to(2), app.answer_to(1)) == (0, 7)
+
+
+def test_an_edit_that_cannot_keep_some_entries_names_them_until_they_are_deleted(app):
+    narrower = deployment(app.vni, deliver_to=app.deliver_to, keep_entries=True, entries=None)
+    for each in narrower["program"]["actions"]:
+        for parameter in each["runtime_data"]:
+            parameter["bitwidth"] = 8
+    app.client.write("app", insert=chain(2, 50))
+    with refused("entry_does_not_fit", "{\"key\":1} of table 'step0'"):
+        app.client.apply("app", json.dumps(narrower).encode())
+    app.client.write("app", delete=entries(7)["table_entries"])
+    app.client.wait_until_live("app", app.client.apply("app", json.dumps(narrower).encode()).version)
+    assert (app.answer_to(2), app.answer_to(1)) == (50, 0)
+
+
+def test_a_write_during_a_pause_goes_to_both_versions_and_must_fit_both(app):
+    app.client.pause("app")
+    app.client.apply("app", app.body(size=128, mark=8))
+    assert app.client.write("app", insert=chain(2, 50)).version == 2
+    assert (app.answer_to(2), app.answer_to(1)) == (50, 7)
+    with refused("table_full", "version 1, which still serves"):
+        app.client.write("app", insert=[row("step2", key, 1) for key in range(100, 200)])
+    app.client.resume("app")
+    app.client.wait_until_live("app", 2)
+    assert (app.answer_to(2), app.answer_to(1)) == (50, 8)
+
+
+def test_copies_that_take_over_in_a_drain_have_every_write(app):
+    app.client.write("app", insert=chain(2, 50))
+    for value, switch in enumerate(app.client.deployment("app").hosts[:3], 60):
+        app.client.drain("m", api.MaintenanceRequest(switches=[switch]))
+        app.client.wait_until_drained("m")
+        app.client.write("app", modify=[row(LAST, 50, value)])
+        app.client.undrain("m")
+        assert app.answer_to(2) == value
+
+
+def test_a_tenant_writes_only_to_its_own(app):
+    tenant = Client(app.rig.cluster.api, app.rig.add_tenant("acme", vni := app.rig.vni()))
+    with pytest.raises(NotFoundError):
+        tenant.write("app", insert=chain(2, 50))
+    tenant.apply("app", body(vni))
+    tenant.write("app", insert=chain(2, 50))
+    assert (tenant.entries("app").revision, app.client.entries("app").revision) == (1, 0)

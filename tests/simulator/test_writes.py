@@ -1,0 +1,77 @@
+"""Every packet meets one revision of its tenant's writes, and the checks notice a leader that cheats."""
+
+import math
+
+import pytest
+
+from tasuki.forwarding.machine.outbox import Batch
+from tasuki.writes import feeding
+from tests.simulator.promises import ONE_VERSION, BrokenPromiseError
+from tests.simulator.writes import WritingLeader, WritingWorld
+
+SEEDS = 96
+SEEDS_PER_TEST = 8
+
+
+@pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_PER_TEST))
+def test_every_promise_holds_while_tenants_write(first):
+    worlds = [
+        WritingWorld.of(seed, "paused" if seed % 8 >= 4 else "roomy")
+        for seed in range(first, first + SEEDS_PER_TEST)
+    ]
+    for seed, world in enumerate(worlds, first):
+        try:
+            world.run()
+        except Exception as error:
+            error.add_note(
+                f"Replay it with: python -m tests.simulator --writes --replay {seed}, and its --kind"
+            )
+            raise
+    assert sum(world.promises.checked for world in worlds) > 100
+    assert sum(world.compactions for world in worlds) > 0
+
+
+def stamps_before_later_segments_have_the_write(patch):
+    patch.setattr(feeding._Audience, "prepared", lambda self: math.inf)
+
+
+def answers_once_one_copy_stamps(patch):
+    patch.setattr(
+        feeding._Audience, "live", lambda self: max([h.stamp for h in self.firsts], default=math.inf)
+    )
+
+
+def commits_a_generation_that_lags(patch):
+    patch.setattr(WritingLeader, "lagging", lambda self: frozenset())
+
+
+def forgets_an_old_generation_at_the_flip(patch):
+    patch.setattr(feeding, "admits_packets", lambda situation, old: False)
+
+
+def forgets_a_buffered_packets_revision(patch):
+    honest = Batch.of.__func__
+    patch.setattr(
+        Batch,
+        "of",
+        classmethod(
+            lambda cls, packets, *rest: honest(cls, [p._replace(revision=0) for p in packets], *rest)
+        ),
+    )
+
+
+@pytest.mark.parametrize(
+    "break_it",
+    [
+        stamps_before_later_segments_have_the_write,
+        answers_once_one_copy_stamps,
+        commits_a_generation_that_lags,
+        forgets_an_old_generation_at_the_flip,
+        forgets_a_buffered_packets_revision,
+    ],
+)
+def test_a_broken_write_path_is_caught(monkeypatch, break_it):
+    break_it(monkeypatch)
+    with pytest.raises(BrokenPromiseError, match=ONE_VERSION):
+        for seed in range(200):
+            WritingWorld.of(seed, "roomy").run()
