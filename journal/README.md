@@ -34,6 +34,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [One round trip for each step of a rollout](one-write-for-each-step.md)
 - [Keeping a flow in order across a flip](order-across-a-flip.md)
 - [What a pause holds back](pausing-a-rollout.md)
+- [One revision for each packet: writes to entries](one-revision-for-each-packet.md)
 - [Where an edit's time goes](where-an-edits-time-goes.md)
 
 ## Failures
