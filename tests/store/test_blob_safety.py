@@ -1,4 +1,4 @@
-"""Tidying must cost neither data nor a term, though the store is damaged or slow."""
+"""Garbage collection must cost neither data nor a term, though the store is damaged or slow."""
 
 from itertools import pairwise
 

@@ -164,21 +164,21 @@ class _Rehearsal:
             detours = [newest] if newest and self._is_at_rest(newest) else []
             self._charges[deployment.id] = charge_for(*releases, *detours)
         self._total = others_of(dict(self._charges), None)
-        for name, release in self._running.items():
-            self._charge_lasting_detour(name, release)
+        # Any of them may be the first to take its detour, so none is made to leave room for another's.
+        self._charges |= {name: self._with_lasting_detour(name, each) for name, each in self._running.items()}
 
     def _is_at_rest(self, generation: Generation) -> bool:
         return generation.missing <= self._absent and generation.routing.lasting.isdisjoint(self._absent)
 
-    def _charge_lasting_detour(self, deployment: str, release: Release) -> None:
-        """Charge for the way round the absent switches, where links are so full that it may matter."""
-        if self._absent.isdisjoint(release.placement.route_entries) or self._has_room_to_spare(
-            release.placement
-        ):
-            return
+    def _with_lasting_detour(self, deployment: str, release: Release) -> Occupancy:
+        """Add to a charge the way round the absent switches, where links are so full that it may matter."""
+        charge, placement = self._charges[deployment], release.placement
+        if self._absent.isdisjoint(placement.route_entries) or self._has_room_to_spare(placement):
+            return charge
         hosts = self._hosts(release, self._held_at_rest(deployment, release))
-        charge, detour = self._charges[deployment], self._routes_at_rest(deployment, release, hosts)
-        self._charges[deployment] = largest_charge([charge, detour], charge.route_entries)
+        return largest_charge(
+            [charge, self._routes_at_rest(deployment, release, hosts)], charge.route_entries
+        )
 
     def roll_out(self, deployment: Deployment, coming: Release) -> Obstacle | None:
         """Load the early copies, flip, and load the late ones."""

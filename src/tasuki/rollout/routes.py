@@ -135,11 +135,12 @@ def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release
     """Say whether a release that could run on the copies that it has should wait for the others.
 
     It is safer on all of them, so it waits a little for a switch that is being loaded. It waits for one that
-    has yet to be drained too, because its own traffic could make that impossible after the flip.
+    has yet to be drained too, because its own traffic could make that impossible after the flip. It stops
+    only once that copy can be neither loaded nor moved.
     """
     state = situation.state
     current = state.current(deployment.id)
-    can_wait = not (deployment.is_stuck_on(coming) or (current and current.routing.stranded))
+    is_dropping = current is not None and bool(current.routing.stranded)
     for segment, copy in coming.copies():
         switch = copy.switch
         if not situation.up(switch) or segment.id in situation.loaded(switch):
@@ -148,8 +149,10 @@ def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release
             wave_s = 1 + situation.fabric.switches[switch].model.reprogram_ms / 1000
             if situation.now_s < coming.created_s + situation.policy.waves_to_wait_for_a_copy * wave_s:
                 return True
-        elif can_wait and not copy.late and switch not in state.under_maintenance():
-            return True
+        elif situation.in_service(switch) and not copy.late and not is_dropping:
+            is_unobtainable = state.node(switch).blocked or switch in state.under_maintenance()
+            if not (is_unobtainable and deployment.is_stuck_on(coming)):
+                return True
     return False
 
 

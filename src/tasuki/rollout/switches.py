@@ -14,7 +14,7 @@ from tasuki.rollout import rehearsal
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_detour, note_moments
-from tasuki.rollout.room import Wanted, stale_switches, wanted_segments
+from tasuki.rollout.room import Wanted, stale_switches, wanted_by, wanted_segments
 from tasuki.rollout.routes import Router, harm, install, needless_harm
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import Deployment, Stage, State
@@ -163,17 +163,21 @@ def claim(situation: Situation) -> Procedure[Situation]:
 
 
 def _recall_for_edits(situation: Situation) -> None:
-    """Load an acknowledged edit that cannot move elsewhere, before its switches are drained."""
+    """Have copies that cannot move loaded before a drain, if an edit needs them or the drain is blocked."""
     state = situation.state
     for deployment in state.deployments.values():
         coming = state.next_release(deployment)
-        if coming is None or not (deployment.is_stuck_on(coming) and state.awaits_flip(deployment)):
+        if coming is None or not deployment.is_stuck_on(coming):
             continue
-        for segment, copy in coming.copies():
-            is_lacking = not copy.late and segment.id not in situation.loaded(copy.switch)
-            if is_lacking and situation.in_service(copy.switch) and copy.switch in state.under_maintenance():
+        for switch, segment in wanted_by(state.release(deployment.serving), coming):
+            if switch not in state.under_maintenance() or not situation.in_service(switch):
+                continue
+            is_staying = state.node(switch).blocked and switch not in state.may_drop()
+            is_needed = is_staying or (state.awaits_flip(deployment) and switch in coming.switches)
+            if is_needed and segment.id not in situation.loaded(switch):
                 message = f"It must first be loaded for version {coming.version} of {deployment.name}."
-                situation.update_node(copy.switch, recalled=(Reason("rollout", message),))
+                situation.update_node(switch, recalled=(Reason("rollout", message),), blocked=())
+                situation.memory.drains.pop(switch, None)
 
 
 def _end_recalls(situation: Situation, wanted: Wanted) -> None:

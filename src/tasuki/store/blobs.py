@@ -42,7 +42,7 @@ class Blobs:
         self._unlike: set[tuple[str, str]] = set()
         self._put_since_sweep: set[str] = set()
         self._turn = asyncio.Lock()
-        self._tidying = asyncio.Lock()
+        self._collecting = asyncio.Lock()
 
     @classmethod
     async def read(cls, fence: Fence) -> "Blobs":
@@ -78,7 +78,7 @@ class Blobs:
 
     async def shrink(self, successions: Iterable[tuple[str, str]]) -> None:
         """No put waits for this: a blob that is being replaced exists throughout."""
-        async with self._tidying:
+        async with self._collecting:
             earlier_unlike, self._unlike = self._unlike, set()
             for name, base in self._better_bases(list(successions)):
                 if name == base or not {name, base} <= self._whole:
@@ -87,7 +87,7 @@ class Blobs:
                     self._unlike.add((name, base))
 
     async def sweep(self, keep: Callable[[], Set[str]]) -> None:
-        async with self._tidying, self._turn:
+        async with self._collecting, self._turn:
             spared, self._put_since_sweep = self._put_since_sweep, set()
             while doomed := list(self._deletable() - spared - set(keep()))[:MAX_OPERATIONS]:
                 await self._delete(doomed)
