@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass, replace
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.place import Occupancy, Outage, Placement, Routing
+from tasuki.place import Load, Occupancy, Outage, Placement, Routing
 from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import charge_for, largest_charge, others_of, wanted_by
@@ -21,8 +21,8 @@ from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release
 
-_ROOMY_SHARE = 0.7
-"""Where loads and backups together stay below this share of each link, a detour is sure to be found."""
+_ROOMY_SHARE = 0.85
+"""Where backups would fill no link beyond this share, a detour is sure to be found, and is not worked out."""
 
 _Hosts = tuple[tuple[str, ...], ...]
 _Copies = set[tuple[str, str]]
@@ -78,7 +78,7 @@ def lasting_harm(
         return (_needed_by(situation, spoiled),)
     before = _Rehearsal(situation, granted, others_flipped=False)
     for deployment, serving in stranded:
-        old, new = (each.healed_routes(deployment, serving) for each in (before, rehearsals[0]))
+        old, new = (each.healed_routes(deployment.id, serving) for each in (before, rehearsals[0]))
         if reasons := harm(old, new, allow_drops=allow_drops):
             return reasons
     return ()
@@ -150,35 +150,38 @@ class _Rehearsal:
 
     def __init__(self, situation: Situation, absent: frozenset[str], *, others_flipped: bool) -> None:
         self._situation = situation
-        state = self._state = situation.state
+        self._state = state = situation.state
         self._absent = absent
         self._newest = state.newest_generations()
-        self._at_rest: dict[tuple[int, _Hosts], Routing] = {}
-        self._is_roomy: dict[int, bool] = {}
+        self._routed: dict[tuple[int, _Hosts], Routing] = {}
         self._running: dict[str, Release] = {}
         self._charges: dict[str, Occupancy] = {}
         for deployment in state.deployments.values():
             if release := state.release(deployment.target if others_flipped else deployment.serving):
                 self._running[deployment.id] = release
-            releases, newest = state.releases_of(deployment), self._newest.get(deployment.id)
-            detours = [newest] if newest and self._is_at_rest(newest) else []
-            self._charges[deployment.id] = charge_for(*releases, *detours)
-        self._total = others_of(dict(self._charges), None)
+            newest = self._newest.get(deployment.id)
+            lasting = [newest] if newest and self._is_at_rest(newest) else []
+            self._charges[deployment.id] = charge_for(*state.releases_of(deployment), *lasting)
+
         # Any of them may be the first to take its detour, so none is made to leave room for another's.
-        self._charges |= {name: self._with_lasting_detour(name, each) for name, each in self._running.items()}
+        self._detours = {
+            name: self._detour(name, release)
+            for name, release in self._running.items()
+            if not absent.isdisjoint(release.placement.route_entries)
+        }
+        for name, detour in self._detours.items():
+            charge = self._charges[name]
+            self._charges[name] = largest_charge([charge, detour], charge.route_entries)
+        self._total = others_of(self._charges, None)
 
-    def _is_at_rest(self, generation: Generation) -> bool:
-        return generation.missing <= self._absent and generation.routing.lasting.isdisjoint(self._absent)
+    def others(self, deployment: str) -> dict[str, Release]:
+        """Return the releases that the other deployments run."""
+        return {name: release for name, release in self._running.items() if name != deployment}
 
-    def _with_lasting_detour(self, deployment: str, release: Release) -> Occupancy:
-        """Add to a charge the way round the absent switches, where links are so full that it may matter."""
-        charge, placement = self._charges[deployment], release.placement
-        if self._absent.isdisjoint(placement.route_entries) or self._has_room_to_spare(placement):
-            return charge
-        hosts = self._hosts(release, self._held_at_rest(deployment, release))
-        return largest_charge(
-            [charge, self._routes_at_rest(deployment, release, hosts)], charge.route_entries
-        )
+    def healed_routes(self, deployment: str, release: Release) -> Routing:
+        return self._routes_at_rest(deployment, release, self._hosts_at_rest(deployment, release))
+
+    # A rollout
 
     def roll_out(self, deployment: Deployment, coming: Release) -> Obstacle | None:
         """Load the early copies, flip, and load the late ones."""
@@ -191,17 +194,126 @@ class _Rehearsal:
                 return obstacle
         return self._load(deployment.id, coming, coming, held)
 
-    def others(self, deployment: str) -> dict[str, Release]:
-        """Return the releases that the other deployments run."""
-        return {name: release for name, release in self._running.items() if name != deployment}
+    def _load(
+        self, deployment: str, serving: Release | None, coming: Release, held: _Copies
+    ) -> Obstacle | None:
+        """Drain and load the switches that lack a copy, in any order that works, and add those to `held`."""
+        wanted = {(switch, segment.id) for switch, segment in wanted_by(serving, coming)}
+        new = {(copy.switch, segment.id) for segment, copy in coming.copies()} & wanted
+        lacking = sorted({switch for switch, _ in new - held} - self._absent)
+        at_first, waiting = set(held), lacking
+        blocked: dict[str, tuple[Reason, ...]] = {}
+        while waiting:
+            blocked = {}
+            for switch in waiting:
+                if reasons := self._drain(switch, deployment, serving, held):
+                    blocked[switch] = reasons
+                else:
+                    held -= _on(switch, held)
+                    held |= _on(switch, wanted)
+            waiting = list(blocked) if len(blocked) < len(waiting) else []
 
-    def healed_routes(self, deployment: Deployment, serving: Release) -> Routing:
-        hosts = self._hosts(serving, self._held_at_rest(deployment.id, serving))
-        return self._routes_at_rest(deployment.id, serving, hosts)
+        # The planner may take them in another order, so each must be able to go last too.
+        if serving and not blocked and self._hosts(serving, held) != self._hosts(serving, at_first):
+            for switch in lacking:
+                all_others = held - _on(switch, held) | _on(switch, at_first)
+                if reasons := self._drain(switch, deployment, serving, all_others):
+                    blocked[switch] = reasons
+        reasons = tuple(_undrainable(switch, why[0]) for switch, why in blocked.items())
+        return Obstacle(reasons, frozenset(blocked)) if blocked else None
 
-    def _held_at_rest(self, deployment: str, release: Release) -> _Copies | None:
-        """Return the copies of a release that will never have them all, and None for any other."""
-        return self._held(release) if self._state.deployments[deployment].stuck else None
+    def _flip(
+        self, deployment: str, serving: Release | None, coming: Release, held: _Copies
+    ) -> Obstacle | None:
+        hosts = self._hosts(coming, held)
+        if self._is_as_placed(coming, hosts):
+            return None  # The gate has reserved room for just these routes.
+        old = self._routes_at_rest(deployment, serving, self._hosts(serving, held)) if serving else NO_ROUTES
+        job = RouteJob(
+            deployment, coming.chain, hosts, coming.placement.routes, Outage(self._absent), old.holders
+        )
+        reasons = harm(old, job.run(self._situation.network, self._charges))
+        if not reasons and not all(hosts):
+            reasons = (Reason("copies", "All copies of a segment are on switches under maintenance."),)
+        if not reasons:
+            return None
+        lacking = {copy.switch for segment, copy in coming.copies() if (copy.switch, segment.id) not in held}
+        message = f"Traffic could not flip to the new version. {reasons[0].message}"
+        return Obstacle((replace(reasons[0], message=message, proven=False),), frozenset(lacking))
+
+    # A drain
+
+    def _drain(self, switch: str, subject: str, serving: Release | None, held: _Copies) -> tuple[Reason, ...]:
+        """Route everyone around a switch, in the planner's order, and say what harm that does."""
+        crossing = {}
+        for name, release in self.others(subject).items():
+            is_on_detour = name in self._detours and switch in self._detours[name].lasting
+            if is_on_detour or switch in release.placement.route_entries or switch in release.switches:
+                crossing[name] = release, self._hosts_at_rest(name, release)
+        if serving:
+            crossing[subject] = serving, self._hosts(serving, held)
+        routes = {name: self._known_routes(name, *crossing[name]) for name in crossing}
+        moving = [each for each in routes.values() if _carries_through(each, switch)]
+
+        charges = dict(self._charges)
+        for name, (release, hosts) in sorted(crossing.items()):
+            if self._has_backup(release, hosts, routes[name], switch) and self._has_room(
+                routes[name], moving
+            ):
+                continue
+            if reasons := self._route_around(switch, name, release, hosts, charges):
+                return reasons
+        return ()
+
+    def _route_around(
+        self, switch: str, deployment: str, release: Release, hosts: _Hosts, charges: dict[str, Occupancy]
+    ) -> tuple[Reason, ...]:
+        """Add one deployment's detour to the `charges`, unless there are reasons against it."""
+        remembered, key = self._situation.memory.detours, (release, hosts, switch, self._absent)
+        added = remembered.get(key)
+        if added is None or not self._are_roomy(added, others_of(charges, deployment)):
+            old = self._routes_at_rest(deployment, release, hosts)
+            if switch not in old.lasting:
+                return ()
+            others = tuple(tuple(host for host in row if host != switch) for row in hosts)
+            outage = Outage(self._absent, draining=frozenset([switch]))
+            job = RouteJob(deployment, release.chain, others, release.placement.routes, outage, old.holders)
+            new = job.run(self._situation.network, charges)
+            if reasons := harm(old, new):
+                return reasons
+            added = {link: mbps for link, mbps in new.load.items() if mbps > old.load.get(link, 0.0)}
+            remembered[key] = added
+        charge = charges[deployment]
+        charges[deployment] = largest_charge([charge, Occupancy(load=added)], charge.route_entries)
+        return ()
+
+    def _are_roomy(self, load: Load, others: Occupancy) -> bool:
+        capacity_mbps = self._situation.fabric.capacity_mbps
+        return all(
+            mbps + others.load.get(link, 0.0) <= _ROOMY_SHARE * capacity_mbps.get(link, 0.0)
+            for link, mbps in load.items()
+        )
+
+    def _has_backup(self, release: Release, hosts: _Hosts, routes: Placement | Routing, switch: str) -> bool:
+        """Say whether all of a deployment's flows have a way round a switch, whatever room is on it."""
+        if any(warning.code != "backup_capacity" for warning in routes.warnings):
+            return False
+        if release.chain.service.copies < 2 or (switch,) in hosts:
+            return False
+        neighbours = self._situation.fabric.neighbours
+        ports = release.chain.service.ports
+        return all(set(neighbours.get(port.endpoint, ())) - self._absent != {switch} for port in ports)
+
+    def _has_room(self, routes: Placement | Routing, moving: list[Placement | Routing]) -> bool:
+        """Say whether a deployment's backups have ample room, beside those of all that must be `moving`."""
+        if not any(routes is each for each in moving):
+            return True
+        detoured = {
+            link: sum(each.spare_load.get(link, 0.0) for each in moving) for link in routes.spare_load
+        }
+        return self._are_roomy(detoured, self._total)
+
+    # Copies and routes at rest
 
     def _held(self, release: Release) -> _Copies:
         """Return those of a release's copies that their switches have been ordered to load."""
@@ -211,73 +323,6 @@ class _Rehearsal:
                 held.add((copy.switch, segment.id))
         return held
 
-    def _load(
-        self, deployment: str, serving: Release | None, coming: Release, held: _Copies
-    ) -> Obstacle | None:
-        """Drain and load the switches that lack a copy, in any order that works, and add those to `held`."""
-        wanted = {(switch, segment.id) for switch, segment in wanted_by(serving, coming)}
-        new = {(copy.switch, segment.id) for segment, copy in coming.copies()} & wanted
-        waiting = sorted({switch for switch, _ in new - held} - self._absent)
-        while waiting:
-            blocked = {}
-            for switch in waiting:
-                if reasons := self._drain(switch, deployment, serving, held):
-                    blocked[switch] = reasons
-                else:
-                    held -= {copy for copy in held if copy[0] == switch}
-                    held |= {copy for copy in wanted if copy[0] == switch}
-            if len(blocked) == len(waiting):
-                reasons = tuple(_undrainable(switch, why[0]) for switch, why in blocked.items())
-                return Obstacle(reasons, frozenset(blocked))
-            waiting = list(blocked)
-        return None
-
-    def _drain(self, switch: str, subject: str, serving: Release | None, held: _Copies) -> tuple[Reason, ...]:
-        """Route everyone around a switch, in the planner's order, and say what harm that does."""
-        running = self.others(subject)
-        if serving:
-            running[subject] = serving
-        charges = dict(self._charges)
-        for name, release in sorted(running.items()):
-            if not self._may_cross(name, release, switch):
-                continue
-            hosts = self._hosts(release, held if name == subject else self._held_at_rest(name, release))
-            if self._has_ample_backups(name, release, hosts, switch):
-                continue
-            old = self._routes_at_rest(name, release, hosts)
-            if switch not in old.lasting:
-                continue
-            others = tuple(tuple(host for host in row if host != switch) for row in hosts)
-            outage = Outage(self._absent, draining=frozenset([switch]))
-            job = RouteJob(name, release.chain, others, release.placement.routes, outage, old.holders)
-            new = job.run(self._situation.network, charges)
-            if reasons := harm(old, new):
-                return reasons
-            charges[name] = largest_charge([charges[name], old, new], charges[name].route_entries)
-        return ()
-
-    def _flip(
-        self, deployment: str, serving: Release | None, coming: Release, held: _Copies
-    ) -> Obstacle | None:
-        hosts = self._hosts(coming, held)
-        is_as_placed = hosts == _all_hosts(coming) and self._absent.isdisjoint(coming.placement.route_entries)
-        if is_as_placed and self._has_room_to_spare(coming.placement):
-            return None
-        old = self._routes_at_rest(deployment, serving, self._hosts(serving, held)) if serving else NO_ROUTES
-        job = RouteJob(
-            deployment, coming.chain, hosts, coming.placement.routes, Outage(self._absent), old.holders
-        )
-        reasons = harm(old, job.run(self._situation.network, self._charges))
-        if not reasons and not all(hosts):
-            reasons = (
-                Reason("copies", "All copies of one of its segments are on switches under maintenance."),
-            )
-        if not reasons:
-            return None
-        lacking = {copy.switch for segment, copy in coming.copies() if (copy.switch, segment.id) not in held}
-        message = f"Traffic could not flip to the new version. {reasons[0].message}"
-        return Obstacle((replace(reasons[0], message=message, proven=False),), frozenset(lacking))
-
     def _hosts(self, release: Release, held: _Copies | None) -> _Hosts:
         """Return each segment's usable copies: those that are `held`, or else all that can be loaded."""
         rows = []
@@ -286,52 +331,52 @@ class _Rehearsal:
             rows.append(tuple(switch for switch in present if held is None or (switch, segment.id) in held))
         return tuple(rows)
 
-    def _may_cross(self, deployment: str, release: Release, switch: str) -> bool:
-        if switch in release.placement.route_entries or switch in release.switches:
-            return True
-        newest = self._newest.get(deployment)
-        if newest and newest.release == release.serial and switch in newest.routing.lasting:
-            return True
-        is_detoured = not self._absent.isdisjoint(release.placement.route_entries)
-        return is_detoured and not self._has_room_to_spare(release.placement)
+    def _hosts_at_rest(self, deployment: str, release: Release) -> _Hosts:
+        is_stuck = self._state.deployments[deployment].stuck
+        return self._hosts(release, self._held(release) if is_stuck else None)
 
-    def _has_ample_backups(self, deployment: str, release: Release, hosts: _Hosts, switch: str) -> bool:
-        """Say whether a deployment can plainly do without a switch, so that it need not be routed."""
-        newest = self._newest.get(deployment)
-        routes: Placement | Routing
-        if hosts == _all_hosts(release) and self._absent.isdisjoint(release.placement.route_entries):
-            routes = release.placement
-        elif newest and (newest.release, newest.hosts) == (release.serial, hosts):
-            routes = newest.routing
-        else:
-            return False
-        if routes.warnings or release.chain.service.copies < 2 or (switch,) in hosts:
-            return False
-        for port in release.chain.service.ports:
-            if set(self._situation.fabric.neighbours.get(port.endpoint, ())) - self._absent == {switch}:
-                return False
-        return self._has_room_to_spare(routes)
+    def _is_as_placed(self, release: Release, hosts: _Hosts) -> bool:
+        return hosts == _all_hosts(release) and self._absent.isdisjoint(release.placement.route_entries)
 
-    def _has_room_to_spare(self, routes: Placement | Routing) -> bool:
-        if id(routes) not in self._is_roomy:
-            capacity_mbps, total = self._situation.fabric.capacity_mbps, self._total
-            self._is_roomy[id(routes)] = all(
-                total.load.get(link, 0.0) + total.spare_load.get(link, 0.0)
-                <= _ROOMY_SHARE * capacity_mbps.get(link, 0.0)
-                for link in (*routes.load, *routes.spare_load)
-            )
-        return self._is_roomy[id(routes)]
+    def _is_at_rest(self, generation: Generation) -> bool:
+        return generation.missing <= self._absent and generation.routing.lasting.isdisjoint(self._absent)
+
+    def _detour(self, deployment: str, release: Release) -> Routing:
+        """Return a way round the absent switches. One that is in use will do, if it is sound."""
+        newest = self._newest.get(deployment)
+        if newest and newest.release == release.serial and newest.routing.lasting.isdisjoint(self._absent):
+            is_sound = not harm(NO_ROUTES, newest.routing)
+            if is_sound:
+                return newest.routing
+        return self.healed_routes(deployment, release)
+
+    def _known_routes(self, deployment: str, release: Release, hosts: _Hosts) -> Placement | Routing:
+        """Return what is enough to judge backups by, and route the deployment only if nothing else is."""
+        if self._is_as_placed(release, hosts):
+            return release.placement
+        if release is self._running.get(deployment) and hosts == self._hosts_at_rest(deployment, release):
+            return self._detours.get(deployment) or self.healed_routes(deployment, release)
+        return self._routes_at_rest(deployment, release, hosts)
 
     def _routes_at_rest(self, deployment: str, release: Release, hosts: _Hosts) -> Routing:
         newest = self._newest.get(deployment)
         if newest and (newest.release, newest.hosts) == (release.serial, hosts) and self._is_at_rest(newest):
             return newest.routing
-        if (release.serial, hosts) not in self._at_rest:
-            job = RouteJob(
-                deployment, release.chain, hosts, release.placement.routes, Outage(self._absent), {}
-            )
-            self._at_rest[release.serial, hosts] = job.run(self._situation.network, self._charges)
-        return self._at_rest[release.serial, hosts]
+        if (release.serial, hosts) not in self._routed:
+            outage = Outage(self._absent)
+            job = RouteJob(deployment, release.chain, hosts, release.placement.routes, outage, {})
+            self._routed[release.serial, hosts] = job.run(self._situation.network, self._charges)
+        return self._routed[release.serial, hosts]
+
+
+def _on(switch: str, copies: _Copies) -> _Copies:
+    return {copy for copy in copies if copy[0] == switch}
+
+
+def _carries_through(routes: Placement | Routing, switch: str) -> bool:
+    """Say whether packets or register writes cross a switch while nothing fails."""
+    on_a_link = any(switch in link for link in routes.load)
+    return on_a_link or any(route.share and switch in route.path for route in routes.routes)
 
 
 def _all_hosts(release: Release) -> _Hosts:

@@ -9,12 +9,16 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any
 
+from cachetools import LRUCache
+
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import NodeReport, Phase, Progress
-from tasuki.place import Network, Outage
+from tasuki.place import Load, Network, Outage
 from tasuki.rollout.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.state import Deployment, Event, Generation, Release, State, link_ends
+
+_KEPT_DETOURS = 512
 
 
 @dataclass(frozen=True)
@@ -133,7 +137,7 @@ class Setback:
 
 @dataclass(slots=True)
 class Memory:
-    """What one leader has tried in vain, so that nothing is tried twice against the same facts.
+    """What one leader has tried, so that nothing is tried twice against the same facts.
 
     Forgetting any of it costs only another attempt.
     """
@@ -143,6 +147,8 @@ class Memory:
     routes: dict[str, Setback] = field(default_factory=dict)
     moves: dict[str, Setback] = field(default_factory=dict)
     """Both by deployment."""
+    detours: LRUCache[Hashable, Load] = field(default_factory=lambda: LRUCache(_KEPT_DETOURS))
+    """The links that each rehearsed detour fills, since every edit rehearses the unfinished rollouts."""
     faults: list[tuple[str | None, Exception]] = field(default_factory=list)
     """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
 
