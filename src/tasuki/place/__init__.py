@@ -1,7 +1,6 @@
 """Hosts, routes and backups for segments, and the gate that rechecks any plan."""
 
 from tasuki.place.bookings import Bookings, pinned_by
-from tasuki.place.detours import is_overloaded, spread
 from tasuki.place.gate import gate
 from tasuki.place.limits import split_limits
 from tasuki.place.making_room import NoRoom, RoomMade, make_room
@@ -44,11 +43,9 @@ __all__ = [
     "Routing",
     "each_copy",
     "gate",
-    "is_overloaded",
     "make_room",
     "pinned_by",
     "place",
     "route",
     "split_limits",
-    "spread",
 ]

@@ -20,10 +20,8 @@ from tasuki.place import (
     Placement,
     Route,
     Routing,
-    is_overloaded,
     place,
     route,
-    spread,
 )
 from tasuki.rollout.room import Charges, others_of
 from tasuki.rollout.situation import Situation
@@ -92,10 +90,7 @@ class PlaceJob:
 
 @dataclass(frozen=True, slots=True)
 class RouteJob:
-    """The arguments of `route`, but for the room that others have left.
-
-    Unless it `is_urgent`, a slower search goes on where that would overload a link.
-    """
+    """The arguments of `route`, but for the room that others have left."""
 
     deployment: str
     chain: Chain
@@ -104,29 +99,18 @@ class RouteJob:
     outage: Outage
     holders: Mapping[str, tuple[str, ...]]
     pickups: tuple[PickUp, ...] = ()
-    is_urgent: bool = False
 
     def run(self, network: Network, charges: Charges) -> Routing:
-        others = others_of(charges, self.deployment)
-
-        def route_along(paths: tuple[Route, ...]) -> Routing:
-            return route(
-                network,
-                self.chain,
-                self.hosts,
-                paths,
-                others,
-                outage=self.outage,
-                holders=self.holders,
-                pickups=self.pickups,
-            )
-
-        routing = route_along(self.primary)
-        if self.is_urgent or routing.stranded or not is_overloaded(routing):
-            return routing
-        paths = spread(network, self.chain, self.hosts, others, self.outage, routing)
-        better = route_along(paths) if paths else routing
-        return routing if is_overloaded(better) or better.stranded else better
+        return route(
+            network,
+            self.chain,
+            self.hosts,
+            self.primary,
+            others_of(charges, self.deployment),
+            outage=self.outage,
+            holders=self.holders,
+            pickups=self.pickups,
+        )
 
 
 @dataclass(frozen=True, slots=True)
