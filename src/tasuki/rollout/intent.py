@@ -273,8 +273,8 @@ def request_maintenance(
             situation.update_deployment(deployment, stuck=(), stuck_release=None)
     _withdraw_leave(given.state, situation)
     for switch in sorted(state.under_maintenance() - given.state.under_maintenance()):
-        if situation.admin_state(switch) is AdminState.DRAINING:
-            # It was claimed only for a moment. To stay away, it must be claimed for that.
+        if situation.admin_state(switch) in (AdminState.DRAINING, AdminState.DRAINED):
+            # Edits have counted on its return. To stay away, it must be claimed for that.
             situation.transition(switch, Cause.RELEASED)
     message = f"Maintenance {name} asks for {in_words(switches)}."
     situation.record("maintenance_requested", message, switches=switches, author=author)

@@ -186,7 +186,10 @@ class _Rehearsal:
     def roll_out(self, deployment: Deployment, coming: Release) -> Obstacle | None:
         """Load the early copies, flip, and load the late ones."""
         serving = self._state.release(deployment.serving)
-        held = self._held(coming) | (self._held(serving) if serving else set())
+        held = self._held(serving) if serving else set()
+        # What is loaded of a paused release goes whenever its switch is next reprogrammed.
+        if coming is self._state.next_release(deployment):
+            held |= self._held(coming)
         if serving is not coming:
             obstacle = self._load(deployment.id, serving, coming, held)
             obstacle = obstacle or self._flip(deployment.id, serving, coming, held)
