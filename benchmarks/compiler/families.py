@@ -172,8 +172,6 @@ def main() -> None:
     parser.add_argument("--listed", type=int, default=4, help="how many programs of each workload to list")
     parser.add_argument("--workers", type=int, default=6)
     options = parser.parse_args()
-    if options.baseline not in get_args(Solver):
-        parser.error(f"there is no solver {options.baseline}")
     with tempfile.TemporaryDirectory() as scratch:
         folders = [*generated(options, options.keep or Path(scratch))]
         folders += [(folder.name, folder) for folder in options.workloads]

@@ -77,7 +77,7 @@ def run(job: Job) -> Result:
     if job.solver == COMPILED:
         found = split(program, job.limits, time_limit_s=job.seconds, clock=time.process_time)
         if not isinstance(found, Refusal):
-            figures = found.carried_bytes, found.lower_bound_bytes
+            figures = found.carried_bytes, 0
     else:
         # The exact solver has several threads, and a limit in wall time.
         clock = time.monotonic if job.solver == "exact" else time.process_time

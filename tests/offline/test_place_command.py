@@ -76,7 +76,7 @@ def test_the_plan_names_segments_that_together_do_what_the_program_does(tmp_path
     done, plan = place(tmp_path, {"long": deployment(10, program(10))}, "--solver", solver)
     (planned,) = plan["deployments"]
     assert (done.returncode, plan["refused"], len(planned["segments"])) == (0, [], 3)
-    assert planned["tag_bytes"] <= planned["lower_bound_bytes"] <= planned["metadata_bytes"]
+    assert planned["tag_bytes"] <= planned["metadata_bytes"]
     port, frame = 1, samples.frame()
     for segment in planned["segments"]:
         part = p4.load_program((tmp_path / "plan" / segment["program"]).read_bytes())

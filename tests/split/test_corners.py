@@ -8,7 +8,7 @@ import pytest
 from tasuki import p4
 from tasuki.p4 import Assign, Const, Field, op
 from tasuki.split import ALL_PASSES
-from tests.support.chains import differences, loaded, split_at_random
+from tests.support.chains import compile_at_random, differences, loaded, split_at_random
 from tests.support.programs import samples
 from tests.support.programs.samples import KIND, OUT, SCRATCH, SUM, A, B, frame, step
 
@@ -106,7 +106,7 @@ def test_a_hash_includes_the_copy_of_what_an_invalid_header_holds(copied, parsin
 def test_a_jumbo_frame_of_which_the_parser_skips_too_much_is_dropped_and_not_mangled(skipped_bytes, arrives):
     whole = program(parsing=(p4.Advance(op("*", SUM, 8)), p4.Extract("extra")))
     jumbo = frame(rest=b"")[:-2] + skipped_bytes.to_bytes(2) + bytes(range(250)) * 20
-    for split in splits(whole):
+    for split in (compile_at_random(whole, Random(seed), ALL_PASSES) for seed in range(12)):
         sent = p4.Outcome(1, jumbo)
         for segment, entries in loaded(whole, split, p4.Entries()):
             sent = sent if sent.dropped else p4.Interpreter(segment, entries).process(sent.port, sent.frame)

@@ -6,10 +6,10 @@ import pytest
 
 from tasuki import p4
 from tasuki.p4 import Assign, Case, Const, Extract, Field, Masked, Param, ParserState, op, valid
-from tasuki.split import ALL_PASSES, Split
+from tasuki.split import ALL_PASSES
 from tasuki.split.carry import abstract, parts_of
 from tasuki.split.dataflow import lower
-from tasuki.split.splitter import compile_segments
+from tasuki.split.packaging import compiled_split
 from tests.support.chains import differences
 from tests.support.programs import samples
 from tests.support.programs.drawing import draw
@@ -53,7 +53,7 @@ def carried_bytes(source, passes, *, repeated=()):
             later.add(i)
     again = {i for i, unit in enumerate(units) if unit.name in repeated and unit.repeatable}
     segments = [sorted(set(range(len(units))) - later), sorted(later | again)]
-    split = Split(compile_segments(abstraction, parts_of(abstraction, segments)), 0, 0, "")
+    split = compiled_split(abstraction, parts_of(abstraction, segments))
     assert not differences(source, split, *draw(source, 1))
     return split.segments[0].carried_bytes
 

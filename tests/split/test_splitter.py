@@ -62,7 +62,7 @@ def test_each_segment_fits_a_switch_and_the_chain_does_what_the_program_does(see
         assert {reason.code for reason in result.reasons} <= {"stages", "table_slots"}
         return
     assert all(pack(segment.needs, model, thorough=True) for segment in result.segments)
-    assert result.lower_bound_bytes <= result.carried_bytes == max(s.carried_bytes for s in result.segments)
+    assert result.carried_bytes == max(s.carried_bytes for s in result.segments)
     assert not differences(program, result, *draw(program, seed))
 
 
@@ -126,7 +126,7 @@ def test_a_refusal_for_bytes_names_the_values_and_claims_no_proof():
     (reason,) = split_of(chain(), budget_bytes=3, passes=ALL_PASSES - {"park"}).reasons
     assert (reason.code, reason.needed, reason.available, reason.proven) == ("metadata_budget", 4, 3, False)
     assert reason.subjects[0].startswith("chain.v")
-    assert "8 bits" in reason.remedy
+    assert "Save 1 bytes" in reason.remedy
 
 
 def test_a_table_too_large_for_any_switch_is_refused_with_proof():

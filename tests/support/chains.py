@@ -1,14 +1,18 @@
 """Cuts a program at random, and holds the chain of its segments against the program itself."""
 
 from collections.abc import Collection
+from contextlib import suppress
 from random import Random
 
 from tasuki import p4
+from tasuki.errors import UnsupportedError
 from tasuki.fabric import CARRIED_HEADER_PREFIX
-from tasuki.split import Pass, Segment, Split, search, segment_entries
+from tasuki.split import Limits, Pass, Segment, Split, search, segment_entries
 from tasuki.split.carry import abstract, parts_of
 from tasuki.split.dataflow import lower
-from tasuki.split.splitter import compile_segments
+from tasuki.split.packaging import compiled_split, plain_split
+from tasuki.split.plain import PlainSplitter
+from tasuki.workload import RMT
 from tests.support.simple_switch import Packets, run_program
 
 
@@ -41,9 +45,22 @@ def random_cuts(problem: search.Problem, random: Random) -> list[list[int]]:
 
 
 def split_at_random(program: p4.Program, random: Random, passes: Collection[Pass]) -> Split:
+    """One time in three it is a plain split, whose cuts commit the frame."""
+    if random.random() < 1 / 3:
+        with suppress(UnsupportedError):
+            return split_plainly_at_random(program, random)
+    return compile_at_random(program, random, passes)
+
+
+def compile_at_random(program: p4.Program, random: Random, passes: Collection[Pass]) -> Split:
     abstraction = abstract(lower(program), passes)
-    segments = compile_segments(abstraction, parts_of(abstraction, random_cuts(abstraction.problem, random)))
-    return Split(segments, max(segment.carried_bytes for segment in segments), 0, "")
+    return compiled_split(abstraction, parts_of(abstraction, random_cuts(abstraction.problem, random)))
+
+
+def split_plainly_at_random(program: p4.Program, random: Random) -> Split:
+    plain = PlainSplitter(program, Limits(RMT, 0))
+    places = random.sample(sorted(plain.cuts), min(len(plain.cuts), random.randint(1, 5)))
+    return plain_split(plain, sorted(places))
 
 
 def loaded(program: p4.Program, split: Split, entries: p4.Entries) -> list[tuple[p4.Program, p4.Entries]]:
@@ -63,6 +80,8 @@ def differences(program: p4.Program, split: Split, entries: p4.Entries, packets:
         for segment, switch in zip(split.segments, chain, strict=True):
             outcome = switch.process(port, frame, now_us=number)
             port, frame = outcome.port, outcome.frame
+            if outcome.dropped:
+                break
             if switch is not chain[-1] and (fault := _link_fault(segment, outcome, arrived_bytes, expected)):
                 return [f"packet {number} {fault}"]
         if port != expected.port or (port is not None and frame != expected.frame):

@@ -71,9 +71,6 @@ class Explanation(Document):
     budget_bytes: int
     tag_bytes: int
     metadata_bytes: int
-    lower_bound_bytes: int
-    bound_model: str
-    """The model in which no split adds fewer than `lower_bound_bytes`."""
     segments: tuple[Segment, ...]
     savings: tuple[Saving, ...]
 

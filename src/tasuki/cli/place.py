@@ -86,13 +86,11 @@ def _report(plan: "Plan", switches: int) -> None:
     from rich.console import Console
     from rich.table import Column, Table
 
-    numbers = (Column(title, justify="right") for title in ("segments", "bytes added", "lower bound"))
+    numbers = (Column(title, justify="right") for title in ("segments", "bytes added"))
     table = Table("deployment", *numbers, box=None)
     for deployment in plan.deployments:
         chain = deployment.chain
-        table.add_row(
-            chain.name, *map(str, (len(chain.segments), chain.metadata_bytes, deployment.lower_bound_bytes))
-        )
+        table.add_row(chain.name, *map(str, (len(chain.segments), chain.metadata_bytes)))
     if plan.deployments:
         Console(markup=False).print(table)
     for deployment in plan.deployments:

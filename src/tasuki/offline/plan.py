@@ -19,10 +19,6 @@ class PlannedDeployment:
     placement: Placement
     compiled: Compiled
 
-    @property
-    def lower_bound_bytes(self) -> int:
-        return TAG_BYTES + self.compiled.split.lower_bound_bytes
-
     def pps_and_hops(self) -> list[tuple[float, int]]:
         """The packets a second that take each route, and its length."""
         pps: dict[tuple[int, int], float] = defaultdict(float)
@@ -74,8 +70,6 @@ def _write_deployment(deployment: PlannedDeployment, folder: Path) -> dict[str, 
         "name": name,
         "tag_bytes": TAG_BYTES,
         "metadata_bytes": deployment.chain.metadata_bytes,
-        "lower_bound_bytes": deployment.lower_bound_bytes,
-        "bound_model": split.bound_model,
         "segments": segments,
         "routes": [
             {"from": r.from_port, "to": r.to_port, "share": r.share, "path": r.path, "runs": r.runs}

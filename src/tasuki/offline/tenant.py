@@ -67,11 +67,10 @@ class Tenant:
         if self.best is None:
             hopeless = self.unsplit is None or any(reason.proven for reason in self.unsplit.reasons)
             return 0.0 if hopeless or self.fruitless + self.running >= _RETRIES else math.inf
-        gap_bytes = self.best.split.carried_bytes - self.best.split.lower_bound_bytes
-        if gap_bytes <= 0 or self.fruitless + self.running >= _PATIENCE:
+        carried_bytes = self.best.split.carried_bytes
+        if not carried_bytes or self.fruitless + self.running >= _PATIENCE:
             return 0.0
-        gain = self.best.split.carried_bytes + gap_bytes
-        return gain / ((1 + self.running) * (1 + self.fruitless) * math.sqrt(1 + self.spent_s))
+        return carried_bytes / ((1 + self.running) * (1 + self.fruitless) * math.sqrt(1 + self.spent_s))
 
     def give_up_limits(self, refusal: Refusal, segments: int, others: Iterable[Limits]) -> None:
         """Moves on to limits that the refused split, of so many `segments`, does not already meet."""

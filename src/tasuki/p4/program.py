@@ -215,6 +215,7 @@ class Table:
     selector: Calculation | None = None
     direct_counter: str | None = None
     direct_meter: DirectMeter | None = None
+    source: str = field(default="", compare=False)  # the file and line, where p4c has noted them
 
     @property
     def successors(self) -> tuple[str | None, ...]:

@@ -1,50 +1,116 @@
-"""What crosses a cut, in the source's own names."""
+"""What crosses a cut, in the source's own names, and what its author could do about it."""
 
 from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from itertools import islice
 
+from tasuki import p4
 from tasuki.fabric import Reason
-from tasuki.split.carry import Abstraction, Layout, Part
-from tasuki.split.dataflow import Term, Unit
+from tasuki.fabric.cost import members
+from tasuki.split.carry import Abstraction, Part
+from tasuki.split.dataflow import REMEMBERED, Term, Unit
 from tasuki.split.emit import received_fields
-from tasuki.split.result import CarriedValue, Limits
+from tasuki.split.plain import PlainSplitter
+from tasuki.split.result import MOST_NAMED_TABLES, CarriedValue, Limits, source_name
+
+_MOST_TRIED = 12
+_MOST_SUBJECTS = 5
+_LONGEST_NAME = 60
 
 
-def carried_values(
-    abstraction: Abstraction, layout: Layout, later: Sequence[Part]
-) -> tuple[CarriedValue, ...]:
-    """Widest first. `bits` counts the parked ones too."""
-    to_come = {unit.number for part in later for unit in part.units}
-    readers: dict[Term, list[str]] = defaultdict(list)
-    for node, points in zip(abstraction.nodes, abstraction.reads, strict=True):
-        if isinstance(node, Unit) and node.number in to_come:
-            for point in points:
-                readers[point].append(node.table.name)
+@dataclass(frozen=True, slots=True)
+class WorstCut:
+    """The cut before `segment`. `savings` has values, each with the bits that doing without it would save."""
+
+    program: p4.Program
+    segment: int
+    carried_bytes: int
+    savings: list[tuple[CarriedValue, int]]
+
+
+def carried_values(abstraction: Abstraction, later: Sequence[Part]) -> list[CarriedValue]:
+    """What the first of these parts is handed, widest first. `bits` counts those in the frame too."""
+    layout = later[0].incoming
     values = [CarriedValue(str(field), bits, (), ("the parser",), field) for field, bits in layout.restored]
-    received = received_fields(layout, abstraction.flow.program)
+    values += _described(abstraction, later).values()
+    return sorted(values, key=lambda value: -value.bits)
+
+
+def worst_compiled_cut(abstraction: Abstraction, parts: Sequence[Part]) -> WorstCut:
+    """A value that the worst packet does not need saves nothing, so each is left out in turn to see."""
+    segment = max(range(len(parts)), key=lambda k: parts[k].incoming.bits)
+    layout, described = parts[segment].incoming, _described(abstraction, parts[segment:])
+    by_name: dict[str, list[Term]] = defaultdict(list)
+    for term, value in described.items():
+        by_name[value.name].append(term)
+    widths = {name: sum(described[term].bits for term in terms) for name, terms in by_name.items()}
+    savings = []
+    for name in sorted(widths, key=lambda name: -widths[name])[:_MOST_TRIED]:
+        saved_bits = layout.bits - layout.without(by_name[name], abstraction.flow.departure.growth).bits
+        savings.append((replace(described[by_name[name][-1]], bits=widths[name]), saved_bits))
+    return WorstCut(abstraction.flow.program, segment, layout.bytes, savings)
+
+
+def worst_plain_cut(plain: PlainSplitter, places: Sequence[int]) -> WorstCut:
+    worst = max(places, key=lambda place: plain.cuts[place].bytes)
+    savings = [(value, value.bits) for value in plain.carried_values(worst)]
+    return WorstCut(plain.program, places.index(worst) + 1, plain.cuts[worst].bytes, savings)
+
+
+def over_budget(cut: WorstCut, limits: Limits) -> Reason:
+    """Never proven, since a cleverer compiler might carry less."""
+    needed, available = cut.carried_bytes, limits.carried_budget_bytes
+    message = (
+        f"The best split found carries {needed} bytes into segment {cut.segment}, "
+        f"and the budget leaves {available} beside the tag."
+    )
+    tables, subjects = cut.program.tables(), []
+
+    def where(name: str) -> str:
+        source = tables[name].source if name in tables else ""
+        return f"{name[-_LONGEST_NAME:]} ({source})" if source else name[-_LONGEST_NAME:]
+
+    for value, saved_bits in sorted(cut.savings, key=lambda saving: -saving[1])[:_MOST_SUBJECTS]:
+        writer = "".join(f", from {where(name)}" for name in value.writers[-1:])
+        reader = "".join(f", to {where(name)}" for name in value.readers[:1])
+        if saved_bits > 0:
+            subjects.append(f"{value.name[-_LONGEST_NAME:]} would save {saved_bits} bits{writer}{reader}")
+    remedy = (
+        f"Save {needed - available} bytes: narrow some of these, or read them nearer to where they are made."
+    )
+    return Reason("metadata_budget", message, needed, available, subjects=tuple(subjects), remedy=remedy)
+
+
+def _described(abstraction: Abstraction, later: Sequence[Part]) -> dict[Term, CarriedValue]:
+    flow, layout = abstraction.flow, later[0].incoming
+    tables = {unit.number: unit.table.name for unit in flow.units}
+    readers, received = _first_readers(abstraction, later), received_fields(layout, flow.program)
+    described = {}
     for coding in (value for value in layout.values if value.bits):
         term = coding.term
-        writers = tuple(unit.table.name for unit in abstraction.flow.units if term.origins >> unit.number & 1)
-        values.append(
-            CarriedValue(term.description, coding.bits, writers, tuple(readers[term]), received[term])
-        )
-    return tuple(sorted(values, key=lambda value: -value.bits))
+        makers = (tables[number] for number in members(term.origins) if number in tables)
+        writers = tuple(islice(makers, MOST_NAMED_TABLES))[::-1]
+        its_readers = tuple(tables[number] for number in readers[term])
+        described[term] = CarriedValue(_name_of(term), coding.bits, writers, its_readers, received[term])
+    return described
 
 
-def over_budget(
-    abstraction: Abstraction, parts: Sequence[Part], limits: Limits, bound_bytes: int, bound_model: str
-) -> Reason:
-    """Never proven: the bound holds for what these passes carry, and a cleverer one might carry less."""
-    worst = max(range(len(parts)), key=lambda k: parts[k].incoming.bits)
-    layout, available = parts[worst].incoming, limits.carried_budget_bytes
-    message = (
-        f"The best split found carries {layout.bytes} bytes into segment {worst}, and the budget leaves "
-        f'{available} beside the tag. In the model "{bound_model}" no split carries fewer than {bound_bytes}.'
-    )
-    subjects = tuple(
-        f"{value.name} ({value.bits} bits, from {', '.join(value.writers) or 'the arrival'} "
-        f"to {', '.join(value.readers) or 'the output'})"
-        for value in carried_values(abstraction, layout, parts[worst:])
-    )
-    remedy = f"Narrow these values by {layout.bits - 8 * available} bits in all, or read them sooner."
-    return Reason("metadata_budget", message, layout.bytes, available, subjects=subjects, remedy=remedy)
+def _first_readers(abstraction: Abstraction, later: Sequence[Part]) -> dict[Term, list[int]]:
+    """For each point, the first few units of these parts that read it, by themselves or through glue."""
+    to_come = {unit.number for part in later for unit in part.units}
+    readers: dict[Term, list[int]] = defaultdict(list)
+    for node, reads in zip(reversed(abstraction.nodes), reversed(abstraction.reads), strict=True):
+        if isinstance(node, Unit):
+            own = [node.number] * (node.number in to_come)
+        else:
+            own = [number for point in node for number in readers[point]]
+        for point in reads if own else ():
+            readers[point] = sorted({*own, *readers[point]})[:MOST_NAMED_TABLES]
+    return readers
+
+
+def _name_of(term: Term) -> str:
+    field = term.description.removeprefix("part of ")
+    name = source_name(field.removeprefix(f"{REMEMBERED}."), is_remembered=field.startswith(REMEMBERED))
+    return name if term.label else f"part of {name}"

@@ -3,13 +3,14 @@
 from dataclasses import dataclass, field
 from typing import Literal, get_args
 
-from tasuki.fabric import Needs, SwitchModel
+from tasuki.fabric import Needs, SwitchModel, pack
 from tasuki.p4 import Field
 
-Solver = Literal["default", "exact", "hermes", "source-order"]
+Solver = Literal["default", "plain", "exact", "hermes", "source-order"]
 Pass = Literal["rename", "recompute", "repeat", "narrow", "park", "grow", "overlay"]
 """The ways to carry less than whole fields, which docs/compiler.md explains and measures."""
 ALL_PASSES: frozenset[Pass] = frozenset(get_args(Pass))
+MOST_NAMED_TABLES = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -19,6 +20,10 @@ class Limits:
     model: SwitchModel
     carried_budget_bytes: int
     max_segments: int | None = None
+
+    def holds(self, needs: Needs, *, thorough: bool = False) -> bool:
+        """Whether a segment with these needs is found to pack into a switch."""
+        return not needs.tables or pack(needs, self.model, thorough=thorough) is not None
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,6 +38,7 @@ class RegisterShape:
 class CarriedValue:
     """One value on a cut: its name in the source, its bits in the packet, and the tables concerned.
 
+    Those are the last few that it is made by, and the first few that read it.
     `received_as` is the field in which the next segment's program has it, once unpacked.
     """
 
@@ -41,6 +47,12 @@ class CarriedValue:
     writers: tuple[str, ...]
     readers: tuple[str, ...]
     received_as: Field | None = None
+
+
+def source_name(field: str, *, is_remembered: bool = False) -> str:
+    """A field's name as its author would know it. p4c gathers all plain metadata into a header of its own."""
+    name = field.removeprefix("scalars.")
+    return f"{name} where {name.rpartition('.')[0]} is invalid" if is_remembered else name
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,13 +69,11 @@ class Segment:
 
 @dataclass(frozen=True, slots=True)
 class Split:
-    """`carried_bytes` is the worst cut. `lower_bound_bytes` holds in the model that `bound_model` names.
+    """`carried_bytes` is the worst cut.
 
     `memo` is private to the splitter: what it needs to start the next edit from this split.
     """
 
     segments: tuple[Segment, ...]
     carried_bytes: int
-    lower_bound_bytes: int
-    bound_model: str
     memo: bytes = b""

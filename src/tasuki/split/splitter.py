@@ -1,33 +1,53 @@
-"""The whole way from a program to its segments."""
+"""The whole way from a program to its segments.
 
+Two methods propose a split: the compiler with its search, and the plain split. The one that carries less is
+written out, so the compiler's cleverness can never cost a byte or a refusal.
+"""
+
+import gc
 import zlib
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cache, partial
 
 import msgspec
 
 from tasuki import p4
 from tasuki.errors import UnsupportedError
-from tasuki.fabric import Reason, Refusal, needs_of, pack
+from tasuki.fabric import Reason, Refusal, needs_of
 from tasuki.split import search
 from tasuki.split.carry import Abstraction, Part, abstract, parts_of
 from tasuki.split.dataflow import lower
-from tasuki.split.emit import segment_program
+from tasuki.split.packaging import compiled_split, plain_split, segment_of
 from tasuki.split.parsing import PREFIX
-from tasuki.split.report import carried_values, over_budget
-from tasuki.split.result import ALL_PASSES, Limits, Pass, RegisterShape, Segment, Solver, Split
+from tasuki.split.plain import PlainSplitter
+from tasuki.split.report import WorstCut, over_budget, worst_compiled_cut, worst_plain_cut
+from tasuki.split.result import ALL_PASSES, Limits, Pass, Solver, Split
 from tasuki.split.verifier import verify, without_unused_arrays
 
 _SHARE_NEAR_PREVIOUS = 0.25
-_EMISSION_FACTOR = 2.0
-"""Time to keep for writing the segments, as a multiple of what the analysis took."""
+_WRITING_FACTOR = 1.5
+"""Time to keep for the plain split and for writing the segments, as a multiple of what the analysis took."""
+_LEAST_PLAIN_BYTES = 1
 
 
 @dataclass(frozen=True, slots=True)
 class _Memo:
-    start: search.Start
-    fingerprints: dict[str, int]
+    """Where the search ended, with a fingerprint of each table's code, or else where the plain split cut."""
+
+    start: search.Start | None = None
+    fingerprints: dict[str, int] | None = None
+    landmarks: list[tuple[str, int]] | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class _Proposal:
+    """A split that is not yet written out. `explain` says what makes its worst cut so wide."""
+
+    carried_bytes: int
+    write: Callable[[], Split]
+    explain: Callable[[], WorstCut]
 
 
 def split(
@@ -46,28 +66,124 @@ def split(
 
     After `previous` it changes as few segments as it can, unless it is asked to `improve` on it.
     """
-    started_s = clock()
+    deadline_s = clock() + time_limit_s
     if settled := _reserved_names(program) or verify(program) or _unsplit(program, limits, previous):
         return settled
+    with _collector_paused():
+        if solver == "plain":
+            return _decided(limits, _propose_plainly(program, limits))
+        memo, usual_bytes = _memo_of(previous), previous.carried_bytes if previous and not improve else -1
+        if memo.landmarks and (same := _same_plain_cuts(program, limits, memo.landmarks, usual_bytes)):
+            return same.write()
+        solve = partial(search.solve, limits=limits, clock=clock, seed=seed, solver=solver)
+        compiled = _propose_compiled(
+            program, passes, memo, solve, lambda: deadline_s - clock(), improve=improve
+        )
+        if solver != "default":
+            return _decided(limits, compiled)
+        return _no_worse_than_plain(program, limits, compiled, usual_bytes)
+
+
+def _no_worse_than_plain(
+    program: p4.Program, limits: Limits, compiled: _Proposal | Refusal, usual_bytes: int
+) -> Split | Refusal:
+    """An edit that has added no byte keeps its segments, since the plain split would replace them all."""
+    if isinstance(compiled, _Proposal) and compiled.carried_bytes > max(usual_bytes, _LEAST_PLAIN_BYTES):
+        plain = _propose_plainly(program, limits, below_bytes=compiled.carried_bytes)
+        if isinstance(plain, _Proposal):
+            return _decided(limits, plain)
+    found = _decided(limits, compiled)
+    if isinstance(found, Refusal) and found.reasons[0].code != "metadata_budget":
+        plain = _propose_plainly(program, limits, below_bytes=limits.carried_budget_bytes + 1)
+        return found if isinstance(plain, Refusal) else plain.write()
+    return found
+
+
+def _decided(limits: Limits, proposal: _Proposal | Refusal) -> Split | Refusal:
+    """The limits are held against the segments as they are written, and not against any estimate."""
+    if isinstance(proposal, Refusal):
+        return proposal
+    if proposal.carried_bytes > limits.carried_budget_bytes:
+        return Refusal((over_budget(proposal.explain(), limits),))
+    written = proposal.write()
+    for number, segment in enumerate(written.segments):
+        if not limits.holds(segment.needs, thorough=True):
+            message = f"Segment {number} of the best split found was not found to pack into a switch."
+            return Refusal((Reason("stages", message, remedy="Shrink its largest tables."),))
+    return written
+
+
+def _propose_compiled(
+    program: p4.Program,
+    passes: Collection[Pass],
+    memo: _Memo,
+    solve: Callable[..., search.Solution | Refusal],
+    left_s: Callable[[], float],
+    *,
+    improve: bool,
+) -> _Proposal | Refusal:
+    at_first_s = left_s()
     try:
         abstraction = abstract(lower(program), passes)
     except UnsupportedError as error:
-        message = f"The program does not fit one switch. {error}."
-        return Refusal((Reason("unsupported", message, remedy="Do without that, or shrink the program."),))
+        return _unsupported(error)
     fingerprints = _fingerprints(abstraction)
-    start = _start(previous, fingerprints, improve=improve)
-    analysis_s = clock() - started_s
-    # With no search at all most large programs are over the budget, and a busy machine would refuse them.
-    search_s = max(analysis_s, time_limit_s - (1 + _EMISSION_FACTOR) * analysis_s)
-    solve = partial(search.solve, abstraction.problem, limits, clock=clock, seed=seed, solver=solver)
+    parts: Callable[[tuple[tuple[int, ...], ...]], list[Part]] = cache(partial(parts_of, abstraction))
+
+    def measure(solution: search.Solution) -> int:
+        return max(part.incoming.bytes for part in parts(solution.segments))
+
+    solve = partial(solve, abstraction.problem, measure=measure)
+    search_s = left_s() - _WRITING_FACTOR * (at_first_s - left_s())
+    start = _start(memo, fingerprints, improve=improve)
     if improve and start:
         # A search that starts from a split stays near it, and edits may have left a far better one elsewhere.
         near = solve(time_limit_s=_SHARE_NEAR_PREVIOUS * search_s, start=start)
         solution = min(near, solve(time_limit_s=(1 - _SHARE_NEAR_PREVIOUS) * search_s), key=_rank)
     else:
         solution = solve(time_limit_s=search_s, start=start)
-    return (
-        solution if isinstance(solution, Refusal) else _compiled(abstraction, solution, limits, fingerprints)
+    if isinstance(solution, Refusal):
+        return solution
+    best, stored = parts(solution.segments), msgspec.msgpack.encode(_Memo(solution.restart, fingerprints))
+    return _Proposal(
+        solution.carried_bytes,
+        lambda: replace(compiled_split(abstraction, best), memo=stored),
+        lambda: worst_compiled_cut(abstraction, best),
+    )
+
+
+def _propose_plainly(
+    program: p4.Program, limits: Limits, below_bytes: int | None = None
+) -> _Proposal | Refusal:
+    try:
+        plain = PlainSplitter(program, limits)
+    except UnsupportedError as error:
+        return _unsupported(error)
+    if (places := plain.best_cuts(below_bytes)) is None:
+        message = "No cuts of the source order leave few enough segments that each fit a switch."
+        return Refusal((Reason("stages", message, remedy="Use the default solver, which reorders tables."),))
+    return _plain_proposal(plain, places)
+
+
+def _same_plain_cuts(
+    program: p4.Program, limits: Limits, landmarks: list[tuple[str, int]], usual_bytes: int
+) -> _Proposal | None:
+    """The last version's cuts, if they still fit and carry no more."""
+    with suppress(UnsupportedError):
+        plain = PlainSplitter(program, limits)
+        if places := plain.places_of(landmarks):
+            proposal = _plain_proposal(plain, places)
+            if proposal.carried_bytes <= min(usual_bytes, limits.carried_budget_bytes) and plain.fit(places):
+                return proposal
+    return None
+
+
+def _plain_proposal(plain: PlainSplitter, places: list[int]) -> _Proposal:
+    stored = msgspec.msgpack.encode(_Memo(landmarks=plain.landmarks(places)))
+    return _Proposal(
+        max((plain.cuts[place].bytes for place in places), default=0),
+        lambda: replace(plain_split(plain, places), memo=stored),
+        lambda: worst_plain_cut(plain, places),
     )
 
 
@@ -76,32 +192,25 @@ def segment_entries(program: p4.Program, split: Split, entries: p4.Entries) -> t
     return tuple(p4.dump_entries(entries.restrict(set(s.tables)), program) for s in split.segments)
 
 
-def compile_segments(abstraction: Abstraction, parts: Sequence[Part]) -> tuple[Segment, ...]:
-    segments = []
-    for k, part in enumerate(parts):
-        segment = _segment(segment_program(abstraction.flow, part))
-        if part.outgoing:
-            carried = carried_values(abstraction, part.outgoing, parts[k + 1 :])
-            segment = replace(segment, carried=carried, carried_bytes=part.outgoing.bytes)
-        segments.append(segment)
-    return tuple(segments)
+@contextmanager
+def _collector_paused() -> Iterator[None]:
+    """A split makes a million objects that all live to its end, so looking for garbage only takes time."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def _rank(found: search.Solution | Refusal) -> tuple[int, ...]:
-    return (1,) if isinstance(found, Refusal) else (0, found.worst_bytes, len(found.segments))
+    return (1,) if isinstance(found, Refusal) else (0, found.carried_bytes, len(found.segments))
 
 
-def _compiled(
-    abstraction: Abstraction, solution: search.Solution, limits: Limits, fingerprints: dict[str, int]
-) -> Split | Refusal:
-    """The budget is held against the bytes as they are laid out, not against the search's estimate."""
-    parts = parts_of(abstraction, solution.segments or [()])
-    carried_bytes = max(part.incoming.bytes for part in parts)
-    bound_bytes = min(carried_bytes, -(-solution.lower_bound_bits // 8))
-    if carried_bytes > limits.carried_budget_bytes:
-        return Refusal((over_budget(abstraction, parts, limits, bound_bytes, solution.bound_model),))
-    memo = msgspec.msgpack.encode(_Memo(solution.restart, fingerprints))
-    return Split(compile_segments(abstraction, parts), carried_bytes, bound_bytes, solution.bound_model, memo)
+def _unsupported(error: UnsupportedError) -> Refusal:
+    message = f"The program does not fit one switch. {error}."
+    return Refusal((Reason("unsupported", message, remedy="Do without that, or shrink the program."),))
 
 
 def _reserved_names(program: p4.Program) -> Refusal | None:
@@ -114,34 +223,27 @@ def _reserved_names(program: p4.Program) -> Refusal | None:
 
 def _unsplit(program: p4.Program, limits: Limits, previous: Split | None) -> Split | None:
     """A program that fits one switch runs as it was written. A tight fit is worth one thorough look."""
-    needs = needs_of(program)
-    thorough = previous is None or len(previous.segments) == 1
-    if needs.tables and pack(needs, limits.model, thorough=thorough) is None:
+    if not limits.holds(needs_of(program), thorough=previous is None or len(previous.segments) == 1):
         return None
-    return Split((_segment(without_unused_arrays(program)),), 0, 0, "any")
-
-
-def _segment(program: p4.Program) -> Segment:
-    used = {name for table in program.tables().values() for name in p4.arrays(table)}
-    registers = (a for name, a in sorted(program.arrays.items()) if name in used and a.kind == "register")
-    return Segment(
-        p4.dump_program(program),
-        needs_of(program),
-        tuple(name for name in program.tables() if not name.startswith(PREFIX)),
-        tuple(RegisterShape(a.name, a.bits, a.size, p4.most_writes(program, a.name)) for a in registers),
-        carried=(),
-        carried_bytes=0,
-    )
+    return Split((segment_of(without_unused_arrays(program)),), 0)
 
 
 def _fingerprints(abstraction: Abstraction) -> dict[str, int]:
-    tables = (replace(unit.table, next=None) for unit in abstraction.flow.units)
+    tables = (replace(unit.table, next=None, source="") for unit in abstraction.flow.units)
     return {table.name: zlib.crc32(msgspec.json.encode(table)) for table in tables}
 
 
-def _start(previous: Split | None, fingerprints: dict[str, int], *, improve: bool) -> search.Start | None:
-    if previous is None or not previous.memo:
+def _memo_of(previous: Split | None) -> _Memo:
+    """A memo that an older release wrote in another form is only a start that is lost."""
+    with suppress(msgspec.DecodeError):
+        if previous and previous.memo:
+            return msgspec.msgpack.decode(previous.memo, type=_Memo)
+    return _Memo()
+
+
+def _start(memo: _Memo, fingerprints: dict[str, int], *, improve: bool) -> search.Start | None:
+    if memo.start is None:
         return None
-    memo = msgspec.msgpack.decode(previous.memo, type=_Memo)
-    edited = frozenset(name for name, _ in fingerprints.items() ^ memo.fingerprints.items())
-    return replace(memo.start, edited=edited, worst_bits=0 if improve else memo.start.worst_bits)
+    edited = frozenset(name for name, _ in fingerprints.items() ^ (memo.fingerprints or {}).items())
+    start = replace(memo.start, edited=edited)
+    return replace(start, usual_bits=0, usual_bytes=0) if improve else start

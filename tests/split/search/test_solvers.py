@@ -20,7 +20,7 @@ def test_every_solver_gives_a_valid_split_and_its_true_cost(solver, seed):
 
 
 @pytest.mark.parametrize("seed", range(24))
-def test_bounds_hold_and_the_exact_solver_agrees_with_brute_force(seed):
+def test_the_exact_solver_and_its_bound_agree_with_brute_force(seed):
     problem = random_problem(seed, 7, passes=seed % 3 > 0)
     least_bits = brute_force(problem, TINY, 3)
     exact = search(problem, TINY, max_segments=3, solver="exact")
@@ -30,7 +30,6 @@ def test_bounds_hold_and_the_exact_solver_agrees_with_brute_force(seed):
     check(problem, exact, TINY)
     assert exact.worst_bytes == -(-least_bits // 8) == -(-exact.lower_bound_bits // 8)
     assert exact.lower_bound_bits <= least_bits
-    assert search(problem, TINY, solver="source-order").lower_bound_bits <= least_bits
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -57,14 +56,25 @@ def test_the_search_returns_at_its_deadline_with_a_valid_split():
 def test_a_search_with_no_time_at_all_still_gets_under_an_easy_budget():
     problem = random_problem(2, 80)
     budget = search(problem, solver="source-order").worst_bytes
-    assert search(problem, time_limit_s=0).worst_bytes > budget
     assert search(problem, budget=budget, time_limit_s=0).worst_bytes <= budget
 
 
-def test_a_chain_has_a_bound_that_meets_its_cut():
-    solution = search(chain(10, bits=12))
-    assert (solution.worst_bits, solution.lower_bound_bits, len(solution.segments)) == (12, 12, 3)
-    assert solution.bound_model == "whole fields"
+@pytest.mark.parametrize("seed", range(4))
+def test_more_time_never_carries_more_even_where_the_estimate_misleads(seed):
+    def measure(solution):
+        return solution.worst_bytes + hash(solution.segments) % 5
+
+    problem = random_problem(seed, 80)
+    carried = [
+        search(problem, time_limit_s=s, measure=measure).carried_bytes for s in (0, 0.04, 0.06, 0.1, 1)
+    ]
+    assert carried == sorted(carried, reverse=True)
+
+
+def test_a_class_that_no_walk_watches_at_first_is_not_overlooked():
+    units = (Unit("a", 40), Unit("b", 10), Unit("c", 40, after=((0, 1), (1, 1))))
+    values = (Value("rare", 64, (1,), (2,), classes=1 << 77), Value("common", 8, (0,), (2,)))
+    assert search(Problem(units, values, overhead_bits=(0,) * 100)).cut_bits == (8,)
 
 
 def test_a_table_is_repeated_where_that_is_cheaper_than_carrying_its_result():

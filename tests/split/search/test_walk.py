@@ -1,10 +1,11 @@
 import pytest
 
 from tasuki.split.result import Limits
+from tasuki.split.search import Start
 from tasuki.split.search.annealing.adjacency import adjacency_of
 from tasuki.split.search.annealing.edits import mend
 from tasuki.split.search.annealing.native import NativeWalk
-from tasuki.split.search.annealing.prices import CostModel, closed
+from tasuki.split.search.annealing.prices import CostModel, Weights, closed
 from tasuki.split.search.annealing.walk import walk
 from tasuki.split.search.graph import Graph
 from tests.split.search.problems import SMALL, check, random_problem, search
@@ -16,8 +17,13 @@ def test_the_native_walk_makes_exactly_the_moves_of_its_python_twin(seed):
     graph = Graph(problem, SMALL)
     mended = mend(graph, search(problem, solver="source-order").restart)
     kept = tuple(closed(slot) if seed % 3 == 0 and i == 1 else slot for i, slot in enumerate(mended.kept))
-    cost_model = CostModel(graph, Limits(SMALL, 6, 5 + seed), segments=4, usual_bits=24)
-    prices = cost_model.prices(worst_bits=64, temperature=2 + 3 * seed, segment_weight=1, kept=kept)
+    cost_model = CostModel(
+        graph, Limits(SMALL, 6, 5 + seed), segments=4, start=Start((), (), frozenset(), 24, 3)
+    )
+    classes = tuple(range(len(problem.overhead_bits)))
+    prices = cost_model.prices(
+        worst_bits=64, temperature=2 + 3 * seed, weights=Weights(1, 0.1), kept=kept, classes=classes
+    )
     adjacency = adjacency_of(graph)
 
     walked = NativeWalk(adjacency)(prices, mended.assignment, 1500, seed)

@@ -18,8 +18,6 @@ def explanation(shown: api.Explanation) -> Lines:
         "widest cut.",
         "bold",
     )
-    if shown.lower_bound_bytes > shown.tag_bytes:
-        yield plain(f"No split adds fewer than {shown.lower_bound_bytes}, of {shown.bound_model}.", "dim")
     for segment in shown.segments:
         yield ""
         yield from _segment(segment, is_last=segment is shown.segments[-1])

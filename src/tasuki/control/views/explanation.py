@@ -18,8 +18,6 @@ def explanation(situation: Situation, release: Release, split: Split) -> api.Exp
         budget_bytes=situation.fabric.metadata_budget_bytes,
         tag_bytes=TAG_BYTES,
         metadata_bytes=release.chain.metadata_bytes,
-        lower_bound_bytes=TAG_BYTES + split.lower_bound_bytes,
-        bound_model=split.bound_model,
         segments=tuple(_segment(situation, release, i, each) for i, each in enumerate(split.segments)),
         savings=tuple(savings(split.segments)),
     )

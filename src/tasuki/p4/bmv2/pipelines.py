@@ -1,5 +1,6 @@
 """Reads actions, tables and conditionals, and puts each pipeline's nodes in program order."""
 
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
@@ -27,6 +28,7 @@ from tasuki.p4.program import (
 )
 from tasuki.p4.statements import Calculation
 
+_LONGEST_FILE_NAME = 48
 _KINDS: dict[str, MatchKind] = {
     "exact": "exact",
     "valid": "exact",
@@ -106,6 +108,7 @@ class PipelineReader:
             next=_next(raw, [action.name for action in actions.values()], has_default=default is not None),
             max_size=max(raw.max_size or 0, len(raw.entries)),
             const_default=bool(raw.default_entry and raw.default_entry.action_const),
+            source=_source(raw.source_info),
             selector=self._selector(raw, profiles),
             direct_counter=self._direct_counters.get(raw.name, raw.name if raw.with_counters else None),
             direct_meter=self._direct_meter(raw.direct_meters),
@@ -166,6 +169,14 @@ class PipelineReader:
             for rank, (m, call) in enumerate(rows.items())
         )
         return by_precedence(entries, priorities=priorities)
+
+
+def _source(info: schema.SourceInfo | None) -> str:
+    """It is shown to people, so only the plainest characters of the file's own name are kept."""
+    if info is None or not 0 < info.line < 1 << 31:
+        return ""
+    file = re.sub(r"[^\w.-]", "", info.filename.rpartition("/")[2][-_LONGEST_FILE_NAME:], flags=re.ASCII)
+    return f"{file}:{info.line}"
 
 
 def _call(raw: schema.Call, actions: Mapping[int, Action]) -> Call:

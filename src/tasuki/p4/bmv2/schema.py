@@ -141,6 +141,11 @@ class Entry(Struct):
     priority: int = 0
 
 
+class SourceInfo(Struct):
+    filename: str = ""
+    line: int = 0
+
+
 class Table(Struct):
     name: Name
     next_tables: dict[str, Name | None]
@@ -156,6 +161,7 @@ class Table(Struct):
     selector: Calculation | None = None
     with_counters: bool = False
     direct_meters: Name | None = None
+    source_info: SourceInfo | None = None
 
 
 class Conditional(Struct):

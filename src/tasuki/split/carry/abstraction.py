@@ -1,33 +1,36 @@
 """States a program's data flow as the search's problem, in which a cut costs what the passes leave."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 
+from tasuki import p4
 from tasuki.fabric import array_need, needs_of, table_blocks
 from tasuki.fabric.cost import members
 from tasuki.split import search
 from tasuki.split.carry.points import Points, choose_points
 from tasuki.split.carry.pricing import Pricing
-from tasuki.split.dataflow import Dataflow, Demand, Departure, Term, Unit, Use, in_order, operand_uses
+from tasuki.split.dataflow import REMEMBERED, Dataflow, Demand, Term, Unit, Use, in_order, operand_uses
 from tasuki.split.result import Pass
 
-Node = Unit | Term | Departure
+Node = Unit | list[Term]
+"""A table, or the glue that computes some points."""
+
+OUTPUT = "the output"
 
 
 @dataclass(frozen=True, slots=True)
 class Abstraction:
-    """`nodes[i]` is `problem.units[i]`: a table, or the computing of a point. The last node stands for
-    the packet's leaving, and follows all the others.
+    """`nodes[i]` is `problem.units[i]`. The last stands for the packet's leaving, and follows all others.
 
-    `writer` gives the node that yields a point.
-    `reads[i]` is what node `i` wants of points and parsed values.
+    `writer` gives the node that yields a point, and `reads[i]` what node `i` wants of points and of parsed
+    values.
     """
 
     flow: Dataflow
     passes: Collection[Pass]
     points: Points
-    nodes: tuple[Node, ...]
+    nodes: list[Node]
     writer: dict[Term, int]
     reads: list[dict[Term, Use]]
     problem: search.Problem
@@ -48,37 +51,53 @@ class _Builder:
     def __init__(self, flow: Dataflow, passes: Collection[Pass]) -> None:
         self._flow, self._passes = flow, passes
         self.points = choose_points(flow, passes)
-        computed = [point for point in self.points.codings if point.operands]
-        work: list[Unit | Term] = [*flow.units, *computed]
-        work.sort(key=_position)
-        self.writer = {
-            term: i
-            for i, node in enumerate(work)
-            for term in (node.results if isinstance(node, Unit) else (node,))
-        }
+        self.nodes: list[Node] = []
+        self.writer: dict[Term, int] = {}
+        self.reads: list[dict[Term, Use]] = []
+        self._alike: dict[Hashable, int] = {}
+        work: list[Unit | Term] = [*flow.units, *(point for point in self.points.codings if point.operands)]
+        for item in sorted(work, key=_position):
+            if isinstance(item, Unit):
+                self._add_unit(item)
+            else:
+                self._add_point(item)
         # Truncation must be done in the last segment, so its table stands for the leaving where there is one.
-        truncates = bool(flow.units) and flow.units[-1].truncates
-        self.nodes: tuple[Node, ...] = tuple(work) if truncates else (*work, flow.departure)
-        self.reads = [self._points_read(node) for node in work] + [{}] * (not truncates)
-        self._leaving = self._frontier([*flow.departure.uses(), *self.points.frame.kept()])
+        if not (flow.units and flow.units[-1].truncates):
+            self.nodes.append([])
+            self.reads.append({})
         self._names = list(self._node_names())
 
     def problem(self) -> search.Problem:
-        leaving = Demand([*self.reads[-1].values(), *self._leaving.values()], lambda _: True).uses
-        pricing = Pricing(self._flow, self._passes, self.points, self.writer, [*self.reads[:-1], leaving])
-        values, overheads = search.without_dominated_classes(*pricing.values_and_overheads())
+        leaving = self._frontier([*self._flow.departure.uses(), *self.points.frame.kept()])
+        reads = [*self.reads[:-1], _merged(self.reads[-1], leaving)]
+        pricing = Pricing(self._flow, self._passes, self.points, self.writer, reads)
         *units, last = self._units()
         waited_for = {earlier for unit in units for earlier, _ in unit.after}
-        outputs = {self.writer[point] for point in self._leaving if point in self.writer}
+        outputs = {self.writer[point] for point in leaving if point in self.writer}
         last = replace(last, follows=tuple(sorted(outputs | (set(range(len(units))) - waited_for))))
-        return search.Problem((*units, last), tuple(values), tuple(overheads))
+        return search.Problem((*units, last), tuple(pricing.values()), tuple(pricing.overhead_bits()))
 
-    def _points_read(self, node: Unit | Term) -> dict[Term, Use]:
+    def _add_unit(self, unit: Unit) -> None:
+        self.writer |= dict.fromkeys(unit.results, len(self.nodes))
+        self.nodes.append(unit)
+        self.reads.append(self._points_read(unit.uses, 1 << unit.number))
+
+    def _add_point(self, point: Term) -> None:
+        """The fields of a header that wait for the same nodes are one node, which the search moves whole."""
+        reads = self._points_read(list(operand_uses(self.points.codings[point].use)), 0)
+        header, _, name = point.label.rpartition(".")
+        is_field = header.removeprefix(f"{REMEMBERED}.") in self._flow.program.deparser and name != p4.VALID
+        likeness = (header, point.site, tuple(self._waits(reads).items())) if is_field else point
+        number = self.writer[point] = self._alike.setdefault(likeness, len(self.nodes))
+        if number == len(self.nodes):
+            self.nodes.append([point])
+            self.reads.append(reads)
+        elif isinstance(points := self.nodes[number], list):
+            points.append(point)
+            self.reads[number] = _merged(self.reads[number], reads)
+
+    def _points_read(self, uses: Collection[Use], own: int) -> dict[Term, Use]:
         """Glue is shared, so a node also waits for the inputs of bits that only others want. One counts."""
-        if isinstance(node, Term):
-            uses, own = list(operand_uses(self.points.codings[node].use)), 0
-        else:
-            uses, own = list(node.uses), 1 << node.number
         reads = self._frontier(uses, own)
         pending, seen = [use.term for use in uses], set[Term]()
         while pending:
@@ -86,9 +105,9 @@ class _Builder:
                 seen.add(point)
                 if point.origins & own:
                     pending += point.operands
-                else:
+                elif point not in reads:
                     use = self.points.codings[point].use
-                    reads.setdefault(point, use._replace(bits=use.bits & -use.bits))
+                    reads[point] = Use(point, use.bits & -use.bits, use.care)
         return {point: reads[point] for point in in_order(reads)}
 
     def _frontier(self, uses: Iterable[Use], own: int = 0) -> dict[Term, Use]:
@@ -104,11 +123,11 @@ class _Builder:
         seen: Counter[str] = Counter()
         tables = {unit.number: unit.table.name for unit in self._flow.units}
         for node in self.nodes:
-            if not isinstance(node, Term):
-                yield node.table.name if isinstance(node, Unit) else "the output"
+            if isinstance(node, Unit) or not node:
+                yield node.table.name if isinstance(node, Unit) else OUTPUT
                 continue
-            inputs = " and ".join(tables[number] for number in members(node.origins) if number in tables)
-            name = f"{node.label} in {node.site}" if node.label else f"{node.kind} of {inputs}"
+            latest = next((tables[number] for number in members(node[0].origins) if number in tables), "")
+            name = f"{node[0].label or node[0].kind} after {latest}"
             seen[name] += 1
             yield f"{name} #{seen[name]}"
 
@@ -117,9 +136,9 @@ class _Builder:
         in_source = self._source_order()
         last_user: dict[str, int] = {}
         for i, (node, name) in enumerate(zip(self.nodes, self._names, strict=True)):
-            after = self._waits(i)
+            after = self._waits(self.reads[i])
             if not isinstance(node, Unit):
-                repeatable = isinstance(node, Term) and "recompute" in self._passes
+                repeatable = bool(node) and "recompute" in self._passes
                 yield search.Unit(name, staged=False, after=tuple(after.items()), repeatable=repeatable)
                 continue
             for array in node.arrays:
@@ -146,10 +165,10 @@ class _Builder:
             i for i, node in enumerate(self.nodes[:index]) if isinstance(node, Unit) and node.samples
         )
 
-    def _waits(self, reader: int) -> dict[int, int]:
-        """A branch is known within its table's stage."""
+    def _waits(self, reads: Iterable[Term]) -> dict[int, int]:
+        """The nodes that yield these points, with gaps. A branch is known within its table's stage."""
         gaps: dict[int, int] = {}
-        for point in self.reads[reader]:
+        for point in reads:
             if (writer := self.writer.get(point)) is not None:
                 node = self.nodes[writer]
                 gap = isinstance(node, Unit) and point is not node.branch
@@ -167,3 +186,11 @@ class _Builder:
             earlier = ((index.get(tables[a].name), gap) for a, gap in table.after)
             order[table.name] = [(i, gap) for i, gap in earlier if i is not None and i < index[table.name]]
         return order
+
+
+def _merged(some: Mapping[Term, Use], others: Mapping[Term, Use]) -> dict[Term, Use]:
+    merged = dict(some)
+    for term, use in others.items():
+        old = merged.get(term, use)
+        merged[term] = Use(term, old.bits | use.bits, old.care & use.care)
+    return merged

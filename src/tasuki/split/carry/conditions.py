@@ -12,8 +12,8 @@ from typing import Literal
 
 from tasuki.split.dataflow import Facts, Term, in_order
 
-_DEEPEST_TERM = 14
-_MOST_GATES = 48
+_DEEPEST_TERM = 4
+_MOST_GATES = 24
 """Every packet pays for a condition in time, so one that is larger than this is taken to hold."""
 
 

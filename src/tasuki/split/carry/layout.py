@@ -7,7 +7,7 @@ value can use any room, and the carried header need only be as long as the worst
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from tasuki import p4
@@ -15,7 +15,7 @@ from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, Conditions, subjects_of
 from tasuki.split.carry.slots import Frame, Matched, Slot, free_bits
 from tasuki.split.carry.worst_case import most_excess_bits
-from tasuki.split.dataflow import Dataflow, Demand, Term, Use, all_bits, validity_facts
+from tasuki.split.dataflow import Dataflow, Demand, Growth, Term, Use, all_bits, in_order, validity_facts
 from tasuki.split.result import Pass
 
 _WIDEST_DECIDER_BITS = 6
@@ -79,6 +79,13 @@ class Layout:
     def head_bits(self) -> int:
         return 8 * self.bytes - self.fixed_bits
 
+    def without(self, terms: Collection[Term], growth: Sequence[Growth]) -> "Layout":
+        """What the layout would come to if these values did not have to cross."""
+        groups = (Group(g.when, tuple(v for v in g.values if v.term not in terms)) for g in self.groups)
+        layout = replace(self, groups=tuple(groups))
+        excess_bits = most_excess_bits(_weights(layout), growth if self.overflow_headers else ())
+        return replace(layout, excess_bits=excess_bits)
+
     def uses(self) -> list[Use]:
         """All that the sender must know."""
         return [value.use._replace(care=care) for value in self.values for care in value.cases]
@@ -90,10 +97,12 @@ class Planner:
     def __init__(self, flow: Dataflow, frame: Frame, passes: Collection[Pass], still_read: Demand) -> None:
         self._flow, self._frame, self._passes, self._still_read = flow, frame, passes, still_read
 
-    def lay_out(self, values: Sequence[Coding], matched: Matched | None) -> Layout:
+    def lay_out(
+        self, values: Sequence[Coding], flags: Mapping[Term, Coding], matched: Matched | None
+    ) -> Layout:
         """The shortest layout that is found, and of equals the simplest."""
         layout = self._measured(self._arranged(values, [], matched))
-        if layout.bytes > 1 and "overlay" in self._passes and (deciders := self._deciders(values)):
+        if layout.bytes > 1 and "overlay" in self._passes and (deciders := self._deciders(values, flags)):
             layout = _shorter(layout, self._measured(self._arranged(values, deciders, matched)))
         if layout.matched and layout.bits % 8 == 1:
             layout = _shorter(self._measured(replace(layout, matched=None)), layout)
@@ -102,14 +111,21 @@ class Planner:
         bare = replace(layout, rooms=(), matched=None, overflow_headers=0, excess_bits=layout.string_bits)
         return _shorter(bare, layout)
 
-    def _deciders(self, values: Sequence[Coding]) -> list[Coding]:
-        """The narrow values on which enough bits depend to be worth a place in every packet."""
-        narrow = [value for value in values if can_decide(value)]
-        trial = self._arranged(values, narrow, None)
+    def _deciders(self, values: Sequence[Coding], flags: Mapping[Term, Coding]) -> list[Coding]:
+        """The narrow values, and the further flags, on which enough bits depend to be worth their place."""
+        narrow = {value.term: value for value in values if _can_decide(value)}
+        cases = [care | value.term.support for value in values for care in value.cases]
+        cases += (care for parsed in self._still_read.uses for care in self._still_read.cases(parsed))
+        for facts in dict.fromkeys(cases):
+            wanted = facts & flags.keys()
+            implied = {lesser for fact in wanted for lesser in fact.support - {fact}}
+            for flag in (flags[fact] for fact in in_order(wanted - implied)):
+                if not (flag.term.kind == "among" and flag.term.operands[0] in narrow):
+                    narrow.setdefault(flag.term, flag)
         decided_bits: Counter[Term] = Counter()
-        for condition, bits in _weights(trial).items():
+        for condition, bits in _weights(self._arranged(values, list(narrow.values()), None)).items():
             decided_bits.update(dict.fromkeys(subjects_of(condition), abs(bits)))
-        return [value for value in narrow if decided_bits[value.term] >= _LEAST_DECIDED_BITS]
+        return [value for term, value in narrow.items() if decided_bits[term] >= _LEAST_DECIDED_BITS]
 
     def _arranged(
         self, values: Sequence[Coding], deciders: Sequence[Coding], matched: Matched | None
@@ -166,7 +182,7 @@ def _shorter(preferred: Layout, other: Layout) -> Layout:
     return other if other.bytes < preferred.bytes else preferred
 
 
-def can_decide(value: Coding) -> bool:
+def _can_decide(value: Coding) -> bool:
     """It must be narrow, and cross whole."""
     is_whole = value.use.bits == value.term.ones and (value.codes or value.sent == all_bits(value.bits))
     return bool(is_whole) and 0 < value.bits <= _WIDEST_DECIDER_BITS

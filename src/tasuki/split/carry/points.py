@@ -7,23 +7,36 @@ a rewritten field becomes a point, and to send that point is to commit the edit.
 """
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from tasuki.split.carry.coding import Coding, coding_of
+from tasuki.split.carry.samples import facts_about_headers
 from tasuki.split.carry.slots import Frame
 from tasuki.split.dataflow import Dataflow, Demand, Term, in_order
 from tasuki.split.result import Pass
+
+_LEAST_GAIN = 1.125
+
+
+class _Bits(NamedTuple):
+    """Of the points and overwritable fields that a term is made of: all their bits, and its share of them."""
+
+    whole: int
+    share: float
 
 
 @dataclass(frozen=True, slots=True)
 class Points:
     """`codings` has each point as it would cross if all its users were still to come.
 
-    `inputs` has the nearest points that each term is made of.
+    `inputs` has the nearest points that each term is made of. `flags` has the facts about headers that a
+    link may spend a bit on, so that both its ends know them, each under itself and under its opposite.
     """
 
     frame: Frame
+    flags: dict[Term, Coding]
     codings: dict[Term, Coding]
     inputs: dict[Term, frozenset[Term]]
 
@@ -34,23 +47,54 @@ def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
     demand = Demand(use for some in uses for use in some)
     users = Counter(term for some in uses for term in {use.term for use in some})
     users.update(operand for term in demand.uses for operand in set(term.operands))
+    interim = _interim_terms(demand, users)
     codings: dict[Term, Coding] = {}
-    share: dict[Term, float] = {}
     inputs: dict[Term, frozenset[Term]] = {}
+    made_of: dict[Term, _Bits] = {}
     for term in in_order(demand.uses):
         operands = [operand for operand in dict.fromkeys(term.operands) if operand in demand.uses]
-        share[term] = sum(share[operand] / users[operand] for operand in operands)
         inputs[term] = frozenset().union(*(inputs[operand] for operand in operands))
-        if term.has_params or demand.bits(term) < 0:
+        made_of[term] = _Bits(
+            sum(made_of[operand].whole for operand in operands),
+            sum(made_of[operand].share / users[operand] for operand in operands),
+        )
+        if term.has_params or demand.bits(term) < 0 or (term in interim and "recompute" in passes):
             continue
         coding = coding_of(term, demand, narrow="narrow" in passes)
         if not operands:
-            chosen = term.kind in ("result", "arrival")
-            share[term] = coding.bits if any(frame.occupied(coding.use)) else 0
+            is_point = term.kind in ("result", "arrival")
         elif "recompute" in passes:
-            chosen = term.portable and coding.bits < share[term] and bool(inputs[term])
+            is_point = term.portable and bool(inputs[term]) and _saves_bits(coding, made_of[term])
         else:
-            chosen = term.portable and bool(term.label)
-        if chosen:
-            codings[term], share[term], inputs[term] = coding, coding.bits, frozenset({term})
-    return Points(frame, codings, inputs)
+            is_point = term.portable and bool(term.label)
+        if is_point:
+            codings[term], inputs[term] = coding, frozenset({term})
+        if is_point or any(frame.occupied(coding.use)):
+            made_of[term] = _Bits(coding.bits, coding.bits)
+    return Points(frame, dict(_flags(flow, demand)), codings, inputs)
+
+
+def _saves_bits(coding: Coding, made_of: _Bits) -> bool:
+    """What a field held counts all its operands' bits, since their other users mostly came before it."""
+    if coding.term.label and made_of.whole >= coding.bits + max(1, coding.bits // 2):
+        return True
+    return made_of.share > _LEAST_GAIN * coding.bits
+
+
+def _interim_terms(demand: Demand, users: Counter[Term]) -> set[Term]:
+    """The arms of selections that nothing else uses, where the selection waits for no later table."""
+    interim = set()
+    for term in (term for term in demand.uses if term.kind == "?" and term.label and term.portable):
+        last_unit = term.origins.bit_length()
+        for arm in term.operands[1:]:
+            if arm.operands and users[arm] == 1 and arm.origins.bit_length() == last_unit:
+                interim.add(arm)
+    return interim
+
+
+def _flags(flow: Dataflow, demand: Demand) -> Iterator[tuple[Term, Coding]]:
+    """Tables yield only what the program reads, so a fact that it never uses cannot be had."""
+    for fact in facts_about_headers(flow):
+        if fact.origins and fact.portable and fact in demand.uses:
+            flag = coding_of(fact, demand, narrow=True)
+            yield from ((each, flag) for each in (fact, fact.opposite) if each)

@@ -11,8 +11,7 @@ from dataclasses import dataclass
 from tasuki import p4
 from tasuki.split.carry.coding import Coding
 from tasuki.split.dataflow import Dataflow, Term, Use
-
-_SWITCH_HEADERS = (p4.STANDARD_METADATA, "intrinsic_metadata", "queueing_metadata")
+from tasuki.split.parsing import SWITCH_HEADERS
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,7 +47,7 @@ class Frame:
     def is_stable(self, parsed: Term) -> bool:
         """Whether every segment reads the same in this field, whatever has been put in slots."""
         flow, field = self._flow, parsed.source
-        if field is None or field.header in _SWITCH_HEADERS or field in flow.program.aliases.values():
+        if field is None or field.header in SWITCH_HEADERS or field in flow.program.aliases.values():
             return False
         if field.name == p4.VALID:
             return not flow.program.headers[field.header].metadata

@@ -17,7 +17,7 @@ if TYPE_CHECKING:
     from ortools.sat.python.cp_model import LinearExpr, LiteralT
 
 _MOST_FACTS = 3000
-_WORK_LIMIT = 0.05
+_WORK_LIMIT = 0.4
 """In CP-SAT's own measure, about a second for each unit. Unlike a clock, it gives one answer each time."""
 
 
@@ -52,7 +52,11 @@ class _Model:
     def maximum(self, ceiling: int) -> int:
         solver = self._cp_model.CpSolver()
         solver.parameters.num_workers = 1
-        solver.parameters.cp_model_presolve = False  # as in `fabric.exact_packing`
+        # The model is small and all clauses, so whatever comes before the plain search only takes time.
+        solver.parameters.cp_model_presolve = False
+        solver.parameters.linearization_level = 0
+        solver.parameters.cp_model_probing_level = 0
+        solver.parameters.symmetry_level = 0
         solver.parameters.max_deterministic_time = _WORK_LIMIT
         if solver.solve(self._model) not in (self._cp_model.OPTIMAL, self._cp_model.FEASIBLE):
             return ceiling
@@ -138,3 +142,5 @@ class _Model:
             case _:
                 support = [self._fact(fact) for fact in in_order(term.support - {term})]
                 model.add_bool_and(support).only_enforce_if(~equal)
+                if term.follows:
+                    model.add_bool_or([equal, *map(self._fact, term.follows)])

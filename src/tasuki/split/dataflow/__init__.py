@@ -1,12 +1,16 @@
 """Turns a program into data flow, in which only true dependencies are left. Start at `terms.py`."""
 
+from tasuki.split.dataflow.actions import EXITED
 from tasuki.split.dataflow.demand import Demand, operand_uses
 from tasuki.split.dataflow.lowering import lower
 from tasuki.split.dataflow.model import Dataflow, Departure, Digest, Growth, HashInput, Step, Unit, Use
+from tasuki.split.dataflow.parsed import REMEMBERED
 from tasuki.split.dataflow.terms import NO_FACTS, Facts, Term, all_bits, clash, in_order, validity_facts
 
 __all__ = [
+    "EXITED",
     "NO_FACTS",
+    "REMEMBERED",
     "Dataflow",
     "Demand",
     "Departure",

@@ -81,18 +81,27 @@ class Fields:
         return self.terms.false if of.header.startswith("$") else self._parsed.initial(of)
 
     def read(self, of: p4.Field) -> Term:
+        """Of a header that comes and goes, this is right only where the header is valid."""
         return assuming(self.before(of), self.facts)
+
+    def seen(self, of: p4.Field) -> Term:
+        """What an expression finds in the field, whether or not its header is valid."""
+        if of not in self._parsed.remembered:
+            return self.read(of)
+        valid = self.is_valid(of.header)
+        value = self.terms.select(valid, self.read(of), self.read(self._parsed.remembered[of]))
+        return assuming(value, self.facts)
 
     def is_valid(self, header: str) -> Term:
         """Metadata always counts as valid, though its validity bit reads as 0."""
         return self.terms.true if self.program.headers[header].metadata else self.read(p4.valid(header))
 
-    def content(self, of: p4.Field) -> Term:
-        return self._parsed.content(self.read(of)) if self.program.type_of(of).varbit else self.read(of)
+    def _content(self, of: p4.Field, held: Term) -> Term:
+        return self._parsed.content(held) if self.program.type_of(of).varbit else held
 
     def evaluate(self, expression: p4.Expression, arguments: Sequence[Term] = ()) -> Term:
         if isinstance(expression, p4.Field):
-            term, kind = self.content(expression), self.program.type_of(expression)
+            term, kind = self._content(expression, self.seen(expression)), self.program.type_of(expression)
             return (
                 self.terms.apply("two_comp_mod", term, self.terms.const(kind.bits)) if kind.signed else term
             )
@@ -109,7 +118,8 @@ class Fields:
         """A table sees zeros in place of a field whose header is not valid."""
         if key.field.name == p4.VALID:
             return self.read(key.field)
-        value = self.terms.select(self.is_valid(key.field.header), self.content(key.field), self.terms.false)
+        content = self._content(key.field, self.read(key.field))
+        value = self.terms.select(self.is_valid(key.field.header), content, self.terms.false)
         return assuming(value, self.facts)
 
     def digest(self, calculation: p4.Calculation, ledger: Ledger) -> Digest:
@@ -143,7 +153,7 @@ class ActionRun(Fields):
                 case p4.Assign(target, p4.Field() as source) if self.program.type_of(target).varbit:
                     self.changes[target] = self.read(source)
                 case p4.Assign(target, value):
-                    self.changes[target] = self._settle(target, self._stored(target, self._value(value)))
+                    self.write(target, self._settle(target, self._stored(target, self._value(value))))
                 case p4.Drop():
                     self.changes[p4.EGRESS_SPEC] = self.terms.const(p4.DROP_PORT)
                     if group := self.program.intrinsic(p4.MCAST_GRP):
@@ -162,6 +172,15 @@ class ActionRun(Fields):
                     self._draw(statement)
                 case _:
                     self._edit_headers(statement)
+
+    def write(self, target: p4.Field, value: Term) -> None:
+        if target not in self._parsed.shown:
+            self.changes[target] = value
+            return
+        terms, valid = self.terms, self.is_valid(target.header)
+        self.changes[target] = assuming(terms.select(valid, value, terms.false), self.facts)
+        if remembered := self._parsed.remembered.get(target):
+            self.changes[remembered] = assuming(terms.select(valid, self.read(remembered), value), self.facts)
 
     def _value(self, expression: p4.Expression) -> Term:
         return self.evaluate(expression, self._arguments)
@@ -234,7 +253,7 @@ class ActionRun(Fields):
             array = self.program.arrays[statement.array]
             ones = all_bits(array.bits or 2)
             writes = 0 <= operands[0].ones < array.size
-        self._yield(Step(statement, operands), ones, None if writes else self.read(statement.target))
+        self._yield(Step(statement, operands), ones, None if writes else self.seen(statement.target))
 
     def _yield(self, step: Step, ones: int, kept: Term | None) -> None:
         """Adds a step that yields `ones` for its statement's target, unless it leaves it as `kept`."""
@@ -250,7 +269,7 @@ class ActionRun(Fields):
             value = self._stored(target, result)
             value = terms.select(terms.among(result, [untouched.value]), kept, value) if kept else value
         self.steps.append(Step(step.statement, step.operands, result, step.digest))
-        self.changes[target] = self._settle(target, value)
+        self.write(target, self._settle(target, value))
 
     def _preset(self, target: p4.Field, ones: int, value: Term) -> Term:
         result = self._result(target, ones | value.ones)
@@ -297,6 +316,7 @@ class ActionRun(Fields):
                 self.changes[valid] = terms.true
             case p4.SetInvalid(name) if not self.program.headers[name].metadata:
                 self._resize(self.read(p4.valid(name)), name, -1)
+                self._remember(name, where=terms.true)
                 self.changes[p4.valid(name)] = terms.false
             case p4.CopyHeader(target, source):
                 self._copy(target, source)
@@ -320,19 +340,30 @@ class ActionRun(Fields):
             change = p4.Field("$resized", str(len(resized)))
             resized[change], self.changes[change] = sign, self.terms.select(happens, size, self.terms.false)
 
+    def _remember(self, header: str, *, where: Term) -> None:
+        """The header is about to become invalid where that fact holds, and its fields keep their values."""
+        for of in self.program.headers[header].all_fields():
+            if remembered := self._parsed.remembered.get(of):
+                self.changes[remembered] = self.terms.select(where, self.seen(of), self.terms.false)
+
     def _copy(self, target: str, source: str) -> None:
-        valid = self.is_valid(source)
+        terms, valid = self.terms, self.is_valid(source)
+        self._remember(target, where=terms.negate(valid))
         for name in self.program.headers[source].fields:
             to = p4.Field(target, name)
-            self.changes[to] = self.terms.select(valid, self.read(p4.Field(source, name)), self.read(to))
+            otherwise = terms.false if to in self._parsed.shown else self.read(to)
+            self.changes[to] = terms.select(valid, self.read(p4.Field(source, name)), otherwise)
         if not self.program.headers[target].metadata:
             self.changes[p4.valid(target)] = valid
 
     def _shift(self, elements: Sequence[str], count: int) -> None:
         """Toward the first of `elements`, by swaps as on simple_switch."""
         for near, far in zip(elements, elements[count:], strict=False):
-            for name in (*self.program.headers[near].fields, p4.VALID):
-                a, b = p4.Field(near, name), p4.Field(far, name)
+            for a, b in zip(*(self.program.headers[name].all_fields() for name in (near, far)), strict=True):
                 self.changes[a], self.changes[b] = self.read(b), self.read(a)
+                if a in self._parsed.remembered:
+                    x, y = self._parsed.remembered[a], self._parsed.remembered[b]
+                    self.changes[x], self.changes[y] = self.read(y), self.read(x)
         for vacated in elements[::-1][:count]:
+            self._remember(vacated, where=self.terms.true)
             self.changes[p4.valid(vacated)] = self.terms.false

@@ -1,6 +1,6 @@
 """Walks a pipeline once, in order, and turns its branches into guards and selections."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from tasuki import p4
@@ -8,7 +8,7 @@ from tasuki.split.dataflow.actions import EXITED, Fields, Ledger
 from tasuki.split.dataflow.model import Unit
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.tables import apply_table
-from tasuki.split.dataflow.terms import Facts, Term, Terms, assuming
+from tasuki.split.dataflow.terms import NO_FACTS, Facts, Term, Terms, assuming
 
 Written = dict[p4.Field, Term]
 _Branches = tuple[tuple[Term, int], ...]
@@ -16,13 +16,14 @@ _Branches = tuple[tuple[Term, int], ...]
 
 @dataclass(slots=True)
 class Lowering:
-    """What the pipelines of one program share. `units` grows as they are walked."""
+    """What the pipelines of one program share. `units` and `validities` grow as they are walked."""
 
     program: p4.Program
     terms: Terms
     parsed: Parsed
     ledger: Ledger
     units: list[Unit]
+    validities: dict[Term, None]
 
     def fields(self, written: Written, facts: Facts) -> Fields:
         return Fields(self.program, self.terms, self.parsed, written, facts)
@@ -39,6 +40,7 @@ class _Walk:
 
     What is `written` at a node is right for the packets that reach it, and may be anything for others.
     An exit is no edge: the packet goes on, and `EXITED` keeps every later node from having any effect.
+    Where every exit drops the packet, it need not even keep them from writing fields.
     """
 
     def __init__(self, nodes: Sequence[p4.Node], lowering: Lowering, in_egress: bool) -> None:
@@ -54,6 +56,8 @@ class _Walk:
             self._dominator[i] = _common(self._predecessors[i], self._dominator, max)
         for i in reversed(range(len(nodes))):
             self._rejoin[i] = _common(successors[i], self._rejoin, min)
+        actions = (action for node in nodes if isinstance(node, p4.Table) for action in node.actions)
+        self._exits_drop = all(_drops_if_it_exits(action, lowering.program) for action in actions)
         self._reached: list[Term] = []
         self._branches: list[_Branches] = []
         self._after: list[Written] = []
@@ -70,7 +74,7 @@ class _Walk:
         terms, units = self._terms, self._lowering.units
         running = terms.negate(assuming(written.get(EXITED, terms.false), reached.support))
         guard = terms.both(reached, running)
-        at = self._lowering.fields(written, guard.support)
+        at = self._lowering.fields(written, reached.support if self._exits_drop else guard.support)
         if isinstance(node, p4.Conditional):
             fact = terms.truth(at.evaluate(node.condition))
             fact.label, fact.site = fact.label or node.name, fact.site or node.name
@@ -87,7 +91,10 @@ class _Walk:
                 units.append(replace(applied.unit, in_egress=self._in_egress))
             branches, written = applied.branches, dict(written)
             for target, value in applied.changes.items():
-                written[target] = _named(terms.select(running, value, at.before(target)), target, node.name)
+                if not self._exits_drop or _outlasts_a_drop(target):
+                    value = terms.select(running, value, at.before(target))
+                written[target] = _named(value, target, node.name)
+            self._tie_to_validity(written, applied.changes)
         self._branches.append(tuple((fact, self._position[name]) for fact, name in branches))
         self._after.append(written)
 
@@ -108,7 +115,26 @@ class _Walk:
         for target in differing:
             values = {i: view.before(target) for i, view in zip(predecessors, views, strict=True)}
             written[target] = _named(self._fold(region, node, values, None), target, site)
+        self._tie_to_validity(written, differing)
         return reached, written
+
+    def _tie_to_validity(self, written: Written, changed: Iterable[p4.Field]) -> None:
+        """Makes each field of a header whose validity has changed a selection by the new validity.
+
+        That changes no value that matters. But whoever uses the field from now on is then seen to need it
+        only where the header is valid, and what it remembers only where it is not.
+        """
+        terms, parsed = self._terms, self._lowering.parsed
+        at = self._lowering.fields(written, NO_FACTS)
+        for header in (field.header for field in changed if field.name == p4.VALID):
+            if (valid := written[p4.valid(header)]).kind == "const":
+                continue
+            self._lowering.validities[valid] = None
+            for field in self._lowering.program.headers[header].all_fields():
+                if field in parsed.shown:
+                    written[field] = terms.select(valid, at.before(field), terms.false)
+                if remembered := parsed.remembered.get(field):
+                    written[remembered] = terms.select(valid, terms.false, at.before(remembered))
 
     def _region(self, start: int, goal: int) -> list[int]:
         """The nodes whose branches decide whether and how a packet gets from start to goal, last first."""
@@ -148,6 +174,18 @@ def _common(nodes: Sequence[int], parent: Sequence[int], farther: Callable[[set[
         front ^= {node}
         front.add(parent[node])
     return front.pop()
+
+
+def _drops_if_it_exits(action: p4.Action, program: p4.Program) -> bool:
+    if not any(isinstance(statement, p4.Exit) for statement in p4.flatten(action.body)):
+        return True
+    verdicts = [statement for statement in action.body if p4.EGRESS_SPEC in p4.writes(statement, program)]
+    return verdicts[-1:] in ([p4.Drop()], [p4.Assign(p4.EGRESS_SPEC, p4.Const(p4.DROP_PORT))])
+
+
+def _outlasts_a_drop(field: p4.Field) -> bool:
+    """The verdict itself, and the headers by which a dropped packet's length is judged."""
+    return field in (p4.EGRESS_SPEC, EXITED) or field.name == p4.VALID
 
 
 def _named(term: Term, field: p4.Field, site: str) -> Term:

@@ -68,8 +68,10 @@ def operand_uses(use: Use) -> Iterator[Use]:
     match term.kind:
         case "?":
             yield Use(first, care=care)
-            yield Use(term.operands[1], bits, care | first.support)
-            yield Use(last, bits, care | first.opposite.support if first.opposite else care)
+            if first.opposite not in care:
+                yield Use(term.operands[1], bits, care | first.support)
+            if first not in care:
+                yield Use(last, bits, care | first.opposite.support if first.opposite else care)
         case "and":
             yield Use(first, care=care)
             yield Use(last, care=care | first.support)

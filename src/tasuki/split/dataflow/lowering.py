@@ -31,7 +31,7 @@ def lower(program: p4.Program) -> Dataflow:
     wire, terms = wire_format(program), Terms()
     facts = parser_facts(program, wire)
     parsed = Parsed(program, wire, facts, terms)
-    lowering = Lowering(program, terms, parsed, Ledger({} if measures else None), [])
+    lowering = Lowering(program, terms, parsed, Ledger({} if measures else None), [], {})
 
     clock = program.intrinsic(p4.ARRIVAL_TIME)
     written = (
@@ -55,7 +55,7 @@ def lower(program: p4.Program) -> Dataflow:
     if not (wire.logs or lowering.ledger.truncated) and any(size > 0 for _, size in growth[0].bytes_if):
         departure = replace(departure, growth=growth)
     units = prune(_skipping_dropped(lowering.units, port, terms), departure, terms)
-    return Dataflow(program, wire, facts, terms, parsed, units, departure)
+    return Dataflow(program, wire, facts, terms, parsed, units, departure, tuple(lowering.validities))
 
 
 def _read_after_queueing(program: p4.Program) -> set[p4.Field]:
@@ -170,7 +170,7 @@ def _departure(at: Fields, parsed: Parsed, wire: WireFormat, port: Term) -> Depa
         for field in own_fields:
             value = assuming(at.read(field), present.support)
             if field in tested:
-                fields[field] = Use(at.read(field))
+                fields[field] = Use(at.seen(field))
             elif present is at.terms.false or not (field in summed or name in program.deparser):
                 continue
             elif field not in summed and recomputed.get(field) in (at.terms.true, *present.support):

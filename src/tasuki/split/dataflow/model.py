@@ -148,7 +148,10 @@ class Departure:
 
 @dataclass(frozen=True, slots=True)
 class Dataflow:
-    """Units are in source order. `program` is the source, with a parser that has no stacks."""
+    """Units are in source order. `program` is the source, with a parser that has no stacks.
+
+    `validities` are the facts that say whether some header is valid, at some place after the parser.
+    """
 
     program: p4.Program
     wire: WireFormat
@@ -157,3 +160,4 @@ class Dataflow:
     parsed: Parsed
     units: tuple[Unit, ...]
     departure: Departure
+    validities: tuple[Term, ...]

@@ -4,12 +4,18 @@ from tasuki import p4
 from tasuki.split.dataflow.terms import Term, Terms, all_bits, make_rivals
 from tasuki.split.parsing import ParserFacts, WireFormat, varbit_bits
 
+REMEMBERED = "$remembered"
+
 
 class Parsed(dict[p4.Field, Term]):
     """Each field's value as the parser leaves it. The field of a header that is not valid is 0.
 
     A term has no length, so a varbit field holds a code instead: twice the number of the parsed varbit
     whose length it has, counted from 1 in `varbits`, plus 1 if its content has since been zeroed.
+
+    A field of a header that the controls add or remove is kept as two terms. The field's own, for the fields
+    in `shown`, is right where the header is valid. Where it is not, an expression finds what the pseudo-field
+    in `remembered` holds. So the two can cross a cut in different packets, and most never need the second.
     """
 
     def __init__(self, program: p4.Program, wire: WireFormat, facts: ParserFacts, terms: Terms) -> None:
@@ -19,9 +25,15 @@ class Parsed(dict[p4.Field, Term]):
         fields = (field for header in program.headers.values() for field in header.all_fields()[:-1])
         varbits = (field for field in fields if program.type_of(field).varbit)
         self.varbits = sorted(f for f in varbits if f.header in wire.extracted | wire.edited)
+        self.shown = _fields_that_come_and_go(program, wire)
+        self.remembered = {
+            f: p4.Field(REMEMBERED, str(f)) for f in self.shown & _read_by_expressions(program)
+        }
         for header, context in facts.contexts.items():
             valid = self[p4.valid(header)]
             valid.support |= {self[p4.valid(earlier)] for earlier in sorted(context.surely)}
+            if None not in context.latest:
+                valid.follows = tuple(self[p4.valid(name)] for name in sorted(filter(None, context.latest)))
             for other, its in facts.contexts.items():
                 if other != header and other not in context.possibly and header not in its.possibly:
                     make_rivals(valid, self[p4.valid(other)])
@@ -63,3 +75,37 @@ class Parsed(dict[p4.Field, Term]):
         if field.name == p4.VALID or field.header in self._wire.edited:
             return terms.leaf("parsed", ones)
         return terms.leaf("parsed", ones, self[p4.valid(field.header)].support)
+
+
+def _fields_that_come_and_go(program: p4.Program, wire: WireFormat) -> set[p4.Field]:
+    """Varbits are left out, and so are the headers that the parser edits, with their stacks."""
+    written = (field for node in program.nodes() for field in p4.writes(node, program))
+    headers = {field.header for field in written if field.name == p4.VALID} - wire.edited
+    for elements in program.stacks.values():
+        if not headers.issuperset(elements):
+            headers.difference_update(elements)
+    fields = (
+        f
+        for name in headers
+        if not program.headers[name].metadata
+        for f in program.headers[name].all_fields()
+    )
+    return {field for field in fields if field.name != p4.VALID and not program.type_of(field).varbit}
+
+
+def _read_by_expressions(program: p4.Program) -> set[p4.Field]:
+    """What one element of a stack remembers can move to any other."""
+    expressions = [checksum.condition for checksum in program.checksums]
+    for node in program.nodes():
+        if isinstance(node, p4.Conditional):
+            expressions.append(node.condition)
+        elif node.direct_meter:
+            expressions.append(node.direct_meter.target)
+        for statement in p4.statements_in(node):
+            is_hash = isinstance(statement, p4.Hash)
+            expressions += p4.operands(statement)[:2] if is_hash else p4.operands(statement)
+    read = {field for expression in expressions for field in p4.fields_in(expression)}
+    for elements in program.stacks.values():
+        names = {field.name for field in read if field.header in elements}
+        read.update(p4.Field(element, name) for element in elements for name in names)
+    return read

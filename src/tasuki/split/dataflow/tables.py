@@ -46,7 +46,7 @@ class _Applying:
         self._meter: tuple[Term, Term] | None = None
         if table.direct_meter:
             target = table.direct_meter.target
-            before = at.read(target)
+            before = at.seen(target)
             self._meter = (
                 results.get(target, 0, all_bits(at.program.bits(target)) & (before.ones | 3)),
                 before,
@@ -57,7 +57,7 @@ class _Applying:
             given = arguments or [at.terms.param(i, p.bits) for i, p in enumerate(parameters)]
             run = self._runs[action.name if action else None] = ActionRun(at, results, ledger, given)
             if self._meter and table.direct_meter:
-                run.changes[table.direct_meter.target] = self._meter[0]
+                run.write(table.direct_meter.target, self._meter[0])
             run.run(action.body if action else ())
 
     def finish(self, guard: Term) -> Applied:

@@ -33,6 +33,7 @@ class Term:
     ones: the bits that may be set, or `UNBOUNDED`. A term whose `ones` is 1 is a *fact* where it is 1.
     support: facts that hold whenever this term is not 0.
     rivals: facts that never hold together with this one.
+    follows: for a header's validity, those of the headers of which one comes right before it.
     choices: every value that it can take, where these are few.
     origins: the set of units whose results it is made of, as bits.
     glue: whether a table that takes no stage can compute it.
@@ -48,6 +49,7 @@ class Term:
     source: p4.Field | None = None
     support: Facts = NO_FACTS
     rivals: set["Term"] = field(default_factory=set)
+    follows: tuple["Term", ...] = ()
     choices: frozenset[int] | None = None
     origins: int = 0
     has_params: bool = False
@@ -89,8 +91,12 @@ def clash(some: Facts, others: Facts) -> bool:
 
 
 def assuming(term: Term, facts: Facts) -> Term:
-    """The term, less the outer selections that the facts decide."""
-    while term.kind == "?":
+    """The term, less the outer selections that the facts decide.
+
+    It does not look into what a field once held. Or else one reader would use that and another its parts,
+    and a cut would carry both.
+    """
+    while term.kind == "?" and not term.label:
         condition, then, otherwise = term.operands
         if implied(condition, facts):
             term = then
@@ -201,6 +207,10 @@ class Terms:
                     make_rivals(test, other)
             self._tests_of[term].append(test)
         return test
+
+    def tests_of(self, term: Term) -> list[Term]:
+        """The facts that have been made of which values the term is among."""
+        return [term] if term.ones == 1 else self._tests_of.get(term, [])
 
     def negate(self, fact: Term) -> Term:
         if fact.kind == "const":

@@ -15,10 +15,9 @@ from tasuki.split.emit.departure import depart
 from tasuki.split.emit.link import Receiver, Sender
 from tasuki.split.emit.units import UnitWriter
 from tasuki.split.emit.values import LOCALS, ZERO, Scratch, Values
-from tasuki.split.parsing import PREFIX, checksum_fields, overran_skip
+from tasuki.split.parsing import PREFIX, SWITCH_HEADERS, checksum_fields, overran_skip
 
 _START = f"{PREFIX}start"
-_SWITCH_HEADERS = (p4.STANDARD_METADATA, "intrinsic_metadata", "queueing_metadata")
 
 
 def segment_program(flow: Dataflow, part: Part) -> p4.Program:
@@ -121,13 +120,13 @@ class _Writer:
         used = {*flow.parser_facts.read, *flow.parser_facts.written, *self._source.aliases.values()}
         for checksum in checksums:
             used |= checksum_fields(checksum, self._source)
-        names = {*_SWITCH_HEADERS, *deparser, *flow.wire.order, *(field.header for field in used)}
+        names = {*SWITCH_HEADERS, *deparser, *flow.wire.order, *(field.header for field in used)}
         if not part.outgoing:
             names |= {*flow.departure.valid, *(field.header for field in flow.departure.fields)}
             used |= flow.departure.fields.keys()
         headers = {name: header for name, header in flow.wire.headers.items() if name in names}
         for name, header in headers.items():
-            if header.metadata and name not in _SWITCH_HEADERS:
+            if header.metadata and name not in SWITCH_HEADERS:
                 fields = {f: kind for f, kind in header.fields.items() if p4.Field(name, f) in used}
                 headers[name] = replace(header, fields=fields)
         in_front = self._receiver.headers + (self._sender.headers if self._sender else [])

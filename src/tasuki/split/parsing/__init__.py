@@ -3,18 +3,29 @@
 from tasuki.split.parsing.facts import ParserFacts, parser_facts
 from tasuki.split.parsing.lengths import PARSED_BYTES, noting_lengths, varbit_bits
 from tasuki.split.parsing.stacks import without_stacks
-from tasuki.split.parsing.steps import PREFIX, checksum_fields
+from tasuki.split.parsing.steps import (
+    PREFIX,
+    SWITCH_HEADERS,
+    checksum_fields,
+    following,
+    step_reads,
+    step_writes,
+)
 from tasuki.split.parsing.wire import WireFormat, overran_skip, wire_format
 
 __all__ = [
     "PARSED_BYTES",
     "PREFIX",
+    "SWITCH_HEADERS",
     "ParserFacts",
     "WireFormat",
     "checksum_fields",
+    "following",
     "noting_lengths",
     "overran_skip",
     "parser_facts",
+    "step_reads",
+    "step_writes",
     "varbit_bits",
     "wire_format",
     "without_stacks",

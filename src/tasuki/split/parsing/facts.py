@@ -12,17 +12,24 @@ _WHOLE_FRAME_BITS = 8 << 16
 
 @dataclass(frozen=True, slots=True)
 class Context:
-    """The headers that were surely extracted, that may have been, and the bits that were matched."""
+    """The headers that were surely extracted, that may have been, and the bits that were matched.
+
+    `latest` are those that may have been extracted last, where None stands for none at all.
+    """
 
     surely: frozenset[str] = frozenset()
     possibly: frozenset[str] = frozenset()
     matched: frozenset[tuple[p4.Field, p4.Masked]] = frozenset()
+    latest: frozenset[str | None] = frozenset({None})
 
     def join(self, other: "Context | None") -> "Context":
         if other is None:
             return self
         return Context(
-            self.surely & other.surely, self.possibly | other.possibly, self.matched & other.matched
+            self.surely & other.surely,
+            self.possibly | other.possibly,
+            self.matched & other.matched,
+            self.latest | other.latest,
         )
 
 
@@ -135,7 +142,8 @@ def _contexts(wire: WireFormat) -> dict[str, Context]:
             header = step.target if isinstance(step, p4.CopyHeader) else getattr(step, "header", "")
             if header in plain:
                 contexts[header] = context.join(contexts.get(header))
-                context = Context(context.surely | {header}, context.possibly | {header}, context.matched)
+                itself = frozenset({header})
+                context = Context(context.surely | itself, context.possibly | itself, context.matched, itself)
         for case in (*state.cases, p4.Case((), state.default)):
             matched = {
                 (key, match)

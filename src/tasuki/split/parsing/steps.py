@@ -5,6 +5,8 @@ from tasuki import p4
 PREFIX = "tasuki_"
 """Of every name that the compiler adds to a program."""
 
+SWITCH_HEADERS = (p4.STANDARD_METADATA, "intrinsic_metadata", "queueing_metadata")
+
 _NO_STATEMENT = (p4.Extract, p4.ExtractNext, p4.Advance, p4.Verify)
 
 

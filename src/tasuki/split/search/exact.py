@@ -1,8 +1,9 @@
 """The exact solver: CP-SAT chooses segments, and stage packing judges its choice.
 
-The model knows each segment's totals and chains of stages, but not how tables share a stage. So it is a
-relaxation, and its bound is a true one. Where a segment that it chose does not pack, that set of units is
-forbidden and it solves again. Once every segment packs, its optimum is the problem's.
+The model knows each segment's totals and chains of stages, but not how tables share a stage, and at first
+few classes of packet. So it is a relaxation, and its bound holds for the problem. Where a segment that it
+chose does not pack, that set of units is forbidden and it solves again. Once every segment packs and no other
+class is worse, its optimum is the problem's.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -13,6 +14,7 @@ from ortools.sat.python import cp_model
 from tasuki.fabric import pack
 from tasuki.fabric.exact_packing import cannot_pack
 from tasuki.fabric.packing import free_room, least_stages
+from tasuki.split.search.classes import Watchlist
 from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.problem import Solution, Value
 
@@ -43,15 +45,21 @@ def solve_exactly(
             bound_bytes = max(bound_bytes, int(solver.best_objective_bound) // (segments + 1))
         if status not in (cp_model.OPTIMAL, cp_model.FEASIBLE):
             break
+        model.watch(model.assignment(solver))
         found = graph.solution(model.assignment(solver))
         misfits = [units for units in found.segments if not graph.fits(units)]
         conflicts = [conflict for units in misfits if (conflict := _conflict(graph, units))]
         for units, proven in conflicts:
             model.forbid(units)
             all_proven &= proven
-        best = best if conflicts else found
+        is_better = len(best.segments) > segments or _objective(found) < _objective(best)
+        best = found if is_better and not conflicts else best
     bound_bits = min(best.worst_bits, max(0, 8 * bound_bytes - 7))
     return replace(best, lower_bound_bits=bound_bits)
+
+
+def _objective(solution: Solution) -> tuple[int, int]:
+    return solution.worst_bytes, len(solution.segments)
 
 
 def _conflict(graph: Graph, units: Sequence[int]) -> tuple[Sequence[int], bool] | None:
@@ -83,8 +91,17 @@ class _Model:
             self._constrain_order(unit)
         self._constrain_totals()
         self._constrain_chains()
-        self._objective = (segments + 1) * self._worst_bytes() + sum(self._in_use)
+        most_bits = sum(value.bits for value in graph.problem.values) + max(0, *graph.problem.overhead_bits)
+        self._worst_bytes = self.cp.new_int_var(0, most_bits, "")
+        self._live = [self._live_across(cut) for cut in self._segments[:-1]]
+        self._watched: set[int] = set()
+        self._constrain_bytes(Watchlist(graph.classes).watched)
+        self._objective = (segments + 1) * self._worst_bytes + sum(self._in_use)
         self.cp.minimize(self._objective)
+
+    def watch(self, assignment: Assignment) -> None:
+        """From now on the model knows the classes of packet that are worst on this split's cuts."""
+        self._constrain_bytes(self._graph.bits_by_class(assignment).argmax(axis=1).tolist())
 
     def must_beat(self, solution: Solution) -> None:
         self.cp.add(
@@ -149,17 +166,20 @@ class _Model:
                 chain = self.cp.add(first >= lasts[earlier] + gap * units[earlier].staged)
                 chain.only_enforce_if(~self._repeated[index], ~self._repeated[earlier])
 
-    def _worst_bytes(self) -> cp_model.IntVar:
-        values, overhead_bits = self._graph.problem.values, self._graph.problem.overhead_bits
-        worst_bytes = self.cp.new_int_var(0, sum(value.bits for value in values) + max(0, *overhead_bits), "")
-        for cut in self._segments[:-1]:
-            live = self._bits(len(values))
-            for value, bit in zip(values, live, strict=True):
-                self._constrain_liveness(value, bit, cut)
-            for number, overhead in enumerate(overhead_bits):
-                bits = _weighted(live, [value.bits * (value.classes >> number & 1) for value in values])
-                self.cp.add(bits + overhead * self._in_use[cut + 1] <= 8 * worst_bytes)
-        return worst_bytes
+    def _live_across(self, cut: int) -> list[_Bit]:
+        live = self._bits(len(self._graph.problem.values))
+        for value, bit in zip(self._graph.problem.values, live, strict=True):
+            self._constrain_liveness(value, bit, cut)
+        return live
+
+    def _constrain_bytes(self, classes: Sequence[int]) -> None:
+        problem = self._graph.problem
+        for number in sorted(set(classes) - self._watched):
+            self._watched.add(number)
+            weights = [value.bits * (value.classes >> number & 1) for value in problem.values]
+            for cut, live in enumerate(self._live):
+                overhead = problem.overhead_bits[number] * self._in_use[cut + 1]
+                self.cp.add(_weighted(live, weights) + overhead <= 8 * self._worst_bytes)
 
     def _constrain_liveness(self, value: Value, live: _Bit, cut: int) -> None:
         written = self._any_done(value.writers, cut)

@@ -3,12 +3,15 @@
 from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import accumulate, pairwise
+from itertools import pairwise
 
+import numpy as np
 import rustworkx
 
 from tasuki.fabric import Needs, SwitchModel, TableNeed, pack
-from tasuki.fabric.cost import members, without_implied_gaps
+from tasuki.fabric.cost import without_implied_gaps
+from tasuki.fabric.packing import chain_stages
+from tasuki.split.search.classes import Classes, Integers
 from tasuki.split.search.problem import Problem, Solution, Start, Value
 
 
@@ -28,6 +31,10 @@ class Graph:
         self.model = model
         self.units = problem.units
         self._fits: dict[tuple[int, ...], bool] = {}
+
+    @cached_property
+    def classes(self) -> Classes:
+        return Classes(self.problem)
 
     @cached_property
     def predecessors(self) -> list[set[int]]:
@@ -109,6 +116,18 @@ class Graph:
             self._fits[key] = pack(self.needs(key), self.model) is not None
         return self._fits[key]
 
+    def least_segments(self) -> int:
+        needs, model = self.needs(range(len(self.units))), self.model
+        sram = sum(t.sram_blocks for t in needs.tables) + sum(a.sram_blocks for a in needs.arrays)
+        amounts = (
+            (sram, model.sram_blocks_per_stage),
+            (sum(table.tcam_blocks for table in needs.tables), model.tcam_blocks_per_stage),
+            (len(needs.tables), model.tables_per_stage),
+            (len(needs.arrays), model.registers_per_stage),
+            (max(chain_stages(needs, model), default=0), 1),
+        )
+        return max(1, *(-(-needed // max(1, per_stage * model.stages)) for needed, per_stage in amounts))
+
     def runs(self, assignment: Assignment) -> list[int]:
         """For each unit, the set of segments in which it runs."""
         runs = [1 << segment for segment in assignment.segment_of]
@@ -123,34 +142,36 @@ class Graph:
             for value in self.problem.values
         ]
 
-    def cut_bits(self, live_cuts: Sequence[range], cuts: int) -> list[int]:
-        """Of each cut's worst class."""
-        by_class = []
-        for number, overhead_bits in enumerate(self.problem.overhead_bits):
-            steps = [overhead_bits] + [0] * cuts
-            for value, live in zip(self.problem.values, live_cuts, strict=True):
-                if live and value.classes >> number & 1:
-                    steps[live.start] += value.bits
-                    steps[live.stop] -= value.bits
-            by_class.append(accumulate(steps[:cuts]))
-        return [max(0, *bits) for bits in zip(*by_class, strict=True)]
+    def occupied(self, assignment: Assignment) -> list[int]:
+        """The segments in which something runs."""
+        homes = {
+            segment for unit, segment in enumerate(assignment.segment_of) if unit not in assignment.repeated
+        }
+        return sorted(homes) or [0]
+
+    def bits_by_class(self, assignment: Assignment) -> Integers:
+        """A row for the cut after each occupied segment but the last, with a column for each class."""
+        occupied = self.occupied(assignment)
+        first, stop = self.classes.lives(self.runs(assignment), sorted(assignment.repeated))
+        return self.classes.cut_bits(
+            np.searchsorted(occupied, first), np.searchsorted(occupied, stop), len(occupied) - 1
+        )
 
     def solution(self, assignment: Assignment) -> Solution:
-        """Segments in which nothing runs are left out."""
-        runs = self.runs(assignment)
-        occupied = sorted(members(union_of(runs, range(len(runs))))) or [0]
+        """Segments in which nothing runs are left out. Its bytes are the estimate, until it is measured."""
+        runs, occupied = self.runs(assignment), self.occupied(assignment)
         segments = tuple(tuple(u for u, where in enumerate(runs) if where >> s & 1) for s in occupied)
         live_cuts = self.live_cuts(runs, assignment.repeated)
-        bits = self.cut_bits(live_cuts, occupied[-1])
-        cut_bits = tuple(bits[cut] for cut in occupied[:-1])
+        cut_bits = tuple(self.bits_by_class(assignment).max(axis=1).tolist())
         carried = tuple(values_on(cut, live_cuts) for cut in occupied[:-1])
+        worst_bits = max(cut_bits, default=0)
         restart = Start(
             segments=tuple(tuple(self.units[unit].name for unit in segment) for segment in segments),
             carried=tuple(frozenset(self.problem.values[v].name for v in values) for values in carried),
             repeated=frozenset(self.units[unit].name for unit in assignment.repeated),
-            worst_bits=max(cut_bits, default=0),
+            usual_bits=worst_bits,
         )
-        return Solution(segments, carried, cut_bits, restart)
+        return Solution(segments, carried, cut_bits, -(-worst_bits // 8), restart)
 
 
 def values_on(cut: int, live_cuts: Sequence[range]) -> tuple[int, ...]:

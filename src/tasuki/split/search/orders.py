@@ -16,9 +16,8 @@ def fill_in_order(graph: Graph) -> Assignment:
 def cut_source_order(graph: Graph, max_segments: int | None) -> Assignment:
     """The least worst cut that this order allows, and then the fewest segments."""
     order = _Order(graph)
-    runs = graph.runs(order.assignment(list(range(1, len(graph.blocks)))))
-    cuts = len(graph.blocks) - 1
-    bits_before = [0, *graph.cut_bits(graph.live_cuts(runs, set()), cuts)]
+    each_alone = order.assignment(list(range(1, len(graph.blocks))))
+    bits_before = [0, *graph.bits_by_class(each_alone).max(axis=1).tolist()]
 
     def within(limit_bits: int) -> list[int] | None:
         found = order.fewest_cuts([bits <= limit_bits for bits in bits_before])

@@ -4,13 +4,11 @@ Each unit gets a segment. Cut `k` lies between segments `k` and `k + 1`, and cos
 values that are live across it. Units and values are referred to by their index.
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from tasuki.fabric import ArrayNeed
 
 EVERY_CLASS = -1
-MAX_CLASSES = 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,36 +55,15 @@ class Value:
 
 @dataclass(frozen=True, slots=True)
 class Problem:
-    """`overhead_bits` has one number for each class of packet (at most 16), which every cut adds.
+    """`overhead_bits` has one number for each class of packet, which every cut adds.
 
     A cut costs what its worst class does, and at least 0. Header bits in which values can be parked
     are a negative overhead. If the header needs those bits for part of the way, that is a `Value` too.
-    `cost_model` names the model in which bounds hold.
     """
 
     units: tuple[Unit, ...]
     values: tuple[Value, ...]
     overhead_bits: tuple[int, ...] = (0,)
-    cost_model: str = "whole fields"
-
-
-def without_dominated_classes(
-    values: Sequence[Value], overhead_bits: Sequence[int]
-) -> tuple[list[Value], list[int]]:
-    """Leaves out each class that can never cost more than another, since the search pays for each in time."""
-    masks = {value.classes for value in values}
-
-    def dominates(one: int, other: int) -> bool:
-        has_all = all(mask >> one & 1 for mask in masks if mask >> other & 1)
-        return has_all and overhead_bits[one] >= overhead_bits[other]
-
-    kept = list(range(len(overhead_bits)))
-    for number in reversed(range(len(overhead_bits))):
-        if any(other != number and dominates(other, number) for other in kept):
-            kept.remove(number)
-    renumbered = {mask: sum((mask >> old & 1) << new for new, old in enumerate(kept)) for mask in masks}
-    values = [replace(value, classes=renumbered[value.classes]) for value in values]
-    return values, [overhead_bits[number] for number in kept]
 
 
 @dataclass(frozen=True, slots=True)
@@ -96,15 +73,16 @@ class Start:
     `carried` names the values on each cut. `edited` are the units whose code is changed, new or gone, so
     that their segments are new in any case. Any other new unit is taken for a step that its readers
     used to do by themselves.
-    `worst_bits` is the least that the worst cut has cost since the last split from scratch. The search
-    will change a few more segments to get back there, so that bytes do not creep up over many edits.
+    `usual_bytes` is the least that has been carried since the last split from scratch, and `usual_bits` the
+    least estimate. The search will change a few more segments to get back there, so that bytes do not creep.
     With 0 it looks for any gain that is worth its changes.
     """
 
     segments: tuple[tuple[str, ...], ...]
     carried: tuple[frozenset[str], ...]
     repeated: frozenset[str]
-    worst_bits: int
+    usual_bits: int
+    usual_bytes: int = 0
     edited: frozenset[str] = frozenset()
 
 
@@ -112,17 +90,18 @@ class Start:
 class Solution:
     """`segments` lists the units that run in each, in index order. A repeated unit may be in several.
 
-    `carried` lists the values live across each cut. No split of the problem has a worst cut below
-    `lower_bound_bits`, in the model that `bound_model` names. `restart` is what the next edit needs,
-    less `edited`, and can be serialised.
+    `carried` lists the values live across each cut, and `cut_bits` what the problem says that they cost.
+    `carried_bytes` is the worst cut as it is really laid out. `restart` is what the next edit needs, less
+    `edited`, and can be serialised. The exact solver gives a `lower_bound_bits`, which holds for this
+    problem's prices and so is not for a tenant's eyes.
     """
 
     segments: tuple[tuple[int, ...], ...]
     carried: tuple[tuple[int, ...], ...]
     cut_bits: tuple[int, ...]
+    carried_bytes: int
     restart: Start
     lower_bound_bits: int = 0
-    bound_model: str = ""
 
     @property
     def worst_bits(self) -> int:

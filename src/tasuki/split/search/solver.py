@@ -1,13 +1,13 @@
-"""Chooses among the solvers, adds a lower bound, and turns failures into reasons."""
+"""Chooses among the solvers, and turns failures into reasons."""
 
 from collections.abc import Callable
 from dataclasses import replace
+from operator import attrgetter
 
 from tasuki.fabric import Refusal
 from tasuki.split.result import Limits, Solver
 from tasuki.split.search.annealing import Effort, anneal, within
 from tasuki.split.search.blockers import too_many_segments, unsplittable_parts
-from tasuki.split.search.bounds import least_segments, least_worst_bits
 from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.orders import cut_like_hermes, cut_source_order
 from tasuki.split.search.problem import Problem, Solution, Start
@@ -27,37 +27,36 @@ def solve(
     seed: int = 0,
     start: Start | None = None,
     solver: Solver = "default",
+    measure: Callable[[Solution], int] = attrgetter("worst_bytes"),
 ) -> Solution | Refusal:
     """The best split found whose segments each pack into a switch, even if it is over the budget.
 
-    The default solver returns early when it stops gaining. Only it makes use of `start`.
+    `measure` says what a solution really carries. The default solver returns early when it stops gaining.
+    Only it makes use of `start`.
     """
     deadline_s = clock() + time_limit_s
     graph = Graph(problem, limits.model)
     if graph.fits(range(len(graph.units))):
-        whole = graph.solution(Assignment((0,) * len(graph.units)))
-        return replace(whole, bound_model=problem.cost_model)
+        return graph.solution(Assignment((0,) * len(graph.units)))
     reasons = unsplittable_parts(graph)
     if limits.max_segments and not reasons:
         reasons = too_many_segments(graph, limits.max_segments)
     if reasons:
         return Refusal(tuple(reasons))
 
-    effort = Effort(clock, deadline_s, seed, least_worst_bits(graph), least_segments(graph))
+    effort = Effort(clock, deadline_s, seed, measure, graph.least_segments())
     solution = _search(graph, limits, effort, start, solver)
     if limits.max_segments and len(solution.segments) > limits.max_segments:
         return Refusal(tuple(too_many_segments(graph, limits.max_segments, len(solution.segments))))
-    if solution.lower_bound_bits > effort.least_bits:
-        return solution
-    return replace(solution, lower_bound_bits=effort.least_bits, bound_model=problem.cost_model)
+    return solution
 
 
 def _search(graph: Graph, limits: Limits, effort: Effort, start: Start | None, solver: Solver) -> Solution:
     match solver:
         case "hermes":
-            return graph.solution(cut_like_hermes(graph))
-        case "source-order":
-            return graph.solution(cut_source_order(graph, limits.max_segments))
+            return effort.measured(graph.solution(cut_like_hermes(graph)))
+        case "source-order" | "plain":
+            return effort.measured(graph.solution(cut_source_order(graph, limits.max_segments)))
         case "exact":
             now_s = effort.clock()
             warm_up = replace(effort, deadline_s=now_s + _EXACT_WARM_UP_SHARE * (effort.deadline_s - now_s))
@@ -72,7 +71,7 @@ def _search(graph: Graph, limits: Limits, effort: Effort, start: Start | None, s
 
 
 def _improve_exactly(graph: Graph, limits: Limits, effort: Effort, known: Solution) -> Solution:
-    # OR-Tools takes half a second to import, and is seldom needed.
+    # OR-Tools takes half a second to import, and is not always needed.
     from tasuki.split.search.exact import solve_exactly
 
     segments = len(known.segments) + _EXACT_SPARE_SEGMENTS
@@ -80,4 +79,6 @@ def _improve_exactly(graph: Graph, limits: Limits, effort: Effort, known: Soluti
     found = solve_exactly(
         graph, segments, known, clock=effort.clock, deadline_s=effort.deadline_s, seed=effort.seed
     )
-    return replace(found, bound_model=f"{graph.problem.cost_model}, in at most {segments} segments")
+    found = effort.measured(found)
+    is_worse = found.carried_bytes > known.carried_bytes and len(known.segments) <= segments
+    return known if is_worse else found

@@ -5,8 +5,8 @@
 #include <stdint.h>
 #include <string.h>
 
-enum { MAX_SLOTS = 63, MAX_CLASSES = 16, MAX_STAGES = 64, MEMO_SIZE = 1 << 12, NO_CUT = -1 };
-enum { RELUCTANCE = 32, RELUCTANCE_LEVELS = 6, SIZE_LEVELS = 4, EJECTIONS = 2, TOTAL_RANK_BITS = 20 };
+enum { MAX_SLOTS = 63, MAX_CLASSES = 32, MAX_STAGES = 64, MEMO_SIZE = 1 << 12, NO_CUT = -1 };
+enum { RELUCTANCE = 32, RELUCTANCE_LEVELS = 6, SIZE_LEVELS = 4, SMALLEST_GROUP = 8, GROUP_LEVELS = 4, EJECTIONS = 2, TOTAL_RANK_BITS = 20 };
 typedef uint64_t Slots;
 /* Row i of a ragged table t is t[t[i]] up to t[t[i + 1]]. */
 typedef const int32_t *Ragged;
@@ -19,7 +19,6 @@ typedef const int32_t *Ragged;
 
 typedef struct { int32_t stages, tables, sram, tcam, arrays; } Model;
 typedef struct { int32_t sram, tcam, span, total_sram, repeatable; } Unit;
-typedef struct { int32_t bits, classes; } Value;
 typedef struct { int32_t sram, tcam, units; uint64_t signature; } Load;
 typedef struct { int32_t slot, repeated; Slots runs; } Place;
 typedef struct { int32_t first, last; } Life;
@@ -34,8 +33,8 @@ typedef struct {
     /* Adjacency */
     const Model *model;
     const Unit *unit;
-    const Value *value;
-    const int32_t *overhead;
+    /* A row of `classes` numbers for each value, and one for the overheads. */
+    const int32_t *bits, *overhead;
     Ragged predecessors, successors, after, arrays, consumers, links, touches, writers, readers;
     /* Prices */
     Scale cut_cost, size_cost, count_cost, worst_rank, count_rank, allowances;
@@ -47,10 +46,10 @@ typedef struct {
     Place *place;
     Life *life;
     Load load[MAX_SLOTS];
-    int32_t steps[MAX_CLASSES][MAX_SLOTS + 1];
+    int32_t steps[MAX_SLOTS + 1][MAX_CLASSES];
     uint64_t signature_steps[MAX_SLOTS + 1];
     /* What the present move has changed, so that it can be undone. `seen` holds a move's number. */
-    uint64_t *unit_seen, *value_seen;
+    uint64_t *stale, *unit_seen, *value_seen;
     int32_t *changed, *changed_values, changes, value_changes;
     Place *old_place;
     Life *old_life;
@@ -102,10 +101,10 @@ static void add_load(Walk *w, int u, Slots runs, int sign) {
 static void add_life(Walk *w, int v, Life life, int sign) {
     if (life.first >= life.last) return;
     w->signature_steps[life.first] ^= mix(v), w->signature_steps[life.last] ^= mix(v);
-    EACH_SLOT(class, w->value[v].classes) {
-        w->steps[class][life.first] += sign * w->value[v].bits;
-        w->steps[class][life.last] -= sign * w->value[v].bits;
-    }
+    const int32_t *restrict bits = w->bits + v * w->classes;
+    int32_t *restrict up = w->steps[sign > 0 ? life.first : life.last];
+    int32_t *restrict down = w->steps[sign > 0 ? life.last : life.first];
+    for (int class = 0, classes = w->classes; class < classes; class++) up[class] += bits[class], down[class] -= bits[class];
 }
 
 static Life life_of(const Walk *w, int v) {
@@ -124,15 +123,22 @@ static void remember(Walk *w, int u) {
     w->changed[w->changes++] = u;
 }
 
-static void refresh_runs(Walk *w, int u) {
-    Place *place = &w->place[u];
-    Slots runs = place->repeated ? runs_of(w, w->consumers, u) : BIT(place->slot);
-    if (runs == place->runs) return;
-    remember(w, u);
-    add_load(w, u, place->runs & ~runs, -1);
-    add_load(w, u, runs & ~place->runs, 1);
-    place->runs = runs;
-    EACH(earlier, w->predecessors, u, 1) if (w->place[*earlier].repeated) refresh_runs(w, *earlier);
+static void mark_stale(Walk *w, int u) { w->stale[u / 64] |= BIT(u % 64); }
+
+/* From the last unit back, since a repeated one runs wherever its consumers do. */
+static void refresh_runs(Walk *w) {
+    for (int word = w->units / 64; word >= 0; word--) while (w->stale[word]) {
+        int u = 64 * word + 63 - __builtin_clzll(w->stale[word]);
+        w->stale[word] ^= BIT(u % 64);
+        Place *place = &w->place[u];
+        Slots runs = place->repeated ? runs_of(w, w->consumers, u) : BIT(place->slot);
+        if (runs == place->runs) continue;
+        remember(w, u);
+        add_load(w, u, place->runs & ~runs, -1);
+        add_load(w, u, runs & ~place->runs, 1);
+        place->runs = runs;
+        EACH(earlier, w->predecessors, u, 1) if (w->place[*earlier].repeated) mark_stale(w, *earlier);
+    }
 }
 
 static void refresh_lives(Walk *w) {
@@ -159,13 +165,18 @@ static void undo(Walk *w) {
 }
 
 static Score score(const Walk *w) {
-    int32_t bits[MAX_SLOTS] = {0}, last = w->slots - 1;
-    for (int class = 0; class < w->classes; class++)
-        for (int slot = 0, sum = w->overhead[class]; slot < w->slots; slot++) {
-            sum += w->steps[class][slot];
-            bits[slot] = MAX(bits[slot], sum);
-        }
+    int32_t bits[MAX_SLOTS], sums[MAX_CLASSES], last = w->slots - 1;
     while (!w->load[last].units) last--;
+    memcpy(sums, w->overhead, w->classes * sizeof *sums);
+    for (int slot = 0; slot < last; slot++) {
+        if (slot && !w->load[slot].units) continue;
+        int32_t most = 0;
+        for (int class = 0; class < w->classes; class++) {
+            sums[class] += w->steps[slot][class];
+            most = MAX(most, sums[class]);
+        }
+        bits[slot] = most;
+    }
     int64_t cost = 0, rank = 0, segments = 0, worst = 0, total = 0;
     uint64_t live = 0, values_in = mix(NO_CUT);
     for (int slot = 0; slot < w->slots; slot++) {
@@ -173,11 +184,11 @@ static Score score(const Walk *w) {
         const Signatures *was = &w->was[slot];
         live ^= w->signature_steps[slot];
         uint64_t values_out = slot == last ? mix(NO_CUT) : live;
-        int bits_out = slot == last ? 0 : bits[slot];
         int recut = load->units && (values_in != was->values_in || values_out != was->values_out);
         int changes = recut + (load->signature != was->units);
         cost += changes * w->kept[slot].cost, rank += changes ? w->kept[slot].rank : 0;
         if (!load->units) continue;
+        int bits_out = slot == last ? 0 : bits[slot];
         cost += read_scale(w->size_cost, load->units) + read_scale(w->cut_cost, bits_out);
         segments++, worst = MAX(worst, bits_out), total += bits_out, values_in = values_out;
     }
@@ -263,11 +274,12 @@ static int shift(Walk *w, int seed, int target) {
     int source = w->place[seed].slot, direction = target > source ? 1 : -1, queued = 0;
     int reluctance = RELUCTANCE << draw(w, RELUCTANCE_LEVELS);
     int sram = w->model->stages * w->model->sram >> draw(w, SIZE_LEVELS);
+    int most_units = SMALLEST_GROUP << 2 * draw(w, GROUP_LEVELS);
     if (target == source || target < 0 || target >= w->slots || w->kept[target].cost) return 0;
     join(w, seed, target, &queued);
     for (int i = 0; i < queued; i++) {
         int u = w->queue[i];
-        if ((sram -= w->unit[u].total_sram) < 0) return 0;
+        if ((sram -= w->unit[u].total_sram) < 0 || queued > most_units) return 0;
         EACH(other, direction > 0 ? w->successors : w->predecessors, u, 1)
             if ((target - w->place[*other].slot) * direction > 0) join(w, *other, target, &queued);
         if (!w->place[u].repeated) EACH(link, w->links, u, 2) {
@@ -276,7 +288,8 @@ static int shift(Walk *w, int seed, int target) {
             if (on_the_way && !other->repeated && draw(w, reluctance) < link[1]) join(w, link[0], target, &queued);
         }
     }
-    for (int i = 0; i < queued; i++) refresh_runs(w, w->queue[i]);
+    for (int i = 0; i < queued; i++) mark_stale(w, w->queue[i]);
+    refresh_runs(w);
     return 1;
 }
 
@@ -298,7 +311,8 @@ static void toggle(Walk *w, int u) {
         EACH(later, w->successors, u, 1) place->slot = MIN(place->slot, w->place[*later].slot);
     }
     place->repeated ^= 1;
-    refresh_runs(w, u);
+    mark_stale(w, u);
+    refresh_runs(w);
 }
 
 static int propose(Walk *w) {
@@ -320,6 +334,25 @@ static int propose(Walk *w) {
     return 1;
 }
 
+static Slots stayed(const Walk *w, int u) {
+    return w->place[u].runs & (w->unit_seen[u] == w->move ? w->old_place[u].runs : ~(Slots)0);
+}
+
+/* The slots that have gained a table, or glue that may link two of their tables. */
+static Slots under_strain(const Walk *w) {
+    Slots tables = 0, fed = 0, feeding = 0;
+    for (int i = 0; i < w->changes; i++) {
+        int u = w->changed[i];
+        Slots gained = w->place[u].runs & ~w->old_place[u].runs;
+        if (w->unit[u].span) tables |= gained;
+        else if (gained) {
+            EACH(earlier, w->predecessors, u, 1) fed |= gained & stayed(w, *earlier);
+            EACH(later, w->successors, u, 1) feeding |= gained & stayed(w, *later);
+        }
+    }
+    return tables | (fed & feeding);
+}
+
 static int try_move(Walk *w, Score *current) {
     if (!propose(w)) return 0;
     Slots gained = 0;
@@ -328,7 +361,7 @@ static int try_move(Walk *w, Score *current) {
     refresh_lives(w);
     Score next = score(w);
     if (next.cost - current->cost > w->allowances.at[draw(w, scale_length(w->allowances))]) return 0;
-    EACH_SLOT(slot, gained) if (!packs_memoised(w, slot)) return 0;
+    EACH_SLOT(slot, gained & under_strain(w)) if (!packs_memoised(w, slot)) return 0;
     *current = next;
     return 1;
 }
@@ -337,22 +370,23 @@ static void save(const Walk *w, int32_t *state) {
     for (int u = 0; u < w->units; u++) state[u] = 2 * w->place[u].slot + w->place[u].repeated;
 }
 
-static Score walk(Walk *w, const int32_t *start, long moves, int32_t *last, int32_t *best, long long *best_rank) {
+static Score walk(Walk *w, const int32_t *start, long moves, int32_t *last, int32_t *best, Score *best_score) {
     for (int u = 0; u < w->units; u++) w->place[u] = (Place){start[u] / 2, start[u] % 2, 0};
     for (int slot = 0; slot < w->slots; slot++)
         w->was[slot] = (Signatures){
             signature_of(w->kept_units, slot), signature_of(w->kept_in, slot), signature_of(w->kept_out, slot)};
     w->move++;
-    for (int u = w->units - 1; u >= 0; u--) refresh_runs(w, u);
+    for (int u = 0; u < w->units; u++) mark_stale(w, u);
+    refresh_runs(w);
     for (int v = 0; v < w->values; v++) add_life(w, v, w->life[v] = life_of(w, v), 1);
     Score current = score(w);
-    *best_rank = current.rank;
+    *best_score = current;
     save(w, best);
     while (moves--) {
         w->move++;
         w->changes = w->value_changes = 0;
         if (!try_move(w, &current)) undo(w);
-        else if (current.rank < *best_rank) *best_rank = current.rank, save(w, best);
+        else if (current.rank < best_score->rank) *best_score = current, save(w, best);
     }
     save(w, last);
     return current;
@@ -367,35 +401,37 @@ static PyObject *run(PyObject *Py_UNUSED(module), PyObject *args) {
     long moves;
 #define ROWS(name) &w.name, &ignored
 #define SCALE(name) &w.name.at, &w.name.bytes
-    if (!PyArg_ParseTuple(args, "(y#y#y#y#" "y#y#y#y#y#" "y#y#y#y#)" "(y#y#y#y#y#y#y#y#y#y#)" "y#lK",
-            ROWS(model), &w.unit, &unit_bytes, &w.value, &value_bytes, &w.overhead, &overhead_bytes,
+    if (!PyArg_ParseTuple(args, "(y#y#" "y#y#y#y#y#" "y#y#y#y#)" "(y#y#)" "(y#y#y#y#y#y#y#y#y#y#)" "y#lK",
+            ROWS(model), &w.unit, &unit_bytes,
             ROWS(predecessors), ROWS(successors), ROWS(after), ROWS(arrays), ROWS(consumers),
             ROWS(links), ROWS(touches), ROWS(writers), ROWS(readers),
+            &w.bits, &value_bytes, &w.overhead, &overhead_bytes,
             SCALE(cut_cost), SCALE(size_cost), SCALE(count_cost), SCALE(worst_rank), SCALE(count_rank),
             SCALE(allowances), &w.kept, &kept_bytes, ROWS(kept_units), ROWS(kept_in), ROWS(kept_out),
             &start, &ignored, &moves, &w.random))
         return NULL;
-    w.units = unit_bytes / sizeof(Unit), w.values = value_bytes / sizeof(Value);
+    w.units = unit_bytes / sizeof(Unit), w.values = value_bytes / MAX(1, overhead_bytes);
     w.classes = overhead_bytes / sizeof(int32_t), w.slots = kept_bytes / sizeof(Kept);
     if (!w.units || !w.classes || w.slots > MAX_SLOTS || w.classes > MAX_CLASSES || w.model->stages > MAX_STAGES)
         return PyErr_Format(PyExc_ValueError, "no units or classes, or too many slots, classes or stages");
 
     /* One allocation, with a column wide enough for the largest element for each array. */
-    enum { COLUMNS = 14 };
+    enum { COLUMNS = 15 };
     size_t rows = MAX(w.units, w.values) + 1;
     Place (*column)[rows] = calloc(COLUMNS, sizeof *column);
     if (!column) return PyErr_NoMemory();
     w.unit_seen = (void *)column[0], w.value_seen = (void *)column[1], w.place = column[2], w.old_place = column[3];
     w.life = (void *)column[4], w.old_life = (void *)column[5], w.changed = (void *)column[6];
     w.changed_values = (void *)column[7], w.queue = (void *)column[8], w.order = (void *)column[9];
-    w.stage = (void *)column[10], w.members = (void *)column[11];
+    w.stage = (void *)column[10], w.members = (void *)column[11], w.stale = (void *)column[14];
     int32_t *last = (void *)column[12], *best = (void *)column[13];
-    long long rank, worst_bits;
+    Score at_last, at_best;
     Py_BEGIN_ALLOW_THREADS
-    worst_bits = walk(&w, start, moves, last, best, &rank).worst_bits;
+    at_last = walk(&w, start, moves, last, best, &at_best);
     Py_END_ALLOW_THREADS
     Py_ssize_t size = w.units * sizeof(int32_t);
-    PyObject *result = Py_BuildValue("y#Ly#L", last, size, worst_bits, best, size, rank);
+    PyObject *result = Py_BuildValue("y#Ly#LL", last, size, (long long)at_last.worst_bits,
+        best, size, (long long)at_best.worst_bits, (long long)at_best.rank);
     free(column);
     return result;
 }

@@ -1,3 +1,8 @@
 def run(
-    adjacency: tuple[bytes, ...], prices: tuple[bytes, ...], start: bytes, moves: int, seed: int, /
-) -> tuple[bytes, int, bytes, int]: ...
+    adjacency: tuple[bytes, ...],
+    classes: tuple[bytes, bytes],
+    prices: tuple[bytes, ...],
+    start: bytes,
+    moves: int,
+    seed: int,
+) -> tuple[bytes, int, bytes, int, int]: ...

@@ -2,6 +2,7 @@
 
 from array import array
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from itertools import accumulate, chain
 
 from tasuki.split.search.annealing import _walk
@@ -14,13 +15,24 @@ from tasuki.split.search.graph import Assignment
 class NativeWalk:
     def __init__(self, adjacency: Adjacency) -> None:
         self._adjacency = _encode_adjacency(adjacency)
+        self._classes = adjacency.graph.classes
+        self._encoded = lru_cache(maxsize=1)(self._encode_classes)
 
     def __call__(self, prices: Prices, start: Assignment, moves: int, seed: int) -> Walked:
         state = _flat([2 * slot + (unit in start.repeated) for unit, slot in enumerate(start.segment_of)])
-        last, last_worst_bits, best, best_rank = _walk.run(
-            self._adjacency, _encode_prices(prices), state, moves, seed
+        last, last_worst_bits, best, best_worst_bits, best_rank = _walk.run(
+            self._adjacency,
+            self._encoded(tuple(sorted(prices.classes))),
+            _encode_prices(prices),
+            state,
+            moves,
+            seed,
         )
-        return Walked(_assignment(last), last_worst_bits, _assignment(best), best_rank)
+        return Walked(_assignment(last), last_worst_bits, _assignment(best), best_worst_bits, best_rank)
+
+    def _encode_classes(self, classes: tuple[int, ...]) -> tuple[bytes, bytes]:
+        tables = self._classes.value_bits(classes), self._classes.overhead_bits[list(classes)]
+        return tables[0].astype("i").tobytes(), tables[1].astype("i").tobytes()
 
 
 def _assignment(state: bytes) -> Assignment:
@@ -30,7 +42,7 @@ def _assignment(state: bytes) -> Assignment:
 
 def _encode_adjacency(adjacency: Adjacency) -> tuple[bytes, ...]:
     graph = adjacency.graph
-    model, values, overhead_bits = graph.model, graph.problem.values, graph.problem.overhead_bits
+    model, values = graph.model, graph.problem.values
     touches: list[list[int]] = [[] for _ in graph.units]
     for number, value in enumerate(values):
         for unit in {*value.writers, *value.readers}:
@@ -43,8 +55,6 @@ def _encode_adjacency(adjacency: Adjacency) -> tuple[bytes, ...]:
     return (
         _flat([model.stages, *per_stage, model.registers_per_stage]),
         _flat(*units),
-        _flat(*((v.bits, v.classes % (1 << len(overhead_bits))) for v in values)),
-        _flat(overhead_bits),
         _ragged(adjacency.predecessors),
         _ragged(adjacency.successors),
         _ragged([list(chain(*edges)) for edges in adjacency.after]),

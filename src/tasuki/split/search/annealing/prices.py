@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from tasuki.split.result import Limits
 from tasuki.split.search.annealing.adjacency import MAX_SLOTS
 from tasuki.split.search.graph import Graph
+from tasuki.split.search.problem import Start
 
 NO_CUT = (-1,)
 """Stands for the values before the first segment, and behind the last."""
@@ -27,7 +28,7 @@ CHANGE_RANK = 3
 STATEFUL_CHANGE_RANK = 7
 _CREEP_RANK_PER_BYTE = 16
 _OVER_BUDGET_RANK_PER_BYTE = 1 << 12
-_OVER_LENGTH_RANK = 1 << 28
+_OVER_LENGTH_RANK = 1 << 34
 
 _FIXED_POINT = 1024
 # The shape of the cost was found by trial: see journal/searching-for-splits.md.
@@ -35,7 +36,6 @@ _AIM_BELOW_BITS = 4
 _SOFTNESS_BITS = 3.5
 _SOFTNESS_SHARE = 0.04
 _EXCESS_BIT_COST = 4
-_ANY_BIT_COST = 0.1
 _PRICED_BITS = 1024
 _SEGMENT_COST = 20
 _SIZE_COST = 70
@@ -65,7 +65,7 @@ class Prices:
     """Tables by a cut's bits, a segment's units, or the number of segments. Each ends in a plateau.
 
     A move is taken if it raises the cost by no more than an allowance drawn at random.
-    `kept` has an item for each slot.
+    `kept` has an item for each slot, and `classes` are those that the walk watches.
     """
 
     cut_cost: Scale
@@ -75,6 +75,14 @@ class Prices:
     count_rank: Scale
     allowances: Scale
     kept: tuple[Kept, ...]
+    classes: tuple[int, ...]
+
+
+class Weights(NamedTuple):
+    """What a segment costs, relative to the usual, and what each bit costs on any cut."""
+
+    segment: float
+    bit: float
 
 
 def closed(kept: Kept) -> Kept:
@@ -82,17 +90,15 @@ def closed(kept: Kept) -> Kept:
 
 
 class CostModel:
-    """Gives the prices for one problem. A worst cut above `usual_bits` is creep, and ranks worse."""
+    """Gives the prices for one problem. A worst cut above `start`'s usual is creep, and ranks worse."""
 
-    def __init__(self, graph: Graph, limits: Limits, segments: int, usual_bits: int | None = None) -> None:
+    def __init__(self, graph: Graph, limits: Limits, segments: int, start: Start | None = None) -> None:
         problem = graph.problem
         most_bits = sum(value.bits for value in problem.values) + max(0, *problem.overhead_bits)
         self._bits = np.arange(most_bits + 1)
-        whole_bytes = -(-self._bits // 8)
-        over_budget = np.maximum(0, whole_bytes - limits.carried_budget_bytes)
-        self._worst_rank = 8 * whole_bytes + _OVER_BUDGET_RANK_PER_BYTE * over_budget
-        if usual_bits is not None:
-            self._worst_rank += _CREEP_RANK_PER_BYTE * np.maximum(0, whole_bytes + usual_bits // -8)
+        self._budget_bytes = limits.carried_budget_bytes
+        self._usual_bytes = start.usual_bytes if start else None
+        self._worst_rank = self._rank_of(-(-self._bits // 8), -(-start.usual_bits // 8) if start else None)
         counts = np.arange(MAX_SLOTS + 1)
         self._counts = counts
         self._over_length = np.maximum(0, counts - (limits.max_segments or MAX_SLOTS))
@@ -101,23 +107,48 @@ class CostModel:
         self._relative_size = np.sqrt(np.arange(len(graph.units) + 1) * segments / len(graph.units))
 
     def prices(
-        self, worst_bits: int, temperature: float, segment_weight: float, kept: tuple[Kept, ...]
+        self,
+        worst_bits: int,
+        temperature: float,
+        weights: Weights,
+        kept: tuple[Kept, ...],
+        classes: tuple[int, ...],
     ) -> Prices:
-        """For a walk whose worst cut is now `worst_bits`. `segment_weight` scales the cost of segments."""
+        """For a walk whose worst cut is now `worst_bits`."""
         softness_bits = _SOFTNESS_BITS + _SOFTNESS_SHARE * worst_bits
         bits = self._bits[: 2 * worst_bits + _PRICED_BITS]
         excess_bits = softness_bits * np.logaddexp(0, (bits - worst_bits + _AIM_BELOW_BITS) / softness_bits)
-        cut_cost = _EXCESS_BIT_COST * excess_bits + _ANY_BIT_COST * bits
-        count_cost = segment_weight * _SEGMENT_COST * self._counts + _OVER_LENGTH_COST * self._over_length
+        cut_cost = _EXCESS_BIT_COST * excess_bits + weights.bit * bits
+        count_cost = weights.segment * _SEGMENT_COST * self._counts + _OVER_LENGTH_COST * self._over_length
         return Prices(
             cut_cost=_fixed(cut_cost - cut_cost[0]),
-            size_cost=_fixed(segment_weight * _SIZE_COST * self._relative_size),
+            size_cost=_fixed(weights.segment * _SIZE_COST * self._relative_size),
             count_cost=_fixed(count_cost),
             worst_rank=self._worst_rank,
             count_rank=self._count_rank,
             allowances=_fixed(temperature * _EXPONENTIAL_QUANTILES),
             kept=kept,
+            classes=classes,
         )
+
+    def ranked_anew(self, rank: int, worst_bits: int, true_worst_bits: int) -> int:
+        """A rank that was given for one worst cut, had it been given for another."""
+        change = self._worst_rank[true_worst_bits] - self._worst_rank[worst_bits]
+        return rank + (int(change) << TOTAL_RANK_BITS)
+
+    def really_ranked(self, rank: int, worst_bits: int, carried_bytes: int) -> int:
+        """A rank that was given for an estimate, had it been given for these bytes. They come first in it."""
+        by_bytes = int(self._rank_of(np.array([carried_bytes]), self._usual_bytes)[0])
+        if self._usual_bytes is None:
+            by_bytes *= MAX_SLOTS
+        return rank + (by_bytes - int(self._worst_rank[worst_bits]) << TOTAL_RANK_BITS)
+
+    def _rank_of(self, worst_bytes: Scale, usual_bytes: int | None) -> Scale:
+        rank = 8 * worst_bytes
+        rank += _OVER_BUDGET_RANK_PER_BYTE * np.maximum(0, worst_bytes - self._budget_bytes)
+        if usual_bytes is not None:
+            rank += _CREEP_RANK_PER_BYTE * np.maximum(0, worst_bytes - usual_bytes)
+        return rank
 
 
 def _fixed(costs: NDArray[np.floating]) -> Scale:

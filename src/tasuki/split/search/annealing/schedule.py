@@ -1,93 +1,111 @@
 """How the search spends its time: in *runs*, each of which cools from hot to cold.
 
-Runs start short and grow, so there is a fair answer soon, and they stop when several in a row gain
-nothing. Their length is a number of moves. The clock only hurries the run that the deadline would cut
-short, so until then a seed always gives the same split. The deadline gives way, by a few hundredths of a
-second, only where the answer would otherwise be a refusal.
+Runs start short and grow, so there is a fair answer soon, and they stop when several in a row gain nothing.
+A walk goes by the problem's prices, which only estimate a cut. So after each round of runs the best split is
+measured as it would really be laid out, and the answer is the best that has been measured.
+
+The length of a run is a number of moves, and the clock decides only how many rounds there are. So for a given
+seed, more time never gives a worse answer.
 """
 
-import math
 import random
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from itertools import count
+from typing import NamedTuple
 
 from tasuki.split.result import Limits
 from tasuki.split.search.annealing.adjacency import MAX_SLOTS, MAX_STAGES, adjacency_of
 from tasuki.split.search.annealing.edits import Mended, mend
 from tasuki.split.search.annealing.native import NativeWalk
-from tasuki.split.search.annealing.prices import TOTAL_RANK_BITS, CostModel, Kept, closed
+from tasuki.split.search.annealing.prices import TOTAL_RANK_BITS, CostModel, Kept, Weights, closed
+from tasuki.split.search.classes import Watchlist
 from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.orders import cut_source_order, fill_in_order
-from tasuki.split.search.problem import MAX_CLASSES, Solution, Start
+from tasuki.split.search.problem import Solution, Start
 
 _HOT, _WARM, _COLD = 14.0, 5.0, 1.0
-_FIRST_MOVES_PER_UNIT = 300
-_MOST_MOVES_PER_UNIT = 2400
-_MOVES_PER_UNIT_IN_A_WINDOW = 80
-_RESCUE_MOVES_PER_UNIT = 60
+_FIRST_MOVES_PER_TABLE = 150
+_MOST_MOVES_PER_TABLE = 2400
+_GROWTH = 1.6
+_MOVES_PER_TABLE_IN_A_WINDOW = 80
+_GLUE_PER_TABLE = 4
 _WINDOW_WIDTHS = (0, 1, 2, 3, 5)
-_MOVES_PER_STRETCH = 8000
+_MOVES_PER_STRETCH = 6000
 _LEAST_STRETCHES = 6
-_PATIENCE_RUNS = 8
-_WEIGHTS = (1.0, 0.3, 0.5, 1.0, 2.0, 0.3)
+_PATIENCE_ROUNDS = 4
+_ROUNDS_BEFORE_A_REFUSAL = 2
+_SEGMENT_WEIGHTS = (1.0, 0.3, 0.5, 1.0, 2.0, 0.3)
 _WEIGHT_IF_TOO_LONG = 16
 _WEIGHT_IF_OVER_BUDGET = 1 / 8
+_BIT_WEIGHT, _MOST_BIT_WEIGHT = 0.1, 1.5
+_ORDINARY_CUT_BITS = 100
+"""The temperatures suit cuts of up to about so many bits. Wider ones have higher walls to climb."""
 
 
 @dataclass(frozen=True, slots=True)
 class Effort:
-    """The search ends by `deadline_s`, or at a split as good as the two bounds."""
+    """`measure` gives a solution's real bytes. The search ends by `deadline_s`, or at a perfect split."""
 
     clock: Callable[[], float]
     deadline_s: float
     seed: int
-    least_bits: int = 0
+    measure: Callable[[Solution], int]
     least_segments: int = 1
+
+    def measured(self, solution: Solution) -> Solution:
+        carried_bytes = self.measure(solution)
+        restart = replace(solution.restart, usual_bytes=carried_bytes)
+        return replace(solution, carried_bytes=carried_bytes, restart=restart)
 
 
 def anneal(graph: Graph, limits: Limits, effort: Effort, start: Start | None = None) -> Solution:
     """With a `start`, the search prefers splits that leave its segments as they are."""
-    if graph.model.stages > MAX_STAGES or len(graph.problem.overhead_bits) > MAX_CLASSES:
-        return graph.solution(cut_source_order(graph, limits.max_segments))
+    if graph.model.stages > MAX_STAGES:
+        return effort.measured(graph.solution(cut_source_order(graph, limits.max_segments)))
     if start and start.segments:
         mended = mend(graph, start)
         if len(mended.kept) <= MAX_SLOTS and (mended.intact or any(slot.units for slot in mended.kept)):
             return _after_edit(graph, limits, effort, start, mended)
     origin = fill_in_order(graph)
     if max(origin.segment_of) >= MAX_SLOTS:
-        return graph.solution(cut_source_order(graph, limits.max_segments))
-    search = _Search(graph, limits, effort, origin)
-    search.run_until_stale(origin, kept=None)
-    search.rescue(kept=None)
-    return search.solution
+        return effort.measured(graph.solution(cut_source_order(graph, limits.max_segments)))
+    return _Search(graph, limits, effort, origin).run_until_stale(kept=None)
 
 
 def _after_edit(graph: Graph, limits: Limits, effort: Effort, start: Start, mended: Mended) -> Solution:
+    """What is usual only ever falls, so that each edit tries to get back to the best that there has been."""
+    solution = _with_few_changes(graph, limits, effort, start, mended)
+    usual_bytes = min(start.usual_bytes or solution.carried_bytes, solution.carried_bytes)
+    usual_bits = min(start.usual_bits or solution.worst_bits, solution.worst_bits)
+    return replace(
+        solution, restart=replace(solution.restart, usual_bytes=usual_bytes, usual_bits=usual_bits)
+    )
+
+
+def _with_few_changes(graph: Graph, limits: Limits, effort: Effort, start: Start, mended: Mended) -> Solution:
     """Opens ever more neighbouring segments to change, until the worst cut is back to what it was."""
 
-    def settled(solution: Solution) -> bool:
-        return 8 * solution.worst_bytes < start.worst_bits + 8 and within(limits, solution)
+    def is_settled(solution: Solution) -> bool:
+        return solution.carried_bytes <= start.usual_bytes and within(limits, solution)
 
-    solution = graph.solution(mended.assignment)
-    if not (mended.intact and settled(solution)):
-        search = _Search(graph, limits, effort, mended.assignment, start.worst_bits)
-        for width in _WINDOW_WIDTHS:
-            for kept in _windows(mended.kept, width):
-                search.run(mended.assignment, _MOVES_PER_UNIT_IN_A_WINDOW * max(1, width), _WARM, 1.0, kept)
-            if settled(search.solution) and (width or len(search.solution.segments) <= len(start.segments)):
-                break
-        else:
-            search.run_until_stale(mended.assignment, mended.kept)
-            search.rescue(mended.kept)
-        solution = search.solution
-    usual_bits = min(start.worst_bits or solution.worst_bits, solution.worst_bits)
-    return replace(solution, restart=replace(solution.restart, worst_bits=usual_bits))
+    if mended.intact and is_settled(solution := effort.measured(graph.solution(mended.assignment))):
+        return solution
+    search = _Search(graph, limits, effort, mended.assignment, start)
+    for width in _WINDOW_WIDTHS:
+        for kept in _windows(mended.kept, width):
+            search.run(mended.assignment, _Run(_MOVES_PER_TABLE_IN_A_WINDOW * max(1, width), _WARM), kept)
+        solution = search.measure_best()
+        if is_settled(solution) and (width or len(solution.segments) <= len(start.segments)):
+            return solution
+        if effort.clock() >= effort.deadline_s and within(limits, solution):
+            return solution
+    return search.run_until_stale(mended.kept)
 
 
 def within(limits: Limits, solution: Solution) -> bool:
     short_enough = limits.max_segments is None or len(solution.segments) <= limits.max_segments
-    return short_enough and solution.worst_bytes <= limits.carried_budget_bytes
+    return short_enough and solution.carried_bytes <= limits.carried_budget_bytes
 
 
 def _windows(kept: tuple[Kept, ...], width: int) -> Iterator[tuple[Kept, ...]]:
@@ -98,81 +116,121 @@ def _windows(kept: tuple[Kept, ...], width: int) -> Iterator[tuple[Kept, ...]]:
         yield tuple(closed(was) if slot in shut else was for slot, was in enumerate(kept))
 
 
+class _Run(NamedTuple):
+    moves_per_table: float
+    heat: float
+    segment_weight: float = 1.0
+
+
+class _Found(NamedTuple):
+    """A split with its rank, and the part of that rank which is due to its worst cut."""
+
+    assignment: Assignment
+    rank: int = 1 << 63
+    worst_bits: int = 0
+
+
 class _Search:
-    """Holds the best split so far."""
+    """Holds the best split so far by the problem's prices, and the best that has been measured."""
 
     def __init__(
-        self, graph: Graph, limits: Limits, effort: Effort, origin: Assignment, usual_bits: int | None = None
+        self, graph: Graph, limits: Limits, effort: Effort, origin: Assignment, start: Start | None = None
     ) -> None:
-        self._graph, self._limits, self._effort = graph, limits, effort
+        self._graph, self._limits, self._effort, self._origin = graph, limits, effort, origin
         self._random = random.Random(effort.seed)
         self._walk = NativeWalk(adjacency_of(graph))
-        self._best, self._best_rank = origin, 1 << 63
-        self.solution = graph.solution(origin)
-        self._cost_model = CostModel(graph, limits, len(self.solution.segments), usual_bits)
+        self._watchlist = Watchlist(graph.classes)
+        self._cost_model = CostModel(graph, limits, len(set(origin.segment_of)), start)
+        staged = sum(unit.staged for unit in graph.units)
+        self._tables = staged + (len(graph.units) - staged) // _GLUE_PER_TABLE
+        self._best = _Found(origin)
+        self._last_measured: _Found | None = None
+        self._answer: tuple[int, Solution] | None = None
 
-    def run_until_stale(self, origin: Assignment, kept: tuple[Kept, ...] | None) -> None:
-        """Hot runs from the origin find new orders. Between them, warm runs polish the best."""
-        stale_runs = 0
+    def run_until_stale(self, kept: tuple[Kept, ...] | None) -> Solution:
+        """In each round a hot run from the origin looks for a new order, and a warm one polishes the best."""
+        clock, stale_rounds = self._effort.clock, 0
         for number in count():
-            if stale_runs == _PATIENCE_RUNS or self._is_over():
-                return
-            rank = self._best_rank >> TOTAL_RANK_BITS
-            moves_per_unit = min(_MOST_MOVES_PER_UNIT, _FIRST_MOVES_PER_UNIT << number // 2)
-            if number % 2:
-                self.run(self._best, moves_per_unit // 2, _WARM, self._segment_weight(number), kept)
-            else:
-                self.run(origin, moves_per_unit, _HOT, self._segment_weight(number), kept)
-            stale_runs = 0 if self._best_rank >> TOTAL_RANK_BITS < rank else stale_runs + 1
-
-    def rescue(self, kept: tuple[Kept, ...] | None) -> None:
-        """One short run past the deadline, if all that there is so far would be refused."""
-        if not within(self._limits, self.solution):
-            self._effort = replace(self._effort, deadline_s=math.inf)
-            self.run(self._best, _RESCUE_MOVES_PER_UNIT, _WARM, 1.0, kept)
-
-    def run(
-        self,
-        state: Assignment,
-        moves_per_unit: int,
-        heat: float,
-        segment_weight: float,
-        kept: tuple[Kept, ...] | None,
-    ) -> None:
-        """Without `kept`, the segments are spaced out again and again, so that new ones can form between."""
-        clock, deadline_s = self._effort.clock, self._effort.deadline_s
-        moves = moves_per_unit * len(self._graph.units)
-        stretches = max(_LEAST_STRETCHES, moves // _MOVES_PER_STRETCH)
-        best, worst_bits, began_s = self._best, self.solution.worst_bits, clock()
-        for stretch in range(stretches):
-            if (now_s := clock()) >= deadline_s:
+            began_s, rank = clock(), self._best.rank >> TOTAL_RANK_BITS
+            moves_per_table = min(_MOST_MOVES_PER_TABLE, _FIRST_MOVES_PER_TABLE * _GROWTH**number)
+            self.run(self._origin, _Run(moves_per_table, _HOT, self._segment_weight(2 * number)), kept)
+            polishing = _Run(moves_per_table / 2, _WARM, self._segment_weight(2 * number + 1))
+            self.run(self._best.assignment, polishing, kept)
+            walked_s, solution = clock() - began_s, self.measure_best()
+            stale_rounds = 0 if self._best.rank >> TOTAL_RANK_BITS < rank else stale_rounds + 1
+            if number + 1 < _ROUNDS_BEFORE_A_REFUSAL and not within(self._limits, solution):
+                continue
+            next_ends_s = 2 * clock() - began_s + (_GROWTH - 1) * walked_s
+            if (
+                stale_rounds == _PATIENCE_ROUNDS
+                or next_ends_s > self._effort.deadline_s
+                or self._is_best(solution)
+            ):
                 break
-            stretch_by_clock = int(stretches * (now_s - began_s) / (deadline_s - began_s))
-            progress = max(stretch, stretch_by_clock) / (stretches - 1)
+        return solution
+
+    def measure_best(self) -> Solution:
+        """The best by its real bytes, of the present best and those that were measured before."""
+        best = self._best
+        if self._answer is None or best is not self._last_measured:
+            solution = self._effort.measured(self._graph.solution(best.assignment))
+            rank = self._cost_model.really_ranked(best.rank, best.worst_bits, solution.carried_bytes)
+            if self._answer is None or rank < self._answer[0]:
+                self._answer = rank, solution
+            self._last_measured = best
+        return self._answer[1]
+
+    def run(self, state: Assignment, run: _Run, kept: tuple[Kept, ...] | None) -> None:
+        """Without `kept`, the segments are spaced out again and again, so that new ones can form between."""
+        moves = int(run.moves_per_table * self._tables)
+        stretches = max(_LEAST_STRETCHES, moves // _MOVES_PER_STRETCH)
+        worst_bits = self._checked(state)
+        scale = max(1.0, (self._best.worst_bits or worst_bits) / _ORDINARY_CUT_BITS)
+        heat, weights = (
+            run.heat * scale**0.5,
+            Weights(run.segment_weight, min(_MOST_BIT_WEIGHT, _BIT_WEIGHT * scale**2)),
+        )
+        for stretch in range(stretches):
             state, slots = (state, kept) if kept else _spaced_out(state)
-            prices = self._cost_model.prices(
-                worst_bits, heat * (_COLD / heat) ** progress, segment_weight, slots
-            )
+            temperature = heat * (_COLD / heat) ** (stretch / (stretches - 1))
+            prices = self._cost_model.prices(worst_bits, temperature, weights, slots, self._watchlist.watched)
             walked = self._walk(prices, state, moves // stretches, self._random.getrandbits(64))
+            if walked.best_rank < self._best.rank:
+                self._consider(_Found(walked.best, walked.best_rank, walked.best_worst_bits))
             state, worst_bits = walked.last, walked.last_worst_bits
-            if walked.best_rank < self._best_rank:
-                self._best, self._best_rank = walked.best, walked.best_rank
-        if self._best is not best:
-            self.solution = self._graph.solution(self._best)
+            if not self._watchlist.is_complete:
+                worst_bits = self._checked(state)
+
+    def _consider(self, found: _Found) -> None:
+        """The walk has ranked it by the classes that it watches, and another may be worse."""
+        if not self._watchlist.is_complete:
+            worst_bits = self._checked(found.assignment)
+            rank = self._cost_model.ranked_anew(found.rank, found.worst_bits, worst_bits)
+            found = _Found(found.assignment, rank, worst_bits)
+        if found.rank < self._best.rank:
+            self._best = found
+
+    def _checked(self, state: Assignment) -> int:
+        """The worst cut in any class."""
+        cut_bits = self._graph.bits_by_class(state)
+        if not self._watchlist.is_complete:
+            self._watchlist.update(cut_bits)
+        return int(cut_bits.max(initial=0))
 
     def _segment_weight(self, run_number: int) -> float:
         """Runs differ in what they pay for a segment, so that splits of several lengths are seen."""
-        segment_weight = _WEIGHTS[run_number % len(_WEIGHTS)]
-        if not run_number or within(self._limits, self.solution):
-            return segment_weight
-        too_long = len(self.solution.segments) > (self._limits.max_segments or MAX_SLOTS)
-        return segment_weight * _WEIGHT_IF_TOO_LONG if too_long else segment_weight * _WEIGHT_IF_OVER_BUDGET
+        weight = _SEGMENT_WEIGHTS[run_number % len(_SEGMENT_WEIGHTS)]
+        if not run_number:
+            return weight
+        best = self._best
+        if len(self._graph.occupied(best.assignment)) > (self._limits.max_segments or MAX_SLOTS):
+            return weight * _WEIGHT_IF_TOO_LONG
+        is_over_budget = best.worst_bits > 8 * self._limits.carried_budget_bytes
+        return weight * _WEIGHT_IF_OVER_BUDGET if is_over_budget else weight
 
-    def _is_over(self) -> bool:
-        effort, solution = self._effort, self.solution
-        least_bytes = -(-effort.least_bits // 8)
-        optimal = solution.worst_bytes <= least_bytes and len(solution.segments) <= effort.least_segments
-        return optimal or effort.clock() >= effort.deadline_s
+    def _is_best(self, solution: Solution) -> bool:
+        least_bytes = -(-max(0, *self._graph.problem.overhead_bits) // 8)
+        return solution.carried_bytes <= least_bytes and len(solution.segments) <= self._effort.least_segments
 
 
 def _spaced_out(state: Assignment) -> tuple[Assignment, tuple[Kept, ...]]:

@@ -23,6 +23,8 @@ from tasuki.split.search.graph import Assignment, values_on
 _RELUCTANCE = 32
 _RELUCTANCE_LEVELS = 6
 _SIZE_LEVELS = 4
+_SMALLEST_GROUP = 8
+_GROUP_LEVELS = 4
 _EJECTIONS = 2
 
 
@@ -32,6 +34,7 @@ class Walked(NamedTuple):
     last: Assignment
     last_worst_bits: int
     best: Assignment
+    best_worst_bits: int
     best_rank: int
 
 
@@ -44,8 +47,7 @@ class _Score(NamedTuple):
 def walk(adjacency: Adjacency, prices: Prices, start: Assignment, moves: int, seed: int) -> Walked:
     dice = _Dice(seed)
     state = best = _State(adjacency, prices.kept, start)
-    score = state.score(prices)
-    best_rank = score.rank
+    score = best_score = state.score(prices)
     for _ in range(moves):
         moved = _State(adjacency, prices.kept, state.assignment())
         if not moved.move(dice):
@@ -56,11 +58,13 @@ def walk(adjacency: Adjacency, prices: Prices, start: Assignment, moves: int, se
         next_score = moved.score(prices)
         if next_score.cost - score.cost > prices.allowances[dice.draw(len(prices.allowances))]:
             continue
-        if all(_packs(adjacency, moved.units_in(slot)) for slot in gained):
+        if all(_packs(adjacency, moved.units_in(slot)) for slot in gained if moved.is_strained(slot, state)):
             state, score = moved, next_score
-            if score.rank < best_rank:
-                best, best_rank = state, score.rank
-    return Walked(state.assignment(), score.worst_bits, best.assignment(), best_rank)
+            if score.rank < best_score.rank:
+                best, best_score = state, score
+    return Walked(
+        state.assignment(), score.worst_bits, best.assignment(), best_score.worst_bits, best_score.rank
+    )
 
 
 class _Dice:
@@ -98,10 +102,21 @@ class _State:
             > model.stages * model.tcam_blocks_per_stage
         )
 
+    def is_strained(self, slot: int, before: "_State") -> bool:
+        """Whether the slot has gained a table, or glue that may link two of its tables."""
+        stayed = set(self.units_in(slot)) & set(before.units_in(slot))
+        gained, adjacency = set(self.units_in(slot)) - stayed, self._adjacency
+        is_fed = any(stayed.intersection(adjacency.predecessors[unit]) for unit in gained)
+        feeds = any(stayed.intersection(adjacency.successors[unit]) for unit in gained)
+        return any(adjacency.span[unit] for unit in gained) or (is_fed and feeds)
+
     def score(self, prices: Prices) -> _Score:
         live_cuts = self._graph.live_cuts(self.runs, self._repeated)
         last = max(self.runs).bit_length() - 1
-        bits = [*self._graph.cut_bits(live_cuts, self._slots)[:last], 0]
+        by_class = self._graph.classes.cut_bits(
+            *self._graph.classes.lives(self.runs, list(self._repeated)), last
+        )
+        bits = [*by_class[:, prices.classes].max(axis=1).tolist(), 0]
         cost = rank = 0
         values_in: tuple[int, ...] = NO_CUT
         cuts = []
@@ -153,13 +168,14 @@ class _State:
         reluctance = _RELUCTANCE << dice.draw(_RELUCTANCE_LEVELS)
         # Large groups take longest and mostly fail, so most moves give up well short of a whole switch.
         sram_left = model.stages * model.sram_blocks_per_stage >> dice.draw(_SIZE_LEVELS)
+        most_units = _SMALLEST_GROUP << 2 * dice.draw(_GROUP_LEVELS)
         source = slot_of[seed]
         if target == source or not 0 <= target < self._slots or self._kept[target].cost:
             return False
         direction = 1 if target > source else -1
         group, slot_of[seed] = [seed], target
         for unit in group:
-            if (sram_left := sram_left - adjacency.total_sram[unit]) < 0:
+            if (sram_left := sram_left - adjacency.total_sram[unit]) < 0 or len(group) > most_units:
                 return False
             for other in (adjacency.successors if direction > 0 else adjacency.predecessors)[unit]:
                 if (target - slot_of[other]) * direction > 0:

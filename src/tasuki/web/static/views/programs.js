@@ -119,10 +119,6 @@ function summary({ name, state, tenant_mtu_bytes, delivered, waiting_for, strand
       ["Tables", new Set(explanation.segments.flatMap(({ tables }) => tables)).size],
       ["Segments", explanation.segments.length],
       ["Added bytes", [explanation.metadata_bytes, h("small", ` / ${explanation.budget_bytes}`)]],
-      [
-        "Lower bound",
-        h("abbr", { title: `In this model: ${explanation.bound_model}` }, explanation.lower_bound_bytes),
-      ],
       ["Tenant MTU", number(tenant_mtu_bytes)],
       ["Delivered", number(delivered)],
     ),

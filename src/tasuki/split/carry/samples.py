@@ -1,0 +1,147 @@
+"""Draws imaginary packets, and follows which headers each has on its way through the program.
+
+The search must price a cut in a microsecond, so it cannot ask for the worst packet as a layout does. It asks
+of a few *classes* instead, which are picked from these samples. A sample settles the facts about headers:
+which it came with, and which tables added or removed one. Any other fact is taken to hold.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from random import Random
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tasuki import p4
+from tasuki.split.dataflow import EXITED, Dataflow, Facts, Term, in_order, validity_facts
+
+_SHAPES = 128
+_SAMPLES_OF_EACH = 32
+_SHARES_THAT_DO_NOTHING = (0.1, 0.3, 0.6, 0.9)
+"""In some samples nearly every table does something, and in others few do, so that they get far."""
+_LOW_BITS = 0xFFFFFFFF
+
+_Column = NDArray[np.int64]
+
+
+class Samples:
+    """No two are alike. A set of samples is an integer with a bit for each."""
+
+    def __init__(self, flow: Dataflow) -> None:
+        self._flow, self._random = flow, np.random.default_rng(0)
+        shapes = _shapes(flow)
+        repeats = _SAMPLES_OF_EACH * _SHAPES // len(shapes) if flow.validities else 1
+        self._shapes, self._size = shapes, len(shapes) * repeats
+        self._idleness = self._random.choice(_SHARES_THAT_DO_NOTHING, self._size)
+
+        facts = facts_about_headers(flow)
+        self._columns: dict[Term, _Column] = {}
+        self._evaluate(facts)
+        rows = np.packbits(
+            np.array([self._columns[fact] != 0 for fact in facts]).T.reshape(self._size, -1), axis=1
+        )
+        distinct = sorted({row.tobytes(): number for number, row in enumerate(rows)}.values())
+        self.count, self.every = len(distinct), (1 << len(distinct)) - 1
+        self._truth = {fact: self._columns[fact][distinct] != 0 for fact in facts}
+        self._holds = {fact: _as_set(truth) for fact, truth in self._truth.items()}
+        self._holds |= {f.opposite: self.every & ~self._holds[f] for f in facts if f.opposite}
+
+    def settles(self, fact: Term) -> bool:
+        return fact in self._holds
+
+    def where(self, facts: Facts) -> int:
+        """The samples in which all of the facts may hold."""
+        found = self.every
+        for fact in facts:
+            found &= self._holds.get(fact, self.every)
+        return found
+
+    def total(self, amounts: Iterable[tuple[Term, int]]) -> _Column:
+        """For each sample, the sum of the amounts whose facts, which it must settle, hold in it."""
+        total = np.zeros(self.count, np.int64)
+        for fact, amount in amounts:
+            total += amount * (fact.value if fact.kind == "const" else self._truth[fact])
+        return total
+
+    def _evaluate(self, facts: Iterable[Term]) -> None:
+        cone: set[Term] = set()
+        tested: dict[Term, set[int]] = defaultdict(set)
+        pending = list(facts)
+        while pending:
+            if (term := pending.pop()) not in cone:
+                cone.add(term)
+                pending += term.operands if _is_followed(term) else validity_facts(term.support)
+                if term.kind == "among":
+                    tested[term.operands[0]] |= term.values
+        # A leaf can depend on a header's validity that became a term only after it.
+        for term in sorted(in_order(cone), key=lambda term: not validity_facts(frozenset({term}))):
+            if _is_followed(term):
+                self._columns[term] = self._computed(term)
+            else:
+                self._columns[term] = self._drawn(term, tested[term])
+
+    def _computed(self, term: Term) -> _Column:
+        operands = [self._columns[operand] for operand in term.operands]
+        match term.kind:
+            case "?":
+                return np.where(operands[0] != 0, operands[1], operands[2])
+            case "among":
+                return sum((operands[0] == value & _LOW_BITS for value in term.values), operands[0] * 0)
+            case "not":
+                return 1 - operands[0]
+            case "and" | "&":
+                return operands[0] & operands[1]
+            case _:
+                return operands[0] | operands[1]
+
+    def _drawn(self, term: Term, tested: set[int]) -> _Column:
+        """An exit only ends a packet's changes early, so no sample takes one."""
+        if term.kind == "const" or term.label == str(EXITED):
+            return np.full(self._size, term.value & _LOW_BITS)
+        if (
+            term.source
+            and term.source.name == p4.VALID
+            and term.source.header in self._flow.parser_facts.contexts
+        ):
+            return np.resize([int(term.source.header in shape) for shape in self._shapes], self._size)
+        values = [value & term.ones & _LOW_BITS for value in sorted(term.choices or {1, 2, *tested})]
+        column: _Column = self._random.choice(values, self._size)
+        column *= self._random.random(self._size) >= (self._idleness if term.kind == "result" else 0.5)
+        for valid in validity_facts(term.support - {term}):
+            column *= self._columns.get(valid, 1)
+        return column
+
+
+def _is_followed(term: Term) -> bool:
+    return term.kind in ("?", "among", "not", "and", "or", "&", "|") and term.label != str(EXITED)
+
+
+def facts_about_headers(flow: Dataflow) -> list[Term]:
+    """Each header's validity at every place, and the actions that change it."""
+    headers = (name for name, header in flow.program.headers.items() if not header.metadata)
+    facts = {*(flow.parsed[p4.valid(name)] for name in headers), *flow.validities}
+    facts.update(fact for growth in flow.departure.growth for fact, _ in growth.bytes_if)
+    for unit in flow.units:
+        if any(field.name == p4.VALID for field in p4.writes(unit.table, flow.program)):
+            facts.update(
+                test for result in unit.results if result.choices for test in flow.terms.tests_of(result)
+            )
+    return in_order(fact for fact in facts if fact.kind != "const")
+
+
+def _shapes(flow: Dataflow) -> list[frozenset[str]]:
+    """Sets of headers that a packet can arrive with. Each header is the last in as many as any other."""
+    contexts, random = flow.parser_facts.contexts, Random(0)
+    shapes = {frozenset[str](): None}
+    for header in sorted(contexts) * (_SHAPES // max(1, len(contexts)) + 1):
+        shape: set[str] = set()
+        earlier: str | None = header
+        while earlier and earlier not in shape:
+            shape.add(earlier)
+            earlier = random.choice(sorted(contexts[earlier].latest, key=str))
+        shapes[frozenset(shape)] = None
+    return list(shapes)
+
+
+def _as_set(truth: NDArray[np.bool_]) -> int:
+    return int.from_bytes(np.packbits(truth, bitorder="little").tobytes(), "little")

@@ -1,0 +1,51 @@
+"""Turns either method's programs into the segments that the rest of the system handles."""
+
+from collections.abc import Sequence
+
+from tasuki import p4
+from tasuki.fabric import needs_of
+from tasuki.split.carry import Abstraction, Part
+from tasuki.split.emit import segment_program
+from tasuki.split.parsing import PREFIX
+from tasuki.split.plain import PlainSplitter
+from tasuki.split.report import carried_values
+from tasuki.split.result import CarriedValue, RegisterShape, Segment, Split
+
+
+def compiled_split(abstraction: Abstraction, parts: Sequence[Part]) -> Split:
+    segments = []
+    for k, part in enumerate(parts):
+        program = segment_program(abstraction.flow, part)
+        if part.outgoing:
+            segments.append(
+                segment_of(program, carried_values(abstraction, parts[k + 1 :]), part.outgoing.bytes)
+            )
+        else:
+            segments.append(segment_of(program))
+    return _chain(segments)
+
+
+def plain_split(plain: PlainSplitter, places: Sequence[int]) -> Split:
+    *earlier, last = plain.programs(places)
+    segments = [
+        segment_of(program, plain.carried_values(place), plain.cuts[place].bytes)
+        for program, place in zip(earlier, places, strict=True)
+    ]
+    return _chain([*segments, segment_of(last)])
+
+
+def segment_of(program: p4.Program, carried: Sequence[CarriedValue] = (), carried_bytes: int = 0) -> Segment:
+    used = {name for table in program.tables().values() for name in p4.arrays(table)}
+    registers = (a for name, a in sorted(program.arrays.items()) if name in used and a.kind == "register")
+    return Segment(
+        p4.dump_program(program),
+        needs_of(program),
+        tuple(name for name in program.tables() if not name.startswith(PREFIX)),
+        tuple(RegisterShape(a.name, a.bits, a.size, p4.most_writes(program, a.name)) for a in registers),
+        tuple(carried),
+        carried_bytes,
+    )
+
+
+def _chain(segments: Sequence[Segment]) -> Split:
+    return Split(tuple(segments), max(segment.carried_bytes for segment in segments))

@@ -1,0 +1,93 @@
+"""What cuts cost in each class of packet.
+
+A problem may have thousands of classes, and every move of a walk pays for each that it watches. So a walk
+watches a few, and is checked against all of them now and then. Whichever then turns out worst on some cut is
+watched from there on.
+"""
+
+from collections.abc import Sequence
+from itertools import accumulate, chain
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tasuki.split.search.problem import Problem
+
+MOST_WATCHED = 32
+_FEW = 8
+
+Integers = NDArray[np.int64]
+
+
+class Classes:
+    def __init__(self, problem: Problem) -> None:
+        values = problem.values
+        self.overhead_bits = np.array(problem.overhead_bits)
+        self._bits = np.array([value.bits for value in values], np.int64)
+        rows = {classes: row for row, classes in enumerate(dict.fromkeys(value.classes for value in values))}
+        self._row_of = np.array([rows[value.classes] for value in values], np.int64)
+        self._counts_in = _as_matrix(list(rows), len(self.overhead_bits))
+        # One more unit stands for the start, and is the writer of the values that have none.
+        self._writers = _Lists([value.writers or (len(problem.units),) for value in values])
+        self._readers = _Lists([value.readers or (len(problem.units),) for value in values])
+
+    def lives(self, runs: Sequence[int], repeated: Sequence[int]) -> tuple[Integers, Integers]:
+        """For each value, the first cut that it crosses and the first that it no longer does."""
+        first_segments = np.array([(where & -where).bit_length() - 1 for where in runs] + [0])
+        last_segments = np.array([where.bit_length() - 1 for where in runs] + [0])
+        first_segments[repeated] = last_segments.max()
+        first = self._writers.reduced(np.minimum, first_segments)
+        return first, self._readers.reduced(np.maximum, last_segments)
+
+    def cut_bits(self, first: Integers, stop: Integers, cuts: int) -> Integers:
+        """A row for each cut, with a column for each class."""
+        live_bits = np.zeros((cuts, len(self._counts_in)), np.float32)
+        for cut in range(cuts):
+            crossing = self._bits * ((first <= cut) & (cut < stop))
+            live_bits[cut] = np.bincount(self._row_of, crossing, len(self._counts_in))
+        # einsum stays on one thread, where a product of matrices would take them all.
+        by_class: Integers = np.einsum("cr,rk->ck", live_bits, self._counts_in).astype(np.int64)
+        by_class += self.overhead_bits
+        by_class[by_class < 0] = 0
+        return by_class
+
+    def value_bits(self, classes: Sequence[int]) -> Integers:
+        """A row for each value, with its bits in each of these classes."""
+        return self._counts_in[:, classes].astype(np.int64)[self._row_of] * self._bits[:, None]
+
+
+class Watchlist:
+    """`watched` has first the classes that were longest ago the worst on a cut."""
+
+    def __init__(self, classes: Classes) -> None:
+        count = len(classes.overhead_bits)
+        self.is_complete = count <= _FEW
+        self.watched = tuple(range(count)) if self.is_complete else (int(classes.overhead_bits.argmax()),)
+
+    def update(self, cut_bits: Integers) -> None:
+        watched = dict.fromkeys(self.watched)
+        for by_class in cut_bits:
+            worst = max(self.watched, key=by_class.__getitem__)
+            for number in (worst, int(by_class.argmax()))[: 1 + (by_class.max() > by_class[worst])]:
+                watched.pop(number, None)
+                watched[number] = None
+        self.watched = tuple(watched)[-MOST_WATCHED:]
+
+
+class _Lists:
+    """Lists of units, none of them empty, laid end to end."""
+
+    def __init__(self, lists: Sequence[Sequence[int]]) -> None:
+        self._units = np.array(list(chain(*lists)), np.int64)
+        self._starts = np.array(list(accumulate(map(len, lists), initial=0))[:-1], np.int64)
+
+    def reduced(self, operation: np.ufunc, by_unit: Integers) -> Integers:
+        found: Integers = operation.reduceat(by_unit[self._units], self._starts)
+        return found
+
+
+def _as_matrix(sets: Sequence[int], columns: int) -> NDArray[np.float32]:
+    width = -(-columns // 8)
+    packed = b"".join((each % (1 << columns)).to_bytes(width, "little") for each in sets)
+    rows = np.frombuffer(packed, np.uint8).reshape(-1, width)
+    return np.unpackbits(rows, axis=1, count=columns, bitorder="little").astype(np.float32)
