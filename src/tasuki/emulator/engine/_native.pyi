@@ -40,10 +40,10 @@ class Machine:
 
     def set_revisions(self, floor: int, through: int, stamp: int, /) -> None: ...
     def use_rows(self, table: int, rows: Rows, /) -> None:
-        """Look a table up in these from now on, and no longer in the bank."""
+        """Look a table up in these from now on, as well as in the bank."""
 
 class Rows:
-    """A table with its history. It starts as a copy of one in a bank, whose rows have these ranks."""
+    """The writes to one table of a bank, whose rows have these ranks."""
 
     def __init__(
         self, bank: mmap, table: int, shape: tuple[int, int, int], ranks: bytes, seed: int, /

@@ -1,7 +1,7 @@
 """A bank with the writes that have been made to it: the engine's side of `tasuki.forwarding.feeds`.
 
-A table is looked up in the bank, with its tuned index, until its first write. Its rows are then copied into
-`Rows`, which keeps each row's earlier states too, so that a packet can be run as of its own revision.
+The bank never changes, and keeps its tuned indexes. Each table that is written to gets `Rows` beside it, which
+has every state of each written row, and knows when a row of the bank ended. So any revision can be looked up.
 """
 
 import contextlib

@@ -50,7 +50,8 @@ SPECIALISED bool fits(const Table *table, const u64 *key, const u64 *first, u64 
 }
 
 SPECIALISED bool matches(const Table *table, const u64 *key, u64 row, u64 masked_words, u64 key_words) {
-    return fits(table, key, table->rows + row * table->row_words, masked_words, key_words);
+    return fits(table, key, table->rows + row * table->row_words, masked_words, key_words) &&
+           (!table->ends || *table->revision < table->ends[row]);
 }
 
 bool row_matches(const Table *table, const u64 *key, const u64 *row) {
@@ -102,6 +103,11 @@ static Find *choose_scan(const Table *table) {
 #endif
     (void)table;
     return walk;
+}
+
+/* The other indexes only propose rows, and leave the last word to `matches`. */
+Find *find_past_ended_rows(const Table *table) {
+    return table->parts <= MOST_SCAN_BLOCKS && table->find == choose_scan(table) ? walk : table->find;
 }
 
 /* Rows that share their masks form a hashed group. A bucket holds half of the hash, and row + 1. */

@@ -51,7 +51,8 @@ struct Table {
     u32 row_count, parts, row_words;
     u16 masked_words, key_words, data_words;
     Rows *written;
-    const u64 *revision;
+    Find *find_in_bank;
+    const u64 *revision, *ends; /* `ends` has, for each row in the bank, the first revision that does not meet it. */
 };
 
 /* An array of registers or counters. */
@@ -145,6 +146,9 @@ void machine_run(Machine *, Packet *packets, size_t count, u64 now_us);
 
 /* False means that the bank holds no such table. */
 bool open_table(Table *, Bank, u64 number, Shape);
+
+/* Returns a way to search the bank that heeds `ends`. */
+Find *find_past_ended_rows(const Table *);
 
 bool row_matches(const Table *, const u64 *key, const u64 *row);
 

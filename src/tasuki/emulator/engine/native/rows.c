@@ -1,8 +1,10 @@
-/* A table that has been written to. See ../replica.py. Its twin is the interpreter, given the
- * entries as they were at one revision.
+/* The writes to one table of a bank. See ../replica.py. Its twin is the interpreter, given the entries as they
+ * were at one revision.
  *
- * A row is met by the revisions from `first` until before `last`. Only the newest row for each match is in
- * the hash table, and the older ones hang from it. A lookup probes once for each distinct mask, best rank
+ * The bank's rows stay in the bank's index. A write only ends one, and lookup.c then passes over it.
+ *
+ * A written row is met by the revisions from `first` until before `last`. Only the newest row for each match is
+ * in the hash table, and the older ones hang from it. A lookup probes once for each distinct mask, best rank
  * first (Srinivasan, Suri and Varghese, "Packet classification using tuple space search", 1999).
  */
 #include "records.h"
@@ -24,9 +26,11 @@ typedef struct {
 
 struct Rows {
     PyObject_HEAD
-    Table shape; /* the bank's table, of which only the widths and the ends of ranges are used */
-    Py_buffer bank;
-    u64 seed, wrap, match_count;
+    Py_buffer bank, ranks; /* A word for each of the bank's rows: its rank, and in the lower half its order. */
+    Table shape;           /* the table in the bank */
+    u64 *ends;             /* for each of its rows, the first revision that does not meet it */
+    u32 *numbers;          /* a hash table of their numbers + 1, by match and rank */
+    u64 seed, numbers_wrap, wrap, match_count;
     Row **buckets, *defaults, *ended, **ended_tail; /* `ended` is in the order of `last`. */
     Mask **masks;
     size_t mask_count;
@@ -49,24 +53,31 @@ static inline const Row *as_of(const Row *row, u64 revision) {
     return row && revision < row->last ? row : NULL;
 }
 
-static inline bool beats(const Row *row, const Row *best) {
-    return !best || row->rank > best->rank || (row->rank == best->rank && row->order < best->order);
+static inline u64 bank_rank(const Rows *self, u64 number) {
+    return ((const u64 *)self->ranks.buf)[number];
 }
 
 static const u64 *find_written(const Table *table, const u64 *key) {
     const Rows *self = table->written;
-    const Row *best = NULL;
-    for (size_t i = 0; i < self->mask_count && !(best && best->rank > self->masks[i]->best_rank); i++)
-        for (Row *newest = self->buckets[hash_of(self, key, self->masks[i]->words) & self->wrap]; newest;
-             newest = newest->next) {
-            const Row *row = row_matches(&self->shape, key, newest->words) ? as_of(newest, *table->revision) : NULL;
-            if (row && beats(row, best))
-                best = row;
+    const u64 revision = *table->revision, *best = table->find_in_bank(table, key);
+    u64 number = (best - 2 * table->key_words - table->rows) / table->row_words, rank = 0, order = NEVER;
+    if (number < table->row_count) {
+        rank = bank_rank(self, number) >> 32;
+        order = (u32)bank_rank(self, number);
+    } else if (as_of(self->defaults, revision))
+        best = as_of(self->defaults, revision)->words + 2 * table->key_words;
+    for (size_t i = 0; i < self->mask_count && self->masks[i]->best_rank >= rank; i++) {
+        const Row *newest = self->buckets[hash_of(self, key, self->masks[i]->words) & self->wrap];
+        for (; newest; newest = newest->next) {
+            const Row *row = row_matches(table, key, newest->words) ? as_of(newest, revision) : NULL;
+            if (row && (row->rank > rank || (row->rank == rank && row->order < order))) {
+                best = row->words + 2 * table->key_words;
+                rank = row->rank;
+                order = row->order;
+            }
         }
-    if (!best)
-        for (best = self->defaults; best->older && best->first > *table->revision;)
-            best = best->older;
-    return best->words + 2 * table->key_words;
+    }
+    return best;
 }
 
 /* Changing */
@@ -131,7 +142,24 @@ static Row **place_of(Rows *self, const u64 *words, u64 rank) {
     return place;
 }
 
+/* Where the number of the bank's row with this match and rank is, or would go. */
+static u32 *place_of_number(Rows *self, const u64 *words, u64 rank) {
+    const Table *table = &self->shape;
+    u64 at = mix(self->seed, rank);
+    for (u64 i = 0; i < 2 * table->key_words; i++)
+        at = mix(at, words[i]);
+    for (u64 number; (number = self->numbers[at &= self->numbers_wrap]); at++) {
+        const u64 *row = table->rows + --number * table->row_words;
+        if (bank_rank(self, number) >> 32 == rank && !memcmp(row, words, 2 * table->key_words * sizeof(u64)))
+            break;
+    }
+    return &self->numbers[at];
+}
+
 static void change(Rows *self, u64 revision, u64 kind, u64 rank, u64 order, const u64 *words) {
+    u32 in_bank = kind == SET_DEFAULT ? 0 : *place_of_number(self, words, rank);
+    if (in_bank)
+        self->ends[in_bank - 1] = Py_MIN(self->ends[in_bank - 1], revision);
     Row **place = kind == SET_DEFAULT ? &self->defaults : place_of(self, words, rank), *old = *place;
     if (old && old->last == NEVER) {
         old->last = revision;
@@ -189,27 +217,26 @@ static PyObject *rows_new(PyTypeObject *type, PyObject *arguments, PyObject *Py_
     Rows *self = (Rows *)type->tp_alloc(type, 0);
     u64 number;
     Shape shape;
-    Frame ranks;
-    if (!self || !PyArg_ParseTuple(arguments, "y*K(HHH)y#K", &self->bank, &number, &shape.masked_words,
-                                   &shape.range_words, &shape.data_words, &ranks.bytes, &ranks.length, &self->seed)) {
+    if (!self || !PyArg_ParseTuple(arguments, "y*K(HHH)y*K", &self->bank, &number, &shape.masked_words,
+                                   &shape.range_words, &shape.data_words, &self->ranks, &self->seed)) {
         Py_XDECREF(self);
         return NULL;
     }
     Bank bank = {self->bank.buf, self->bank.len / sizeof(u64) - 1};
     if (self->bank.len < 8 || !open_table(&self->shape, bank, number, shape) ||
-        ranks.length != self->shape.row_count * sizeof(u64)) {
+        (size_t)self->ranks.len != self->shape.row_count * sizeof(u64)) {
         Py_DECREF(self);
         return PyErr_Format(PyExc_ValueError, "the bank must hold the table, and each row have a rank");
     }
     self->buckets = zeros(sizeof *self->buckets);
     self->ended_tail = &self->ended;
-    const u64 *words = self->shape.rows;
-    for (u64 i = 0; i < self->shape.row_count; i++, words += self->shape.row_words) {
-        u64 rank_and_order = ((const u64 *)ranks.bytes)[i];
-        if (!*place_of(self, words, rank_and_order >> 32))
-            change(self, 0, PUT, rank_and_order >> 32, (u32)rank_and_order, words);
-    }
-    change(self, 0, SET_DEFAULT, 0, 0, words);
+    u64 count = self->shape.row_count;
+    self->ends = memset(resized(NULL, (count + 1) * sizeof(u64)), 0xFF, (count + 1) * sizeof(u64));
+    while (self->numbers_wrap < 2 * count)
+        self->numbers_wrap = 2 * self->numbers_wrap + 1;
+    self->numbers = zeros((self->numbers_wrap + 1) * sizeof(u32));
+    for (u64 i = 0; i < count; i++)
+        *place_of_number(self, self->shape.rows + i * self->shape.row_words, bank_rank(self, i) >> 32) = i + 1;
     return (PyObject *)self;
 }
 
@@ -229,6 +256,9 @@ static void rows_dealloc(Rows *self) {
         free(self->masks[--self->mask_count]);
     free(self->masks);
     free(self->buckets);
+    free(self->numbers);
+    free(self->ends);
+    PyBuffer_Release(&self->ranks);
     PyBuffer_Release(&self->bank);
     Py_TYPE(self)->tp_free(self);
 }
@@ -236,8 +266,11 @@ static void rows_dealloc(Rows *self) {
 bool use_rows(Table *table, Rows *rows, const u64 *revision) {
     const Table *shape = &rows->shape;
     if (table->masked_words != shape->masked_words || table->key_words != shape->key_words ||
-        table->data_words != shape->data_words)
+        table->data_words != shape->data_words || table->row_count != shape->row_count)
         return PyErr_Format(PyExc_ValueError, "the rows must have the table's shape");
+    if (!table->written)
+        table->find_in_bank = find_past_ended_rows(table);
+    table->ends = rows->ends;
     Py_XSETREF(table->written, (Rows *)Py_NewRef(rows));
     table->revision = revision;
     table->find = find_written;
