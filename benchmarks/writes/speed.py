@@ -22,7 +22,7 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.main_job import describe_packets, prepare, spread
+from benchmarks.main_job import describe_packets, prepare, quantile
 from benchmarks.writes import probe
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
@@ -130,7 +130,11 @@ class Probe:
         keys = random.sample(range(rows), count)
         times_ms = self._leader.in_turn(list(self.requests("modify", keys, batch=1, to=2)))
         self.check(keys[-1], 2)
-        return f"{spread(times_ms, '.1f')}  (the first {times_ms[0]:.1f})"
+        return f"{spread(times_ms)}  (the first {times_ms[0]:.1f})"
+
+
+def spread(times_ms: Sequence[float]) -> str:
+    return f"p50 {quantile(times_ms, 0.5):.1f}, p99 {quantile(times_ms, 0.99):.1f}, worst {max(times_ms):.1f}"
 
 
 def rewrites(client: Client, leader: Leader, names: Iterable[str]) -> list[list[bytes]]:
@@ -169,7 +173,7 @@ def measure(
             ]
             times_ms = list(itertools.chain(*(part.result() for part in parts)))
             achieved = len(times_ms) / (time.monotonic() - began_s)
-            print(f"{len(tenants)} tenants, {achieved:,.0f} writes a second, ms: {spread(times_ms, '.1f')}")
+            print(f"{len(tenants)} tenants, {achieved:,.0f} writes a second, ms: {spread(times_ms)}")
         if options.large:
             large = Probe(client, leader, fabric, "large", VNI + 2, large_size=options.large)
             requests = list(large.requests("insert", range(options.large), batch=BATCH, to=1))
@@ -179,7 +183,7 @@ def measure(
             )
             leader.in_turn(requests, connections=4)
             print(f"{options.large:,} rows load in {time.monotonic() - began_s:.1f} s")
-            print(f"  other tenants' writes meanwhile, ms: {spread(others.result(), '.1f')}")
+            print(f"  other tenants' writes meanwhile, ms: {spread(others.result())}")
             large.check(options.large - 1, 1)
             print(f"  one write then, ms: {large.time_single_writes(options.large, 1000)}")
 

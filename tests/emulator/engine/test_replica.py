@@ -33,13 +33,13 @@ NOW_US = 5
 class History:
     """Random writes, whose rows are drawn from `pool`, and the entries after each."""
 
-    def __init__(self, program, entries, pool, random, *, first_revision=1):
+    def __init__(self, program, entries, pool, random, *, first_revision=1, most_updates=30):
         schema = Schema.of(program)
         contents = Contents(Catalog.of(program, schema, entries).base)
         self.records, self.entries = [], {}
         for revision in range(first_revision, first_revision + 12):
             transaction = Transaction(contents)
-            for index in range(random.randrange(1, 30)):
+            for index in range(random.randrange(1, most_updates)):
                 checked = schema.check(draw_update(pool, random))
                 if not isinstance(checked, Rejection):
                     transaction.apply(checked, schema, revision << 24 | index)
@@ -82,6 +82,12 @@ def stateless(program):
     return replace(program, ingress=p4.Pipeline(program.ingress.start, nodes))
 
 
+def distinct(pool):
+    return p4.Entries(
+        {"table": p4.TableEntries(tuple({row.match: row for row in pool.of("table").rows}.values()))}
+    )
+
+
 def half_of(pool):
     return p4.Entries(
         {name: p4.TableEntries(held.rows[::2], held.default) for name, held in pool.tables.items()}
@@ -107,15 +113,26 @@ def test_every_kind_of_table_is_looked_up_as_of_any_revision(seed):
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_replica_that_missed_a_compaction_starts_again(kind):
     program, pool, frames = full_table(kind, 60, random := Random(kind))
-    pool = p4.Entries(
-        {"table": p4.TableEntries(tuple({row.match: row for row in pool.of("table").rows}.values()))}
-    )
+    pool = distinct(pool)
     history, segment = History(program, half_of(pool), pool, random), Segment(program)
     runner = segment.bind(segment.load_bank(half_of(pool)))
     feed(runner, history.records[:4])
     fed = feed(runner, [*compact(history.records[:10]), *history.records[10:]], floor=10)
     assert fed.through == 12
     check_revisions(program, runner, history, [(1, frame) for frame in frames], [10, 11, 12])
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_rows_come_and_go_in_a_large_table(kind):
+    program, pool, frames = full_table(kind, 900, random := Random(kind))
+    history, segment = (
+        History(program, half_of(distinct(pool)), pool, random, most_updates=600),
+        Segment(program),
+    )
+    runner = segment.bind(segment.load_bank(half_of(distinct(pool))))
+    for after, each in enumerate(history.records):
+        feed(runner, [each], after=after, floor=after)
+    check_revisions(program, runner, history, [(1, frame) for frame in frames[:300]], [11, 12])
 
 
 def test_a_packet_finds_its_revision_although_it_has_only_the_low_bits():

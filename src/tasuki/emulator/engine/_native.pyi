@@ -46,7 +46,14 @@ class Rows:
     """The writes to one table of a bank, whose rows have these ranks."""
 
     def __init__(
-        self, bank: mmap, table: int, shape: tuple[int, int, int], ranks: bytes, seed: int, /
+        self,
+        bank: mmap,
+        table: int,
+        shape: tuple[int, int, int],
+        ranks: bytes,
+        seed: int,
+        has_priorities: bool,
+        /,
     ) -> None: ...
     def apply(self, revision: int, changes: bytes, /) -> None: ...
     def collect(self, floor: int, most: int, /) -> bytes:

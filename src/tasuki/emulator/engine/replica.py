@@ -1,6 +1,6 @@
 """A bank with the writes that have been made to it: the engine's side of `tasuki.forwarding.feeds`.
 
-The bank never changes, and keeps its tuned indexes. Each table that is written to gets `Rows` beside it, which
+The bank never changes, and keeps its indexes. Each table that is written to gets `Rows` beside it, which
 has every state of each written row, and knows when a row of the bank ended. So any revision can be looked up.
 """
 
@@ -120,7 +120,8 @@ class Replica:
     def _begin_table(self, name: str) -> None:
         number, form = self._formats[name]
         # A tenant who cannot know the seed cannot choose keys that collide.
-        rows = Rows(self.bank.words, number, form.shape, self.bank.ranks[name], random.getrandbits(WORD_BITS))
+        seed = random.getrandbits(WORD_BITS)
+        rows = Rows(self.bank.words, number, form.shape, self.bank.ranks[name], seed, form.has_priorities)
         with self._exclusive():
             for runner in self._runners:
                 runner.machine.use_rows(number, rows)

@@ -5,17 +5,20 @@
  *
  * A written row is met by the revisions from `first` until before `last`. Only the newest row for each match is
  * in the hash table, and the older ones hang from it. A lookup probes once for each distinct mask, best rank
- * first (Srinivasan, Suri and Varghese, "Packet classification using tuple space search", 1999).
+ * first (Srinivasan, Suri and Varghese, "Packet classification using tuple space search", 1999). That is
+ * slow for an access list. So rows with ranges, and those beyond the first few masks, go in filters.h instead.
  */
-#include "records.h"
+#include "filters.h"
 
 enum { DELETE, PUT, SET_DEFAULT };
 enum { CHANGE_KIND, CHANGE_RANK, CHANGE_ORDER, CHANGE_HEAD_WORDS };
+enum { MOST_MASKS = 8, NO_SLOT = -1 };
 static const u64 NEVER = UINT64_MAX;
 
 /* `words` are as in a bank: masks and lower bounds, values and upper bounds, and data. */
 typedef struct Row {
     struct Row *next, *older, *newer, *next_ended;
+    i64 slot;
     u64 first, last, rank, order, words[];
 } Row;
 
@@ -33,13 +36,14 @@ struct Rows {
     u64 seed, numbers_wrap, wrap, match_count;
     Row **buckets, *defaults, *ended, **ended_tail; /* `ended` is in the order of `last`. */
     Mask **masks;
-    size_t mask_count;
+    size_t mask_count, most_masks;
+    Filters filters;
 };
 
 static inline u64 hash_of(const Rows *self, const u64 *key, const u64 *mask) {
     u64 hash = self->seed;
-    for (u64 i = 0; i < self->shape.masked_words; i++)
-        hash = mix(mix(hash, mask[i]), key[i] & mask[i]);
+    for (u64 i = 0; i < self->shape.key_words; i++)
+        hash = mix(mix(hash, mask[i]), i < self->shape.masked_words ? key[i] & mask[i] : key[i]);
     return hash;
 }
 
@@ -57,27 +61,44 @@ static inline u64 bank_rank(const Rows *self, u64 number) {
     return ((const u64 *)self->ranks.buf)[number];
 }
 
+typedef struct {
+    const u64 *data;
+    u64 rank, order;
+} Best;
+
+static inline void try_row(const Table *table, const u64 *key, const Row *newest, Best *best) {
+    const Row *row = newest->rank >= best->rank ? as_of(newest, *table->revision) : NULL;
+    if (row && (row->rank > best->rank || row->order < best->order) && row_matches(table, key, row->words))
+        *best = (Best){row->words + 2 * table->key_words, row->rank, row->order};
+}
+
+WITH_WIDEST_VECTORS static void try_filtered_rows(const Table *table, const u64 *key, Best *best) {
+    const Filters *filters = &table->written->filters;
+    for (size_t slot = 0; slot < filters->slot_count; slot += BLOCK_SLOTS) {
+        const Block *block = block_of(filters, slot);
+        Vector left;
+        if (!filter(filters, block, key, &left))
+            continue;
+        for (int word = 0; word < VECTOR_WORDS; word++)
+            for (u64 bits = left[word]; bits; bits &= bits - 1)
+                try_row(table, key, block->rows[64 * word + __builtin_ctzll(bits)], best);
+    }
+}
+
 static const u64 *find_written(const Table *table, const u64 *key) {
     const Rows *self = table->written;
-    const u64 revision = *table->revision, *best = table->find_in_bank(table, key);
-    u64 number = (best - 2 * table->key_words - table->rows) / table->row_words, rank = 0, order = NEVER;
-    if (number < table->row_count) {
-        rank = bank_rank(self, number) >> 32;
-        order = (u32)bank_rank(self, number);
-    } else if (as_of(self->defaults, revision))
-        best = as_of(self->defaults, revision)->words + 2 * table->key_words;
-    for (size_t i = 0; i < self->mask_count && self->masks[i]->best_rank >= rank; i++) {
-        const Row *newest = self->buckets[hash_of(self, key, self->masks[i]->words) & self->wrap];
-        for (; newest; newest = newest->next) {
-            const Row *row = row_matches(table, key, newest->words) ? as_of(newest, revision) : NULL;
-            if (row && (row->rank > rank || (row->rank == rank && row->order < order))) {
-                best = row->words + 2 * table->key_words;
-                rank = row->rank;
-                order = row->order;
-            }
-        }
-    }
-    return best;
+    Best best = {table->find_in_bank(table, key), 0, NEVER};
+    u64 number = (best.data - 2 * table->key_words - table->rows) / table->row_words;
+    if (number < table->row_count)
+        best = (Best){best.data, bank_rank(self, number) >> 32, (u32)bank_rank(self, number)};
+    else if (as_of(self->defaults, *table->revision))
+        best.data = as_of(self->defaults, *table->revision)->words + 2 * table->key_words;
+    for (size_t i = 0; i < self->mask_count && self->masks[i]->best_rank >= best.rank; i++)
+        for (Row *row = self->buckets[hash_of(self, key, self->masks[i]->words) & self->wrap]; row; row = row->next)
+            try_row(table, key, row, &best);
+    if (self->filters.slot_count)
+        try_filtered_rows(table, key, &best);
+    return best.data;
 }
 
 /* Changing */
@@ -87,35 +108,42 @@ static void *zeros(size_t size) {
 }
 
 static size_t place_of_mask(Rows *self, const u64 *words) {
-    size_t size = self->shape.masked_words * sizeof(u64), at = 0;
-    while (at < self->mask_count && memcmp(self->masks[at]->words, words, size))
+    size_t at = 0;
+    while (at < self->mask_count && memcmp(self->masks[at]->words, words, self->shape.masked_words * sizeof(u64)))
         at++;
-    if (at == self->mask_count) {
-        self->masks = resized(self->masks, ++self->mask_count * sizeof *self->masks);
-        self->masks[at] = zeros(sizeof(Mask) + size);
-        memcpy(self->masks[at]->words, words, size);
-    }
     return at;
 }
 
-static void count_in(Rows *self, const Row *row) {
-    size_t at = place_of_mask(self, row->words);
+/* Lets lookups find a match that had no row. */
+static void count_in(Rows *self, Row *row) {
+    size_t at = place_of_mask(self, row->words), size = self->shape.masked_words * sizeof(u64);
+    self->match_count++;
+    if (at == self->most_masks) {
+        row->slot = add_to_filters(&self->filters, &self->shape, row->words);
+        return;
+    }
+    if (at == self->mask_count) {
+        self->masks = resized(self->masks, ++self->mask_count * sizeof *self->masks);
+        self->masks[at] = zeros(sizeof(Mask) + size);
+        memcpy(self->masks[at]->words, row->words, size);
+    }
     Mask *mask = self->masks[at];
     mask->row_count++;
     mask->best_rank = Py_MAX(mask->best_rank, row->rank);
     for (; at && self->masks[at - 1]->best_rank < mask->best_rank; at--)
         self->masks[at] = self->masks[at - 1];
     self->masks[at] = mask;
-    self->match_count++;
 }
 
 static void count_out(Rows *self, const Row *row) {
     size_t at = place_of_mask(self, row->words);
     self->match_count--;
-    if (--self->masks[at]->row_count)
-        return;
-    free(self->masks[at]);
-    memmove(self->masks + at, self->masks + at + 1, (--self->mask_count - at) * sizeof *self->masks);
+    if (row->slot != NO_SLOT)
+        take_from_filters(&self->filters, row->slot);
+    else if (!--self->masks[at]->row_count) {
+        free(self->masks[at]);
+        memmove(self->masks + at, self->masks + at + 1, (--self->mask_count - at) * sizeof *self->masks);
+    }
 }
 
 static void grow(Rows *self) {
@@ -170,12 +198,14 @@ static void change(Rows *self, u64 revision, u64 kind, u64 rank, u64 order, cons
         return;
     Row *row = *place = resized(NULL, sizeof(Row) + self->shape.row_words * sizeof(u64));
     *row = (Row){.next = old ? old->next : NULL, .older = old, .first = revision, .last = NEVER,
-                 .rank = rank, .order = order};
+                 .slot = old ? old->slot : NO_SLOT, .rank = rank, .order = order};
     memcpy(row->words, words, self->shape.row_words * sizeof(u64));
     if (old)
         old->newer = row;
     else if (kind == PUT)
         count_in(self, row);
+    if (row->slot != NO_SLOT)
+        block_of(&self->filters, row->slot)->rows[row->slot % BLOCK_SLOTS] = row;
     if (self->match_count > self->wrap)
         grow(self);
 }
@@ -217,8 +247,9 @@ static PyObject *rows_new(PyTypeObject *type, PyObject *arguments, PyObject *Py_
     Rows *self = (Rows *)type->tp_alloc(type, 0);
     u64 number;
     Shape shape;
-    if (!self || !PyArg_ParseTuple(arguments, "y*K(HHH)y*K", &self->bank, &number, &shape.masked_words,
-                                   &shape.range_words, &shape.data_words, &self->ranks, &self->seed)) {
+    int has_priorities;
+    if (!self || !PyArg_ParseTuple(arguments, "y*K(HHH)y*Kp", &self->bank, &number, &shape.masked_words,
+                                   &shape.range_words, &shape.data_words, &self->ranks, &self->seed, &has_priorities)) {
         Py_XDECREF(self);
         return NULL;
     }
@@ -230,6 +261,7 @@ static PyObject *rows_new(PyTypeObject *type, PyObject *arguments, PyObject *Py_
     }
     self->buckets = zeros(sizeof *self->buckets);
     self->ended_tail = &self->ended;
+    self->most_masks = shape.range_words ? 0 : has_priorities ? MOST_MASKS : SIZE_MAX;
     u64 count = self->shape.row_count;
     self->ends = memset(resized(NULL, (count + 1) * sizeof(u64)), 0xFF, (count + 1) * sizeof(u64));
     while (self->numbers_wrap < 2 * count)
@@ -255,6 +287,7 @@ static void rows_dealloc(Rows *self) {
     while (self->mask_count)
         free(self->masks[--self->mask_count]);
     free(self->masks);
+    release_filters(&self->filters);
     free(self->buckets);
     free(self->numbers);
     free(self->ends);
