@@ -1,6 +1,7 @@
 """Submits deployments that are known to fit, in many orders, and counts the refusals. All are wrong.
 
     python -m benchmarks.control.planted [SHAPE...] [--seeds 3] [--orders 4] [--edits 200] [--fill 0.5]
+    tasuki workload planted-clos work && python -m benchmarks.control.planted --workload work
 
 Each shape is tried offline, and as on a running fabric, where others must move by valid transitions and some
 switches cannot be reprogrammed. There the edits follow. Segments are drawn and never split again, so this
@@ -13,9 +14,11 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field, replace
+from pathlib import Path
 from random import Random
 
 from tasuki.fabric import Fabric, Refusal
+from tasuki.offline import place_workload, read_workload
 from tasuki.place import Bookings, Chain, Network, NoRoom, Placed, Placement, gate, make_room, place
 from tasuki.workload import Planting, clos, draw_chain, mixed, plant, redraw_segment, wan
 from tasuki.workload.fabrics import ring, single_homed, sparse_wan
@@ -45,6 +48,7 @@ SHAPES: dict[str, tuple[Callable[[Random], Fabric], Planting]] = {
     "wan-few-entries": (mixed_wan, Planting(entries_fill=0.5)),
     "tight-entries": (mixed_clos, Planting(entries_fill=0.9)),
     "wan-tight-entries": (mixed_wan, Planting(entries_fill=0.9)),
+    "all-tight": (mixed_clos, Planting(link_fill=0.8, entries_fill=0.5, spare_hops=1, copies=(1, 2, 3))),
     "many-ports": (mixed_clos, Planting(ports=(10, 30))),
 }
 
@@ -125,17 +129,8 @@ def measure(shape: str, seed: int, running: bool, options: argparse.Namespace) -
     return tally
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("shapes", nargs="*", metavar="SHAPE", default=list(SHAPES), help=", ".join(SHAPES))
-    parser.add_argument("--seeds", type=int, default=3)
-    parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--orders", type=int, default=4)
-    parser.add_argument("--edits", type=int, default=200)
-    parser.add_argument("--fill", type=float, default=0.5)
-    parser.add_argument("--search", choices=("quick", "thorough", "all"), default="all", help="how far to go")
-    parser.add_argument("--cores", type=int, default=4)
-    options = parser.parse_args()
+def try_shapes(options: argparse.Namespace) -> int:
+    """Prints a line for each shape, offline and running, and returns how many refusals there were."""
     seeds = range(options.first_seed, options.first_seed + options.seeds)
     refused = 0
     with ProcessPoolExecutor(options.cores) as pool:
@@ -154,6 +149,38 @@ def main() -> None:
                 f"{shape}, {'running' if running else 'offline'}: {figures}; slowest {slowest_s:.1f} s",
                 flush=True,
             )
+    return refused
+
+
+def place_in_orders(folder: Path, options: argparse.Namespace) -> int:
+    """Splits and places a workload's real programs in random orders, and returns how many were refused."""
+    workload, refused = read_workload(folder), 0
+    for order in range(options.orders):
+        deployments = Random(order).sample(workload.deployments, len(workload.deployments))
+        shuffled = replace(workload, deployments=tuple(deployments))
+        plan = place_workload(shuffled, time_limit_s=10, cores=options.cores, overrun=True)
+        worst_bytes = max(deployment.chain.metadata_bytes for deployment in plan.deployments)
+        print(
+            f"{folder}, order {order}: {len(plan.deployments)} placed, {len(plan.refused)} refused,"
+            f" at most {worst_bytes} bytes, {plan.hops_by_traffic():.1f} hops"
+        )
+        refused += len(plan.refused)
+    return refused
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("shapes", nargs="*", metavar="SHAPE", default=list(SHAPES), help=", ".join(SHAPES))
+    parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--orders", type=int, default=4)
+    parser.add_argument("--edits", type=int, default=200)
+    parser.add_argument("--fill", type=float, default=0.5)
+    parser.add_argument("--search", choices=("quick", "thorough", "all"), default="all", help="how far to go")
+    parser.add_argument("--workload", type=Path, help="a folder of real programs, instead of the shapes")
+    parser.add_argument("--cores", type=int, default=4)
+    options = parser.parse_args()
+    refused = place_in_orders(options.workload, options) if options.workload else try_shapes(options)
     raise SystemExit(f"{refused} wrong refusals" if refused else 0)
 
 

@@ -9,7 +9,7 @@ from tasuki.control.builds import compile_version
 from tasuki.control.request import Request, read_request
 from tasuki.emulator.traffic import Version
 from tasuki.fabric import Fabric, Refusal
-from tasuki.place import Network, Occupancy, split_limits
+from tasuki.place import Network, first_limits
 from tasuki.rollout import DEFAULT_POLICY, Build, Compiled, CompileJob
 from tasuki.rollout.upkeep import gain
 
@@ -58,7 +58,7 @@ def _from_scratch(
     network, last_program, last = Network(fabric), None, None
     for version in versions:
         request = read_request(version.name, version.request())
-        limits = next(split_limits(network, request.service, Occupancy(), frozenset()))
+        limits = first_limits(network, request.service)
         job = CompileJob(
             version.name, version.name, 1, request.digest, limits, (), DEFAULT_POLICY.first_search_s
         )

@@ -5,14 +5,14 @@ from dataclasses import replace
 
 from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.request import read_request
-from tasuki.place import Network, Occupancy, split_limits
+from tasuki.place import Network, first_limits
 from tasuki.rollout import Compiled, CompileJob
 from tests.support.cluster import FABRIC, deployment
 
 
 def compiled(document: dict, earlier: Compiled | None = None) -> Compiled:
     request = read_request("a", json.dumps(document).encode())
-    limits = next(split_limits(Network(FABRIC), request.service, Occupancy(), frozenset()))
+    limits = first_limits(Network(FABRIC), request.service)
     job = CompileJob("a@0", "a", 1, request.digest, limits, (), 0.2)
     if earlier:
         job = replace(job, version=2, earlier=(earlier.build,))

@@ -104,13 +104,27 @@ def test_a_refusal_is_written_beside_what_was_placed(tmp_path):
     assert "Raise max_hops to 5" in done.stdout
 
 
-def test_it_splits_again_when_the_large_switches_run_out(tmp_path):
-    large = {name: replace(FABRIC.switches[name], model=RMT) for name in ("pod0-agg0", "pod1-agg1")}
-    fabric = replace(FABRIC, switches={**FABRIC.switches, **large})
-    deployments = {f"d{i}": deployment(10 * i, program(12, max_size=100_000)) for i in range(2)}
-    done, plan = place(tmp_path, deployments, fabric=fabric)
+def with_large_switches(*names):
+    large = {name: replace(FABRIC.switches[name], model=RMT) for name in names}
+    return replace(FABRIC, switches={**FABRIC.switches, **large})
+
+
+def test_the_few_large_switches_are_left_to_a_later_program_that_needs_them(tmp_path):
+    early, late = program(12, max_size=100_000), program(1, max_size=1_200_000)
+    deployments = {"early": deployment(10, early), "late": deployment(20, late)}
+    done, plan = place(tmp_path, deployments, fabric=with_large_switches("pod0-agg0", "pod1-agg1"))
     assert done.returncode == 0
-    assert hosts(plan["deployments"][0]) == set(large) and len(plan["deployments"][1]["segments"]) == 3
+    assert hosts(plan["deployments"][1]) == {"pod0-agg0", "pod1-agg1"}
+
+
+def test_an_earlier_program_is_split_again_if_it_holds_the_switches_that_a_later_one_needs(tmp_path):
+    """The large model is the usual one here, and the early programs fill all but two of its ten switches."""
+    large = [name for name in FABRIC.switches if "leaf" not in name]
+    deployments = {f"a{i}": deployment(10 * i, program(12, max_size=140_000)) for i in range(4)}
+    deployments |= {f"z{i}": deployment(100 + 10 * i, program(1, max_size=1_200_000)) for i in range(2)}
+    done, plan = place(tmp_path, deployments, fabric=with_large_switches(*large))
+    assert done.returncode == 0
+    assert sorted(len(planned["segments"]) for planned in plan["deployments"]) == [1, 1, 1, 1, 1, 3]
 
 
 def test_switches_that_are_down_are_not_used(tmp_path):

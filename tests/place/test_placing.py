@@ -3,8 +3,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.fabric import StageUse, pack
-from tasuki.place import Bookings, Network, Occupancy, Placement, place, split_limits
+from tasuki.place import Bookings, Network, Occupancy, place
 from tasuki.workload import RMT, clos
 from tests.place.chains import FORWARD_ONLY, WHOLE, chain_of, graph_fabric, hosts_of, placed, segment
 
@@ -179,15 +178,3 @@ def test_route_entries_are_left_for_two_generations():
     needed = max(placed(PAIR, chain).route_entries.values())
     occupancy = Occupancy(route_entries=dict.fromkeys("ab", RMT.route_entries - needed // 2))
     assert "route_entries" in reasons(PAIR, chain, occupancy)
-
-
-def test_a_tight_fabric_asks_for_segments_that_fit_what_is_left():
-    occupancy = Occupancy(stages=dict.fromkeys(FABRIC.switches, (StageUse(1, 80, 0, 0),) * 9))
-    service = replace(CHAIN.service, max_hops=12)
-    first, *others = split_limits(Network(FABRIC), service, occupancy, frozenset())
-    assert (first.model, first.max_segments, first.carried_budget_bytes) == (RMT, 12, 46)
-    assert any(limits.model == RMT and limits.max_segments < 12 for limits in others)
-    (small,) = {limits.model for limits in others} - {RMT}
-    chain = chain_of([segment(name, 240) for name in "abc"], RACKS)
-    assert pack(chain.segments[0].needs, small) and small.stages == 3
-    assert isinstance(place(Network(FABRIC), chain, occupancy), Placement)

@@ -29,7 +29,7 @@ def stale_cluster(policy: Policy = DEFAULT_POLICY, **fabric) -> Scenario:
     cluster.change(intent.delete, "b", "tenant")
     cluster.settle()
     assert (
-        len(occupancy(cluster.situation, besides=None).littered)
+        len(occupancy(cluster.situation, besides=None).stale)
         > DEFAULT_POLICY.stale_kept_for_undo + 2 * DEFAULT_POLICY.stale_in_a_wave
     )
     return cluster
@@ -51,7 +51,7 @@ def test_edits_of_tables_clear_a_few_switches_each_until_only_the_newest_are_lef
     emptied = [len(emptied_by(cluster, "a", letter)) for letter in "mnopqrstuvw"]
     assert 0 < emptied[0] <= 2 * DEFAULT_POLICY.stale_in_a_wave
     assert not emptied[-1]
-    assert len(occupancy(cluster.situation, besides=None).littered) >= DEFAULT_POLICY.stale_kept_for_undo
+    assert len(occupancy(cluster.situation, besides=None).stale) >= DEFAULT_POLICY.stale_kept_for_undo
     cluster.expect_nothing_lost()
 
 
@@ -60,7 +60,7 @@ def test_traffic_detours_for_collection_only_once_too_much_has_gathered(cluster,
     cluster.leader.reconciler.policy = Policy(stale_kept_for_undo=1, stale_tolerated_share=1)
     cluster.deploy("c", "x", blocks=8, racks=(-1, -4))
     routing = cluster.leader.state.current(cluster.deployment("c").id).routing
-    crossed = routing.carrying & occupancy(cluster.situation, besides=None).littered
+    crossed = routing.carrying & occupancy(cluster.situation, besides=None).stale
     cluster.leader.reconciler.policy = Policy(stale_kept_for_undo=1, stale_tolerated_share=tolerated_share)
     for letter in "defghijklmnopqrstuvw":
         cluster.deploy("a", letter, blocks=8, racks=(0, 1))
@@ -109,7 +109,7 @@ def test_a_racks_last_switch_is_not_emptied_once_the_leave_to_drop_has_ended():
     cluster = stale_cluster(model=replace(MODEL, reprogram_ms=1000))
     cluster.deploy("c", "x", blocks=8, racks=(-2, -4))
     uplinks = set(cluster.fabric.endpoints[sorted(cluster.fabric.endpoints)[-2]].switches)
-    last = min(uplinks & occupancy(cluster.situation, besides=None).littered)
+    last = min(uplinks & occupancy(cluster.situation, besides=None).stale)
     cluster.change(
         intent.request_maintenance, "other", tuple(uplinks - {last}), "operator", allow_drops=False
     )

@@ -122,6 +122,16 @@ class Footprint(Document):
     hosts: tuple[str, ...]
 
 
+class PlannedMove(Document):
+    """Another deployment that would move to make room. It keeps its version, and its MTU is not lowered."""
+
+    name: str | None
+    """None if the caller may not see it."""
+    split_again: bool
+    switches: tuple[str, ...]
+    """Those that would be reprogrammed for it."""
+
+
 class Plan(Document):
     """What submitting a deployment would do. With `reasons` it would be refused, and has no `after`."""
 
@@ -134,6 +144,8 @@ class Plan(Document):
     switches_to_drain: tuple[str, ...] = ()
     detoured: tuple[str, ...] = ()
     """The deployments whose traffic would detour, of those that the caller may see."""
+    moves: tuple[PlannedMove, ...] = ()
+    """These would be made one after another, before the version is acknowledged."""
     waves: int = 0
     discarded_writes: int = 0
     expected_s: float = 0.0

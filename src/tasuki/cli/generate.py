@@ -22,7 +22,9 @@ ReprogramMs = Annotated[int, typer.Option(min=0, help="How long a switch is out 
 
 @app.command(rich_help_panel=PANEL)
 def workload(
-    preset: Annotated[str, typer.Argument(help="tiny, small, medium, mixed, wan or kestrel.")],
+    preset: Annotated[
+        str, typer.Argument(help="tiny, small, medium, mixed, wan, planted-clos, planted-wan or kestrel.")
+    ],
     out: Annotated[Path, typer.Argument(help="A new or empty folder.", file_okay=False)],
     family: Annotated[
         str,
@@ -52,7 +54,8 @@ def workload(
     write_workload(chosen, out, family=family, seed=seed, cores=cores)
     if flows or fill:
         enlarge_workload(out, flows=flows, fill_rows=fill, cores=cores)
-    typer.echo(f"Wrote {chosen.deployments} deployments and {chosen.edits} edits to {out}.")
+    deployments = len(list((out / "deployments").iterdir()))
+    typer.echo(f"Wrote {deployments} deployments and {chosen.edits} edits to {out}.")
 
 
 @fabric_app.command()

@@ -36,6 +36,7 @@ from tasuki.rollout import (
     PlaceJob,
     ReadCellsJob,
     Reconciler,
+    RoomJob,
     RouteBatch,
     Situation,
     State,
@@ -259,6 +260,8 @@ class Leader:
         match order.job:
             case PlaceJob():
                 return await self.workers.place(order.job)
+            case RoomJob():
+                return await self.workers.make_room(order.job, order.tenant)
             case RouteBatch():
                 return await self.workers.route(order.job)
             case ReadCellsJob(holders):
@@ -270,6 +273,8 @@ class Leader:
     async def _compile(
         self, job: CompileJob, document: Document | None, tenant: str | None
     ) -> Compiled | Refusal:
+        if document and document.request.digest != job.document:
+            document = None  # A request that makes room has other deployments split too.
         with self.blobs.reading(self.state):
             earlier = {digest: await self.blobs.get(digest) for digest in blobs_needed(job)}
             kept = document.kept if document else await self._same_entries(job)

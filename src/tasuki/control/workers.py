@@ -29,8 +29,8 @@ import structlog
 from tasuki import priorities
 from tasuki.errors import InputError, UnavailableError
 from tasuki.fabric import Fabric, Refusal, dump_fabric, load_fabric
-from tasuki.place import Network, Occupancy, Placement, Routing
-from tasuki.rollout import DEFAULT_POLICY, PlaceJob, RouteBatch, RouteJob
+from tasuki.place import Network, NoRoom, Occupancy, Placement, RoomMade, Routing
+from tasuki.rollout import DEFAULT_POLICY, PlaceJob, RoomJob, RouteBatch, RouteJob
 
 LONGEST_JOB_S = 60
 LONGEST_ROUTING_S = 5.0
@@ -98,10 +98,12 @@ class Workers:
             return await self._run("split", job)
 
     async def place(self, job: PlaceJob) -> Placement | Refusal:
-        # Pickling so many small records took longer than placing them, and in the leader's process.
-        encoded = await asyncio.to_thread(msgspec.msgpack.encode, job, enc_hook=lambda m: dict(m.items()))
-        answer = await self._run("place", partial(_place, encoded))
+        answer = await self._run("place", partial(_place, await asyncio.to_thread(_encode, job)))
         return answer if isinstance(answer, Refusal) else msgspec.msgpack.decode(answer, type=Placement)
+
+    async def make_room(self, job: RoomJob, tenant: str | None) -> RoomMade | NoRoom:
+        """This may take seconds, so it runs in a splitter, where no edit's placement waits for it."""
+        return await self.run(partial(_make_room, await asyncio.to_thread(_encode, job)), tenant)
 
     async def route(self, batch: RouteBatch) -> dict[str, Routing]:
         """Share a batch out among the idle routers. What they do not answer in time is left out."""
@@ -191,6 +193,11 @@ class Workers:
         return task
 
 
+def _encode(job: PlaceJob | RoomJob) -> bytes:
+    """Pickling so many small records took longer than placing them, and in the leader's process."""
+    return msgspec.msgpack.encode(job, enc_hook=lambda mapping: dict(mapping.items()))
+
+
 def _decode_routings(answers: list[bytes]) -> dict[str, Routing]:
     routings = {}
     for answer in answers:
@@ -248,6 +255,10 @@ def _prepare() -> None:
 def _place(encoded: bytes) -> bytes | Refusal:
     answer = msgspec.msgpack.decode(encoded, type=PlaceJob).run(_network())
     return answer if isinstance(answer, Refusal) else msgspec.msgpack.encode(answer)
+
+
+def _make_room(encoded: bytes) -> RoomMade | NoRoom:
+    return msgspec.msgpack.decode(encoded, type=RoomJob).run(_network())
 
 
 @lru_cache(_KEPT_CHARGES)

@@ -9,6 +9,7 @@ from tasuki.errors import TasukiError, UnsupportedError
 from tasuki.fabric import Reason, Refusal, parse_document
 from tasuki.offline.workload import Deployment, naming
 from tasuki.p4 import Entries, Program, load_entries, load_program
+from tasuki.place import Chain
 from tasuki.split import Limits, Solver, Split, segment_entries, split
 
 Cost = tuple[int, int]
@@ -17,10 +18,11 @@ Cost = tuple[int, int]
 
 @dataclass(frozen=True, slots=True)
 class Compiled:
-    """A split, and each segment's entries file."""
+    """A split, each segment's entries file, and the split as placement sees it."""
 
     split: Split
     entries: tuple[bytes, ...]
+    chain: Chain
 
     @property
     def cost(self) -> Cost:
@@ -33,7 +35,7 @@ def _cost(found: Split) -> Cost:
 
 @dataclass(frozen=True, slots=True)
 class Job:
-    """It searches for `slice_s`, on from `previous` if given, and stops sooner at `deadline_s`.
+    """A search of `slice_s` for a split. It goes on from `previous` if given, and stops at `deadline_s`.
 
     A split that does not beat `to_beat` is not sent back, since the one process that places must read it.
     """
@@ -50,12 +52,15 @@ class Job:
 
 @dataclass(frozen=True, slots=True)
 class Done:
+    """A finished job. Its result is None where it found nothing that beats `to_beat`."""
+
     job: Job
     result: Compiled | Refusal | None
     took_s: float
 
 
 def run_job(job: Job) -> Done:
+    """Runs a job. A bad input is raised, and any other failure becomes a refusal of this one program."""
     started_s = time.monotonic()
     try:
         with naming(job.deployment.file):
@@ -85,7 +90,11 @@ def _compile(job: Job) -> Compiled | Refusal | None:
         return found
     if job.to_beat and job.to_beat <= _cost(found):
         return None
-    return Compiled(found, segment_entries(program, found, entries))
+    return Compiled(
+        found,
+        segment_entries(program, found, entries),
+        Chain.of(job.deployment.name, job.deployment.service, found),
+    )
 
 
 @lru_cache(maxsize=8)

@@ -15,12 +15,14 @@ from tasuki.place import Chain, Placement
 
 @dataclass(frozen=True, slots=True)
 class PlannedDeployment:
+    """A deployment's split and where it goes."""
+
     chain: Chain
     placement: Placement
     compiled: Compiled
 
     def pps_and_hops(self) -> list[tuple[float, int]]:
-        """The packets a second that take each route, and its length."""
+        """Lists the packets a second that take each route, and its length."""
         pps: dict[tuple[int, int], float] = defaultdict(float)
         for demand in self.chain.service.demand:
             pps[demand.from_port, demand.to_port] += demand.pps
@@ -29,13 +31,17 @@ class PlannedDeployment:
 
 @dataclass(frozen=True, slots=True)
 class Plan:
+    """The deployments that were placed, and by name why the others were not."""
+
     deployments: tuple[PlannedDeployment, ...]
     refused: Mapping[str, Refusal]
 
     def hosts(self) -> set[str]:
-        return {copy.switch for d in self.deployments for copies in d.placement.copies for copy in copies}
+        """Returns the switches that hold anything."""
+        return set[str]().union(*(deployment.placement.hosts() for deployment in self.deployments))
 
     def hops_by_traffic(self) -> float:
+        """Returns the mean length of a route, weighted by the packets that take it."""
         routes = [route for deployment in self.deployments for route in deployment.pps_and_hops()]
         return sum(pps * hops for pps, hops in routes) / (sum(pps for pps, _ in routes) or 1)
 

@@ -3,25 +3,40 @@
 Workers split, a slice at a time. This process places: first each deployment in name order, as they
 would be submitted, and then again whenever one has a better split. So at the deadline there is nothing
 left to do but to write the plan.
+
+One that does not fit has others moved for it, then is split in other ways, and as a last chance has those
+that could not move split in other ways too.
 """
 
 import math
 import time
-from collections import deque
-from collections.abc import Iterator, Sequence
-from operator import itemgetter
+from collections import defaultdict, deque
+from collections.abc import Mapping, Sequence
+from itertools import islice
 from pathlib import Path
 from statistics import fmean
 
-from tasuki.fabric import TAG_BYTES, Refusal
-from tasuki.forwarding import Register
+from tasuki.fabric import Refusal
 from tasuki.offline.jobs import Compiled, Job
 from tasuki.offline.plan import Plan, PlannedDeployment
 from tasuki.offline.tenant import Tenant
 from tasuki.offline.workers import Workers, available_cores
 from tasuki.offline.workload import Deployment, Workload
-from tasuki.place import Bookings, Chain, ChainSegment, Network, Occupancy, gate, place, split_limits
-from tasuki.split import Limits, Solver
+from tasuki.place import (
+    Bookings,
+    Network,
+    NoRoom,
+    RoomMade,
+    first_limits,
+    gate,
+    limits_for_giving_way,
+    make_room,
+    next_limits,
+    place,
+    roomier_limits,
+    thorough_ms,
+)
+from tasuki.split import Solver
 
 _FIRST_PASS = 0.4
 """The part of the time that first splits may take, where later slices can improve on them."""
@@ -33,6 +48,12 @@ _SHORTEST_SLICE_S = 1.5
 _LAST_PLACING_S = 0.4
 _POLL_S = 0.05
 _CAUTION = 2.0
+_SEARCHES_BEFORE_ANOTHER_SPLIT = 2
+"""The effort to make room, in thorough searches, before a deployment gives up bytes instead."""
+
+_MOST_ASKED_TO_GIVE_WAY = 4
+_SPLITS_TO_GIVE_WAY = 2
+_ROOMIER_EVERY = 3
 
 
 def place_workload(
@@ -44,27 +65,38 @@ def place_workload(
     seed: int = 0,
     overrun: bool = False,
 ) -> Plan:
-    """Deployments that have no place when time is up are refused, unless it may `overrun` for them."""
+    """Splits and places every deployment.
+
+    Those that have no place when time is up are refused, unless it may `overrun` for them.
+    """
     deadline_s = time.monotonic() + time_limit_s
     with Workers(cores or available_cores()) as workers:
-        return _Schedule(workload, workers, solver, seed, deadline_s).run(overrun=overrun)
+        return _Schedule(workload, workers, solver, seed, deadline_s, overrun=overrun).run()
 
 
 class _Schedule:
     def __init__(
-        self, workload: Workload, workers: Workers, solver: Solver, seed: int, deadline_s: float
+        self,
+        workload: Workload,
+        workers: Workers,
+        solver: Solver,
+        seed: int,
+        deadline_s: float,
+        *,
+        overrun: bool,
     ) -> None:
         self._network = Network(workload.fabric)
         self._workers = workers
         self._solver: Solver = solver
         self._seed = seed
         self._deadline_s = deadline_s
+        self._overrun = overrun
+        self._had_last_chance: set[str] = set()
         self._bookings = Bookings()
         self._placing_s: deque[float] = deque(maxlen=8)
         self._backlog_s = 0.0
         self._tenants = {
-            d.name: Tenant(d, next(split_limits(self._network, d.service, Occupancy(), frozenset())))
-            for d in workload.deployments
+            d.name: Tenant(d, first_limits(self._network, d.service)) for d in workload.deployments
         }
         self._slice_s = min(_LONGEST_SLICE_S, max(_SHORTEST_SLICE_S, self._left_s() / _SLICES))
         first_pass_s = self._left_s() * (_FIRST_PASS if solver == "default" else _ONLY_PASS)
@@ -73,90 +105,201 @@ class _Schedule:
     def _left_s(self) -> float:
         return self._deadline_s - time.monotonic()
 
-    def run(self, *, overrun: bool) -> Plan:
-        tenants = self._tenants.values()
-        while self._left_s() > 0 or (overrun and not all(tenant.is_settled for tenant in tenants)):
-            self._dispatch(overrun=overrun)
-            placing = self._place_first() or self._place_again()
-            if not placing and not any(tenant.running for tenant in tenants):
+    def run(self) -> Plan:
+        while self._left_s() > 0 or (self._overrun and (self._unsettled() or self._awaiting_last_chance())):
+            self._dispatch()
+            has_placed = self._place_first() or self._give_last_chance() or self._place_again()
+            if not has_placed and not any(tenant.running for tenant in self._tenants.values()):
                 break
-            for done in self._workers.collect(timeout_s=0.0 if placing else _POLL_S):
+            for done in self._workers.collect(timeout_s=0.0 if has_placed else _POLL_S):
                 self._tenants[done.job.deployment.name].learn(done)
         return self._plan()
 
-    def _dispatch(self, *, overrun: bool) -> None:
+    def _unsettled(self) -> list[Tenant]:
+        return [tenant for tenant in self._tenants.values() if not tenant.is_settled]
+
+    def _awaiting_last_chance(self) -> list[Tenant]:
+        """Lists those that are refused although they have a split, and for no reason that is proven."""
+        waiting = []
+        for name, tenant in self._tenants.items():
+            has_split = tenant.is_refused and tenant.unplaced
+            if has_split and name not in self._had_last_chance and not _is_proven(tenant.refusal()):
+                waiting.append(tenant)
+        return waiting
+
+    # Splitting
+
+    def _dispatch(self) -> None:
+        """Gives each idle worker a first split to find, or else the split that most wants improving."""
         tenants = self._tenants.values()
         # If this process may not get through first placements in time, the workers leave it the machine.
-        waiting = sum(not tenant.is_settled for tenant in tenants)
-        self._backlog_s = _CAUTION * waiting * fmean(self._placing_s or [0.0])
+        self._backlog_s = _CAUTION * len(self._unsettled()) * fmean(self._placing_s or [0.0])
         for _ in range(self._workers.idle):
             if first := next((tenant for tenant in tenants if not tenant.jobs), None):
                 slice_s = self._first_slices_s[first.deployment.name]
-                self._submit(
-                    first, min(slice_s, self._slice_s) if self._solver == "default" else slice_s, overrun
-                )
+                self._submit(first, min(slice_s, self._slice_s) if self._solver == "default" else slice_s)
             elif worst := max(filter(self._wants_a_slice, tenants), key=Tenant.urgency, default=None):
-                self._submit(worst, self._slice_s, overrun)
+                self._submit(worst, self._slice_s)
 
     def _wants_a_slice(self, tenant: Tenant) -> bool:
         in_time = tenant.best is None or self._left_s() > 2 * _LAST_PLACING_S + self._backlog_s
         return self._solver == "default" and in_time and tenant.urgency() > 0
 
-    def _submit(self, tenant: Tenant, slice_s: float, overrun: bool) -> None:
+    def _submit(self, tenant: Tenant, slice_s: float) -> None:
+        best, limits = tenant.best, tenant.limits
         # Every other slice starts afresh, in case the best split is in a poor neighbourhood.
-        previous = tenant.best.split if tenant.best and tenant.jobs % 2 else None
-        deadline_s = math.inf if overrun and not tenant.best else self._deadline_s - _LAST_PLACING_S
-        to_beat, seed = tenant.best.cost if tenant.best else None, self._seed + tenant.jobs
+        previous = best.split if best and tenant.jobs % 2 else None
+        # Once all have a place, the large switches that are left over may as well save bytes.
+        if tenant.jobs % _ROOMIER_EVERY == 2 and all(other.placed for other in self._tenants.values()):
+            limits = [limits, *roomier_limits(self._network, tenant.deployment.service)][-1]
         job = Job(
-            tenant.deployment, tenant.limits, self._solver, previous, to_beat, seed, slice_s, deadline_s
+            tenant.deployment,
+            limits,
+            self._solver,
+            previous,
+            to_beat=best.cost if best else None,
+            seed=self._seed + tenant.jobs,
+            slice_s=slice_s,
+            deadline_s=math.inf if self._overrun and not best else self._deadline_s - _LAST_PLACING_S,
         )
         self._workers.submit(job)
         tenant.jobs += 1
         tenant.running += 1
 
+    def _split_now(self, jobs: Sequence[Job]) -> dict[str, list[Compiled]]:
+        """Runs these jobs ahead of any other, waits for them, and returns their splits by deployment."""
+        splits: dict[str, list[Compiled]] = defaultdict(list)
+        unsent, unfinished = list(jobs), len(jobs)
+        while unfinished and (self._overrun or self._left_s() > 0):
+            while unsent and self._workers.idle:
+                self._workers.submit(unsent.pop())
+            for done in self._workers.collect(timeout_s=_POLL_S):
+                name = done.job.deployment.name
+                if all(done.job is not job for job in jobs):
+                    self._tenants[name].learn(done)
+                    continue
+                unfinished -= 1
+                if isinstance(done.result, Compiled):
+                    splits[name].append(done.result)
+        return splits
+
+    # Placing
+
+    def _placing_ms(self) -> float:
+        """The time that may go on finding one deployment a place. All who still lack one get as much."""
+        if self._overrun:
+            return math.inf
+        lacking = len(self._unsettled()) + len(self._awaiting_last_chance())
+        return 1000 * (self._left_s() - _LAST_PLACING_S) / (_CAUTION * max(1, lacking))
+
     def _place_first(self) -> bool:
-        """Goes in name order, except that nobody waits for a deployment that must be split again."""
-        for tenant in (tenant for tenant in self._tenants.values() if not tenant.is_settled):
+        """Places the next deployment that has no place, and says whether there was one.
+
+        It goes in name order, except that nobody waits for a deployment that must be split again.
+        """
+        for tenant in self._unsettled():
             if tenant.awaits_first_split:
                 return False
             if candidate := tenant.candidate:
                 started_s = time.monotonic()
-                if refusal := self._place(tenant, candidate):
-                    final = any(reason.proven for reason in refusal.reasons)
-                    others = () if final else self._other_limits(tenant)
-                    tenant.give_up_limits(refusal, len(candidate.split.segments), others)
+                refusal = self._place(tenant, candidate)
                 self._placing_s.append(time.monotonic() - started_s)
+                if refusal and not self._places_by_moving_others(tenant, candidate, refusal):
+                    self._try_other_limits(tenant, refusal, candidate)
                 return True
             if tenant.unsplit and not tenant.running and not self._wants_a_slice(tenant):
-                tenant.give_up_limits(tenant.unsplit, 0, self._other_limits(tenant))
+                self._try_other_limits(tenant, tenant.unsplit, None)
                 return True
         return False
 
-    def _other_limits(self, tenant: Tenant) -> Iterator[Limits]:
-        return split_limits(self._network, tenant.deployment.service, self._bookings.occupancy(), frozenset())
+    def _places_by_moving_others(self, tenant: Tenant, compiled: Compiled, refusal: Refusal) -> bool:
+        if _is_proven(refusal):
+            return False
+        most_ms = _SEARCHES_BEFORE_ANOTHER_SPLIT * thorough_ms(self._network)
+        return isinstance(self._make_room(tenant, compiled, {}, most_ms), RoomMade)
+
+    def _try_other_limits(self, tenant: Tenant, refusal: Refusal, compiled: Compiled | None) -> None:
+        tenant.note_refusal(refusal, compiled)
+        service, occupancy = tenant.deployment.service, self._bookings.occupancy()
+        tenant.turn_to(next_limits(self._network, service, occupancy, tenant.attempts))
+
+    def _give_last_chance(self) -> bool:
+        """Makes every effort for one refused deployment, once all the others have had their turn."""
+        waiting = self._awaiting_last_chance()
+        if self._unsettled() or not waiting:
+            return False
+        tenant = waiting[0]
+        self._had_last_chance.add(tenant.deployment.name)
+        for compiled in tenant.unplaced:
+            found = self._make_room(tenant, compiled, {})
+            if isinstance(found, NoRoom) and found.immovable:
+                found = self._make_room(tenant, compiled, self._split_now(self._jobs_to_give_way(found)))
+            if isinstance(found, RoomMade):
+                break
+        return True
+
+    def _jobs_to_give_way(self, failure: NoRoom) -> list[Job]:
+        jobs = []
+        for name, occupancy in islice(failure.immovable.items(), _MOST_ASKED_TO_GIVE_WAY):
+            chain, _ = self._bookings.placed[name]
+            for limits in islice(limits_for_giving_way(self._network, chain, occupancy), _SPLITS_TO_GIVE_WAY):
+                deployment = self._tenants[name].deployment
+                jobs.append(
+                    Job(deployment, limits, self._solver, None, None, self._seed, _SHORTEST_SLICE_S, math.inf)
+                )
+        return jobs
+
+    def _make_room(
+        self,
+        tenant: Tenant,
+        compiled: Compiled,
+        other_splits: Mapping[str, Sequence[Compiled]],
+        most_ms: float = math.inf,
+    ) -> RoomMade | NoRoom:
+        """Places a split by moving others, who may change to one of their `other_splits`."""
+        chains = {name: [other.chain for other in splits] for name, splits in other_splits.items()}
+        most_ms = min(most_ms, self._placing_ms())
+        found = make_room(
+            self._network,
+            compiled.chain,
+            self._bookings,
+            other_splits=chains,
+            seed=self._seed,
+            most_ms=most_ms,
+        )
+        if isinstance(found, RoomMade):
+            for chain, placement in found.moves:
+                self._bookings.book(chain, placement)
+                if chain in chains.get(chain.name, ()):
+                    self._tenants[chain.name].placed = other_splits[chain.name][
+                        chains[chain.name].index(chain)
+                    ]
+            self._bookings.book(compiled.chain, found.placement)
+            tenant.placed, tenant.fruitless, tenant.is_refused = compiled, 0, False
+        return found
 
     def _place_again(self) -> bool:
-        gains = [
-            (
-                tenant.placed.split.carried_bytes - tenant.candidate.split.carried_bytes,
-                tenant,
-                tenant.candidate,
-            )
-            for tenant in self._tenants.values()
-            if tenant.placed and tenant.candidate
-        ]
+        """Places the better split that saves the most bytes, and says whether there was one."""
+        gains = {}
+        for name, tenant in self._tenants.items():
+            if tenant.placed and tenant.candidate:
+                saved_bytes = tenant.placed.split.carried_bytes - tenant.candidate.split.carried_bytes
+                gains[saved_bytes, name] = tenant, tenant.candidate
         if gains:
-            self._place(*max(gains, key=itemgetter(0))[1:])
+            self._place(*gains[max(gains)])
         return bool(gains)
 
     def _place(self, tenant: Tenant, compiled: Compiled) -> Refusal | None:
-        """If the split cannot be placed, the deployment keeps what it had."""
-        chain, tenant.candidate = _chain(tenant.deployment, compiled), None
+        """Places a split in the room that is free. If it cannot, the deployment keeps what it had."""
+        chain, tenant.candidate = compiled.chain, None
         earlier = self._bookings.release(chain.name)
         occupancy = self._bookings.occupancy()
-        found = place(self._network, chain, occupancy, seed=self._seed)
+        time_ms = 1000 * self._left_s() / _CAUTION if earlier else self._placing_ms()
+        thorough = time_ms > thorough_ms(self._network)
+        found = place(self._network, chain, occupancy, seed=self._seed, thorough=thorough)
         if not isinstance(found, Refusal):
-            if not (faults := gate(self._network.fabric, chain, found, occupancy)):
+            faults = gate(self._network.fabric, chain, found, occupancy)
+            if not faults:
                 self._bookings.book(chain, found)
                 tenant.placed, tenant.fruitless = compiled, 0
                 return None
@@ -178,24 +321,13 @@ class _Schedule:
 
 def _shares(deployments: Sequence[Deployment], time_s: float, cores: int) -> dict[str, float]:
     """Divides the cores' time by the size of the programs. The last to start must end in time too."""
-    sizes = {
-        d.name: 1 + (d.program.stat().st_size if isinstance(d.program, Path) else len(d.program))
-        for d in deployments
-    }
+    sizes = {}
+    for deployment in deployments:
+        program = deployment.program
+        sizes[deployment.name] = 1 + (program.stat().st_size if isinstance(program, Path) else len(program))
     total = sum(sizes.values()) + (cores - 1) * max(sizes.values(), default=0)
     return {name: time_s * cores * size / total for name, size in sizes.items()}
 
 
-def _chain(deployment: Deployment, compiled: Compiled) -> Chain:
-    segments = tuple(
-        ChainSegment(
-            f"{deployment.name}:{index}",
-            segment.needs,
-            tuple(
-                Register(f"{deployment.name}:{r.name}", r.name, r.width_bits, r.size, r.writes_per_packet)
-                for r in segment.registers
-            ),
-        )
-        for index, segment in enumerate(compiled.split.segments)
-    )
-    return Chain(deployment.name, deployment.service, TAG_BYTES + compiled.split.carried_bytes, segments)
+def _is_proven(refusal: Refusal) -> bool:
+    return any(reason.proven for reason in refusal.reasons)

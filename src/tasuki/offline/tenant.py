@@ -1,21 +1,21 @@
 """One deployment's progress: which limits it is split for, its best split, and what to try next."""
 
 import math
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.offline.jobs import Compiled, Done
 from tasuki.offline.workload import Deployment
+from tasuki.place import Attempt, refusal_of
 from tasuki.split import Limits
 
-_PATIENCE = 8
+_MOST_FRUITLESS = 8
 """Slices in a row that find nothing better, after which a program is left alone."""
 
 _RETRIES = 3
 """Slices that a program gets while the splitter refuses it without proof."""
 
-_MOST_LIMITS = 10
+_MOST_ATTEMPTS = 10
 _OUT_OF_TIME = Reason("time_limit", "No placement was found in time.", remedy="Raise --time-limit.")
 
 
@@ -24,7 +24,8 @@ class Tenant:
     """`placed` is the split in the plan, and `candidate` a better one that awaits placing.
 
     `unsplit` is the splitter's latest refusal under the present limits, while it has found no split.
-    `refusals` are those under the limits that have been given up.
+    `attempts` are the limits that have been given up, and `unplaced` their splits. `jobs` counts the slices
+    of search under the present limits, of which the last `fruitless` gained nothing.
     """
 
     deployment: Deployment
@@ -32,7 +33,9 @@ class Tenant:
     placed: Compiled | None = None
     candidate: Compiled | None = None
     unsplit: Refusal | None = None
-    refusals: dict[Limits, Refusal] = field(default_factory=dict)
+    attempts: list[Attempt] = field(default_factory=list)
+    unplaced: list[Compiled] = field(default_factory=list)
+    is_refused: bool = False
     jobs: int = 0
     running: int = 0
     fruitless: int = 0
@@ -44,17 +47,18 @@ class Tenant:
 
     @property
     def is_settled(self) -> bool:
-        """Placed, or refused with nothing left to try."""
-        return self.placed is not None or self.limits in self.refusals
+        """Whether it is placed, or refused with no other limits left to try."""
+        return self.placed is not None or self.is_refused
 
     @property
     def awaits_first_split(self) -> bool:
-        return not (self.best or self.unsplit or self.refusals)
+        return not (self.best or self.unsplit or self.attempts)
 
     def learn(self, done: Done) -> None:
+        """Takes the result of a slice. Once it has a place, any better split is worth trying."""
         self.running -= 1
         self.spent_s += done.took_s
-        if done.job.limits != self.limits or self.limits in self.refusals:
+        if not self.placed and (self.is_refused or done.job.limits != self.limits):
             return
         self.fruitless += 1
         if isinstance(done.result, Refusal):
@@ -63,34 +67,34 @@ class Tenant:
             self.candidate, self.unsplit = done.result, None
 
     def urgency(self) -> float:
-        """What another slice may gain, for the time already spent. At zero it is not worth one."""
+        """Estimates what another slice may gain, for the time already spent. At zero it is not worth one."""
         if self.best is None:
             hopeless = self.unsplit is None or any(reason.proven for reason in self.unsplit.reasons)
             return 0.0 if hopeless or self.fruitless + self.running >= _RETRIES else math.inf
         carried_bytes = self.best.split.carried_bytes
-        if not carried_bytes or self.fruitless + self.running >= _PATIENCE:
+        if not carried_bytes or self.fruitless + self.running >= _MOST_FRUITLESS:
             return 0.0
         return carried_bytes / ((1 + self.running) * (1 + self.fruitless) * math.sqrt(1 + self.spent_s))
 
-    def give_up_limits(self, refusal: Refusal, segments: int, others: Iterable[Limits]) -> None:
-        """Moves on to limits that the refused split, of so many `segments`, does not already meet."""
-        self.refusals[self.limits], self.unsplit = refusal, None
-        models = {limits.model for limits in self.refusals}
-        for limits in others if len(self.refusals) < _MOST_LIMITS else ():
-            fewer = limits.model == self.limits.model and (limits.max_segments or segments) < segments
-            if limits not in self.refusals and (fewer or limits.model not in models):
-                self.limits = limits
-                self.jobs = self.fruitless = 0
-                return
+    def note_refusal(self, refusal: Refusal, compiled: Compiled | None) -> None:
+        """Records that the present limits gave no split, or one that could not be placed."""
+        self.attempts.append(
+            Attempt(self.limits, refusal, len(compiled.split.segments) if compiled else None)
+        )
+        self.unsplit = None
+        if compiled:
+            self.unplaced.append(compiled)
+
+    def turn_to(self, limits: Limits | None) -> None:
+        """Starts afresh under other limits. With none, or after too many, it is refused."""
+        if limits is None or len(self.attempts) >= _MOST_ATTEMPTS:
+            self.is_refused = True
+        else:
+            self.limits = limits
+            self.jobs = self.fruitless = 0
 
     def refusal(self) -> Refusal:
-        """The first attempt's reasons, and those of other kinds that later attempts met.
-
-        What was proven under narrower limits than the first is no proof for the fabric.
-        """
-        first, *later = self.refusals.values() or [self.unsplit or Refusal((_OUT_OF_TIME,))]
-        reasons = list(first.reasons)
-        for refusal in later:
-            known = {reason.code for reason in reasons}
-            reasons += [r for r in refusal.reasons if r.code not in known and not r.proven]
-        return Refusal(tuple(reasons))
+        """Says why it has no place."""
+        if not self.attempts:
+            return self.unsplit or Refusal((_OUT_OF_TIME,))
+        return refusal_of(self.attempts)

@@ -25,7 +25,7 @@ _DIED = Refusal(
 
 
 def available_cores() -> int:
-    """A container may be given fewer cores' worth of time than it can see."""
+    """Counts the cores that this process may use. A container may be given less time than it can see."""
     cores = len(os.sched_getaffinity(0))
     try:
         quota, period = _CPU_QUOTA.read_text().split()
@@ -35,7 +35,7 @@ def available_cores() -> int:
 
 
 class Workers:
-    """They are forked as they are needed, so they start at once with everything imported."""
+    """Runs jobs in processes that are forked as they are needed, and so start with everything imported."""
 
     def __init__(self, cores: int) -> None:
         self.cores = cores
@@ -62,7 +62,7 @@ class Workers:
             pipe.send(job)
 
     def collect(self, timeout_s: float) -> Iterator[Done]:
-        """The jobs that have finished. It waits only for the first."""
+        """Yields the jobs that have finished. It waits only for the first."""
         ready = wait(self._jobs, timeout_s)
         for pipe in [pipe for pipe in self._jobs if pipe in ready]:
             job = self._jobs.pop(pipe)
@@ -90,7 +90,7 @@ class Workers:
 
 
 def _serve(pipe: Connection, inherited: list[Connection]) -> None:
-    """Ends when its parent does, which it can see only once it has closed the parent's ends."""
+    """Runs jobs until the parent ends, which it can see only once it has closed the parent's pipes."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     for other in inherited:
         other.close()

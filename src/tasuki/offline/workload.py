@@ -31,7 +31,7 @@ class Workload:
     deployments: tuple[Deployment, ...]
 
     def without(self, down: frozenset[str]) -> "Workload":
-        """As if those switches had never been there. An endpoint may be left with none."""
+        """Returns the workload as if these switches had never been there. A rack may be left with none."""
         fabric = self.fabric
         if unknown := sorted(down - fabric.switches.keys()):
             raise InputError(f"The fabric has no switch {unknown[0]!r} to take down.")
@@ -61,7 +61,7 @@ def naming(file: Path) -> Iterator[None]:
 
 
 def read_workload(folder: Path) -> Workload:
-    """The fabric, and the files in `deployments/` in name order."""
+    """Reads the fabric, and the files in `deployments/` in name order."""
     fabrics = [file for suffix in _SUFFIXES if (file := folder / f"fabric{suffix}").is_file()]
     if not fabrics or not (folder / "deployments").is_dir():
         raise InputError(f"{folder} is not a workload: it needs a fabric.json and a folder deployments/.")
@@ -72,16 +72,23 @@ def read_workload(folder: Path) -> Workload:
     for file in sorted((folder / "deployments").iterdir(), key=lambda file: file.stem):
         if file.suffix in _SUFFIXES:
             with naming(file):
-                deployments.append(deployment := _read_deployment(file, fabric))
-                vnis = (f"VNI {port.vni}" for port in deployment.service.ports)
-                for key in (f"the name {deployment.name}", *vnis):
-                    if (user := users.setdefault(key, file)) != file:
-                        raise InputError(f"{key} is in use by {user.name}.")
+                deployment = _read_deployment(file, fabric)
+                _take_names(deployment, users)
+            deployments.append(deployment)
     return Workload(fabric, tuple(deployments))
 
 
+def _take_names(deployment: Deployment, users: dict[str, Path]) -> None:
+    """Notes in `users` that the deployment has its name and its VNIs, which no other may have."""
+    vnis = [f"VNI {port.vni}" for port in deployment.service.ports]
+    for key in (f"the name {deployment.name}", *vnis):
+        user = users.setdefault(key, deployment.file)
+        if user != deployment.file:
+            raise InputError(f"{key} is in use by {user.name}.")
+
+
 def read_switch_set(file: Path) -> frozenset[str]:
-    """A file of `maintenance/`."""
+    """Reads a file of `maintenance/`."""
     with naming(file):
         switches = parse_document(file.read_bytes(), "it").get("switches")
         if not isinstance(switches, list) or not all(isinstance(name, str) for name in switches):

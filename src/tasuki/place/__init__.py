@@ -2,7 +2,14 @@
 
 from tasuki.place.bookings import Bookings, pinned_by
 from tasuki.place.gate import gate
-from tasuki.place.limits import split_limits
+from tasuki.place.limits import (
+    Attempt,
+    first_limits,
+    limits_for_giving_way,
+    next_limits,
+    refusal_of,
+    roomier_limits,
+)
 from tasuki.place.making_room import NoRoom, RoomMade, make_room
 from tasuki.place.model import (
     TOLERANCE_MBPS,
@@ -20,12 +27,13 @@ from tasuki.place.model import (
     each_copy,
 )
 from tasuki.place.network import FAR, Network
-from tasuki.place.placing import place
+from tasuki.place.placing import place, thorough_ms
 from tasuki.place.routes import route
 
 __all__ = [
     "FAR",
     "TOLERANCE_MBPS",
+    "Attempt",
     "Bookings",
     "Chain",
     "ChainSegment",
@@ -42,10 +50,15 @@ __all__ = [
     "Route",
     "Routing",
     "each_copy",
+    "first_limits",
     "gate",
+    "limits_for_giving_way",
     "make_room",
+    "next_limits",
     "pinned_by",
     "place",
+    "refusal_of",
+    "roomier_limits",
     "route",
-    "split_limits",
+    "thorough_ms",
 ]

@@ -26,7 +26,7 @@ def _pinned_by_routes(fabric: Fabric, placed: Placed, away: frozenset[str]) -> s
     chain, placement = placed
     pinned = set(placement.primary_switches() & fabric.cut_switches)
     for port in chain.service.ports:
-        uplinks = set(fabric.endpoints[port.endpoint].switches) - away
+        uplinks = set(fabric.neighbours.get(port.endpoint, ())) - away
         if len(uplinks) == 1:
             pinned |= uplinks
     return pinned

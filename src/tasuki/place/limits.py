@@ -1,58 +1,156 @@
-"""What to ask of the splitter: the roomiest limits first, then those that a tight fabric may call for."""
+"""What to ask of the splitter: first what suits the fabric's models, then what suits the room that is left.
 
-from collections.abc import Iterator
-from dataclasses import replace
-from functools import lru_cache
+A deployment's bytes may never be raised behind its back, so one that was cut for rare, large switches could
+never be moved off them. The first split is therefore for the largest model that is *plentiful*, and only a
+table that needs a larger switch gets one. That is what makes the order of submission matter little.
+"""
 
-from tasuki.fabric import TAG_BYTES, Service, StageUse, SwitchModel, free_room
-from tasuki.place.model import Occupancy, Outage
-from tasuki.place.network import Network
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from functools import lru_cache, reduce
+
+from tasuki.fabric import TAG_BYTES, Refusal, Service, StageUse, SwitchModel, free_room, pack
+from tasuki.place.census import Census, covers, size
+from tasuki.place.model import Chain, Occupancy, Outage
+from tasuki.place.network import FAR, Network
 from tasuki.split.result import Limits
 
 _SEGMENTS_TO_PLAN_FOR = (2, 6, 16, 48)
+"""A split for the free room needs that room on so many switches for each copy. It is not known how many."""
+
+_SHORTAGES_OF_ROOM = frozenset(("stages", "sram", "tcam", "registers", "table_slots", "copies"))
 
 
-def split_limits(
-    network: Network, service: Service, occupancy: Occupancy, avoid: frozenset[str]
+@dataclass(frozen=True, slots=True)
+class Attempt:
+    """Limits that led to a refusal: of a split in so many `segments`, or else by the splitter."""
+
+    limits: Limits
+    refusal: Refusal
+    segments: int | None = None
+
+
+def first_limits(network: Network, service: Service, avoid: frozenset[str] = frozenset()) -> Limits:
+    """Returns the limits that nearly always serve. They do not depend on what others hold."""
+    return _Choices(network, service, avoid).usual
+
+
+def next_limits(
+    network: Network,
+    service: Service,
+    occupancy: Occupancy,
+    attempts: Sequence[Attempt],
+    avoid: frozenset[str] = frozenset(),
+) -> Limits | None:
+    """Returns the limits that are likeliest to do better than the attempts so far, if any might."""
+    reasons = [(attempt, reason) for attempt in attempts for reason in attempt.refusal.reasons]
+    if any(reason.code == "unsupported" or (reason.proven and a.segments) for a, reason in reasons):
+        return None
+    choices = _Choices(network, service, avoid)
+    shorter, smaller = list(choices.for_shorter_chains()), list(choices.for_smaller_segments(occupancy))
+    lacked_room = attempts[0].segments and attempts[0].refusal.reasons[0].code in _SHORTAGES_OF_ROOM
+    for limits in smaller + shorter if lacked_room else shorter + smaller:
+        if not any(_rules_out(attempt, limits) for attempt in attempts):
+            return limits
+    return None
+
+
+def refusal_of(attempts: Sequence[Attempt]) -> Refusal:
+    """Sums up failed attempts: the reasons of the most telling one, and those of other kinds from the rest.
+
+    That is the first to get as far as placement, or else the one with the largest model. What the splitter
+    proved under narrower limits is no proof for the fabric.
+    """
+    placed = [attempt for attempt in attempts if attempt.segments]
+    telling = placed[0] if placed else max(attempts, key=lambda attempt: size(attempt.limits.model))
+    reasons = list(telling.refusal.reasons)
+    for attempt in placed:
+        known = {reason.code for reason in reasons}
+        reasons += [reason for reason in attempt.refusal.reasons if reason.code not in known]
+    return Refusal(tuple(reasons))
+
+
+def limits_for_giving_way(
+    network: Network, chain: Chain, occupancy: Occupancy, avoid: frozenset[str] = frozenset()
 ) -> Iterator[Limits]:
-    """Yields at least one. Each is worth trying if the split for those before it could not be placed."""
-    budget_bytes = network.fabric.metadata_budget_bytes - TAG_BYTES
-    switches = [
-        switch
-        for name, switch in network.fabric.switches.items()
-        if name not in avoid and switch.model.stages
-    ]
-    models = (
-        _by_size(
-            [
-                model
-                for model in network.models
-                if sum(switch.model == model for switch in switches) >= service.copies
-            ]
-        )
-        or _by_size(list(network.models))[:1]
-    )
-    most, *fewer = _segment_limits(network, service)
-    yield from (Limits(model, budget_bytes, most) for model in models)
-    yield from (Limits(models[0], budget_bytes, count) for count in fewer)
+    """Yields limits that would cut a chain which cannot move into smaller segments, mildest first."""
+    choices = _Choices(network, chain.service, avoid)
+    for limits in dict.fromkeys((choices.usual, *choices.for_smaller_segments(occupancy))):
+        if any(pack(segment.needs, limits.model) is None for segment in chain.segments):
+            yield limits
 
-    open_switches = [switch for switch in switches if switch.name not in occupancy.pinned]
-    rooms = _by_size([_free_window(s.model, occupancy.stages.get(s.name, ())) for s in open_switches])
-    counts = [min(len(rooms), service.copies * segments) for segments in _SEGMENTS_TO_PLAN_FOR]
-    for model in dict.fromkeys(_common(rooms[:count]) for count in counts if count):
-        if (
-            model.stages
-            and model.tables_per_stage
-            and all(_shape(model) != _shape(known) for known in models)
-        ):
-            yield Limits(model, budget_bytes, most)
-    one_each = len(open_switches) // service.copies
-    if 0 < one_each < min(filter(None, (most, *fewer, *_SEGMENTS_TO_PLAN_FOR[-1:]))):
-        yield Limits(models[0], budget_bytes, one_each)
+
+def roomier_limits(network: Network, service: Service) -> list[Limits]:
+    """Returns the limits of each model that is larger than the usual one, for when no tenant is to come."""
+    choices = _Choices(network, service, frozenset())
+    return [replace(choices.usual, model=model) for model in choices.larger_models]
+
+
+def _rules_out(attempt: Attempt, limits: Limits) -> bool:
+    """Whether these limits can only repeat what became of an attempt."""
+    tried, most_segments = attempt.limits, limits.max_segments or FAR
+    if attempt.segments is not None:
+        return limits.model == tried.model and most_segments >= attempt.segments
+    return covers(tried.model, limits.model) and most_segments <= (tried.max_segments or FAR)
+
+
+class _Choices:
+    """The limits that one deployment might be split for."""
+
+    def __init__(self, network: Network, service: Service, avoid: frozenset[str]) -> None:
+        self._service = service
+        self._switches = [
+            s for s in network.fabric.switches.values() if s.model.stages and s.name not in avoid
+        ]
+        census = Census(self._switches) if avoid else network.census
+        models = [model for model in census.models if census.hosts_for(model) >= service.copies]
+        # With too few switches for its copies it will be refused, but the splitter still needs a model.
+        models = models or census.models or [max(network.models, key=size)]
+        plentiful = [model for model in models if census.is_plentiful(model)]
+        usual_model = plentiful[0] if plentiful else max(models, key=census.share_for)
+
+        others = [model for model in models if model != usual_model]
+        self._smaller_models = [model for model in others if covers(usual_model, model)]
+        self.larger_models = [model for model in reversed(others) if not covers(usual_model, model)]
+        most_segments, *self._fewer_segments = _segment_limits(network, service)
+        budget_bytes = network.fabric.metadata_budget_bytes - TAG_BYTES
+        self._largest = max([usual_model, *self.larger_models], key=size)
+        self.usual = self._for(usual_model, Limits(usual_model, budget_bytes, most_segments))
+
+    def for_shorter_chains(self) -> Iterator[Limits]:
+        """Yields limits that give fewer segments or fewer bytes: larger models, and lower counts."""
+        for model in self.larger_models:
+            yield self._for(model, self.usual)
+        for model in dict.fromkeys((self.usual.model, self._largest)):
+            for count in self._fewer_segments:
+                yield replace(self._for(model, self.usual), max_segments=count)
+
+    def for_smaller_segments(self, occupancy: Occupancy) -> Iterator[Limits]:
+        """Yields limits that suit smaller models, or what is free in switches that are partly taken."""
+        open_switches = [switch for switch in self._switches if switch.name not in occupancy.pinned]
+        windows = [_free_window(s.model, occupancy.stages.get(s.name, ())) for s in open_switches]
+        windows.sort(key=size, reverse=True)
+        models = list(self._smaller_models)
+        for segments in _SEGMENTS_TO_PLAN_FOR if windows else ():
+            model = _common(windows[: self._service.copies * segments])
+            is_new = not any(covers(model, known) and covers(known, model) for known in models)
+            if model.stages and model.tables_per_stage and is_new and not covers(model, self.usual.model):
+                models.append(model)
+        for model in sorted(models, key=size, reverse=True):
+            yield self._for(model, self.usual)
+        one_switch_each = len(open_switches) // self._service.copies
+        if 0 < one_switch_each < min(self.usual.max_segments or FAR, _SEGMENTS_TO_PLAN_FOR[-1]):
+            yield replace(self.usual, max_segments=one_switch_each)
+
+    def _for(self, model: SwitchModel, limits: Limits) -> Limits:
+        return replace(limits, model=model, largest=None if model == self._largest else self._largest)
 
 
 def _segment_limits(network: Network, service: Service) -> list[int | None]:
-    """Each segment takes a visit. Fewer segments leave visits for reaching their hosts from the ports."""
+    """Lists limits on the segments, from the most that `max_hops` allows downwards.
+
+    Each segment takes a visit. Fewer segments leave visits for reaching their hosts from the ports.
+    """
     if service.max_hops is None or not service.demand:
         return [None]
     view, endpoints = network.without(Outage()), {port.port: port.endpoint for port in service.ports}
@@ -62,48 +160,36 @@ def _segment_limits(network: Network, service: Service) -> list[int | None]:
     return list(dict.fromkeys(max(1, count) for count in counts))
 
 
-def _shape(model: SwitchModel) -> tuple[int, int, int, int, int]:
-    per_stage = model.tables_per_stage, model.sram_blocks_per_stage, model.tcam_blocks_per_stage
-    return model.stages, *per_stage, model.registers_per_stage
-
-
-def _size(model: SwitchModel) -> float:
-    """Stages count most, since they bound chains of tables as well as memory."""
-    stages, tables, sram_blocks, tcam_blocks, arrays = _shape(model)
-    return float(stages * (tables * sram_blocks * (tcam_blocks + 1) * (arrays + 1)) ** 0.2)
-
-
-def _by_size(models: list[SwitchModel]) -> list[SwitchModel]:
-    return sorted(models, key=_size, reverse=True)
-
-
-def _shaped(
-    model: SwitchModel, stages: int, tables: int, sram_blocks: int, tcam_blocks: int, arrays: int
-) -> SwitchModel:
+def _shaped(model: SwitchModel, stages: int, per_stage: StageUse) -> SwitchModel:
     return replace(
         model,
         name="free room",
         stages=stages,
-        tables_per_stage=tables,
-        sram_blocks_per_stage=sram_blocks,
-        tcam_blocks_per_stage=tcam_blocks,
-        registers_per_stage=arrays,
+        tables_per_stage=per_stage.tables,
+        sram_blocks_per_stage=per_stage.sram_blocks,
+        tcam_blocks_per_stage=per_stage.tcam_blocks,
+        registers_per_stage=per_stage.arrays,
     )
 
 
-def _common(models: list[SwitchModel]) -> SwitchModel:
-    """A model whose segments fit each of these."""
-    return _shaped(models[0], *map(min, zip(*map(_shape, models), strict=True)))
+def _least(first: StageUse, second: StageUse) -> StageUse:
+    return StageUse(*map(min, first, second))
+
+
+def _common(models: Sequence[SwitchModel]) -> SwitchModel:
+    """Returns the largest model whose segments fit each of these."""
+    per_stage = reduce(_least, (model.per_stage for model in models))
+    return _shaped(models[0], min(model.stages for model in models), per_stage)
 
 
 @lru_cache(maxsize=4096)
 def _free_window(model: SwitchModel, used: tuple[StageUse, ...]) -> SwitchModel:
-    """The largest run of like stages that is free in a switch, as a model of its own."""
+    """Returns the largest run of like stages that is free in a switch, as a model of its own."""
     free = free_room(model, used)
     windows = []
     for first in range(min(len(free), len(used) + 1)):
-        least: tuple[int, ...] = free[first]
+        least = free[first]
         for last in range(first, len(free)):
-            least = tuple(map(min, least, free[last]))
-            windows.append(_shaped(model, last - first + 1, *least))
-    return max(windows, key=_size)
+            least = _least(least, free[last])
+            windows.append(_shaped(model, last - first + 1, least))
+    return max(windows, key=size)

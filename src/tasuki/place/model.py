@@ -4,8 +4,20 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from typing import TypeVar
 
-from tasuki.fabric import Fabric, Layout, Needs, Reason, Service, StageUse, stage_use, sum_stage_use
+from tasuki.digests import digest
+from tasuki.fabric import (
+    TAG_BYTES,
+    Fabric,
+    Layout,
+    Needs,
+    Reason,
+    Service,
+    StageUse,
+    stage_use,
+    sum_stage_use,
+)
 from tasuki.forwarding import Deliver, Entry, Register, Resume, Run
+from tasuki.split.result import Split
 
 Load = Mapping[tuple[str, str], float]
 """Mbit/s on each direction of a link between switches."""
@@ -37,6 +49,19 @@ class Chain:
     service: Service
     metadata_bytes: int
     segments: tuple[ChainSegment, ...]
+
+    @classmethod
+    def of(cls, name: str, service: Service, split: Split) -> "Chain":
+        """Describes the split of a deployment that has no other versions."""
+        segments = []
+        for index, segment in enumerate(split.segments):
+            registers = [
+                Register(f"{name}:{r.name}", r.name, r.width_bits, r.size, r.writes_per_packet)
+                for r in segment.registers
+            ]
+            segment_id = f"{name}:{index}:{digest(segment.program)}"
+            segments.append(ChainSegment(segment_id, segment.needs, tuple(registers)))
+        return cls(name, service, TAG_BYTES + split.carried_bytes, tuple(segments))
 
 
 @dataclass(frozen=True, slots=True)
@@ -126,7 +151,7 @@ class Occupancy:
 
     `spare_load` is what their backups would add to a link in the worst single failure. `crossings`
     counts the deployments that would have to leave a switch if it were reprogrammed. A `pinned`
-    switch cannot be reprogrammed now, so it keeps its copies and takes no new one. A `littered` one
+    switch cannot be reprogrammed now, so it keeps its copies and takes no new one. A `stale` one
     holds only retired segments. They take no room, since they go when the switch is next reprogrammed.
     """
 
@@ -136,7 +161,7 @@ class Occupancy:
     route_entries: Mapping[str, int] = field(default_factory=dict)
     crossings: Mapping[str, int] = field(default_factory=dict)
     pinned: frozenset[str] = frozenset()
-    littered: frozenset[str] = frozenset()
+    stale: frozenset[str] = frozenset()
 
     def plus(self, other: "Occupancy") -> "Occupancy":
         """Adds up two occupancies."""
@@ -155,7 +180,7 @@ class Occupancy:
 
 
 def _added(first: Mapping[_Key, _Amount], second: Mapping[_Key, _Amount]) -> dict[_Key, _Amount]:
-    total = dict(first)
+    total = dict(first.items())
     for key, amount in second.items():
         total[key] = total.get(key, 0) + amount
     return total
@@ -177,11 +202,12 @@ class Claim:
 class Contest:
     """Room that is `held` by deployments which could move, so that a placement may take it at a price.
 
-    `penalties` multiply that price on the switches and links from which moving somebody has failed.
+    The penalties raise that price on the switches and links from which moving somebody has failed.
     """
 
     held: Occupancy
-    penalties: Mapping[str | tuple[str, str], float] = field(default_factory=dict)
+    switch_penalties: Mapping[str, float]
+    link_penalties: Mapping[tuple[str, str], float]
 
 
 @dataclass(frozen=True, slots=True)

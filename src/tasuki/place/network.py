@@ -57,7 +57,8 @@ class Network:
     def vector(self, values: Mapping[str, float]) -> Vector:
         """Lists the values by switch, with zero for a switch that is not named. Endpoints are left out."""
         vector = np.zeros(len(self.index))
-        vector[[self.index[name] for name in values]] = list(values.values())
+        for name, value in values.items():
+            vector[self.index[name]] = value
         return vector[: len(self.switches)]
 
     def mask(self, names: Iterable[str]) -> Mask:

@@ -17,9 +17,10 @@ from tasuki.rollout.accounts import add_cells, owner_of, packet_counts
 from tasuki.rollout.admission import Caller, Proposal, Submission
 from tasuki.rollout.freshness import Freshness
 from tasuki.rollout.generations import admits_packets
-from tasuki.rollout.jobs import Compiled, CompileJob, PlaceJob, ReadCellsJob, RouteBatch, RouteJob
+from tasuki.rollout.jobs import Compiled, CompileJob, PlaceJob, ReadCellsJob, RoomJob, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.losses import Damage
+from tasuki.rollout.making_room import PlannedMove
 from tasuki.rollout.phases import phases_of
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.reconciler import Reconciler
@@ -63,12 +64,14 @@ __all__ = [
     "Observed",
     "Observer",
     "PlaceJob",
+    "PlannedMove",
     "Policy",
     "Proposal",
     "ReadCellsJob",
     "Receipt",
     "Reconciler",
     "Release",
+    "RoomJob",
     "RouteBatch",
     "RouteJob",
     "Situation",

@@ -3,16 +3,15 @@
 Workers only propose. The gate and the rehearsal decide, on the very state that the version is then stored in.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import islice
 from typing import TypeVar
 
 from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
 from tasuki.fabric import Refusal, Service
-from tasuki.place import Chain, Occupancy, Placement, split_limits
-from tasuki.rollout import intent, tenancy
+from tasuki.place import Attempt, Chain, Placement, first_limits, next_limits, refusal_of
+from tasuki.rollout import intent, making_room, tenancy
 from tasuki.rollout.jobs import (
     Compiled,
     CompileJob,
@@ -23,10 +22,11 @@ from tasuki.rollout.jobs import (
     commit,
     until,
 )
+from tasuki.rollout.making_room import PlannedMove, RoomMaker
 from tasuki.rollout.rehearsal import Obstacle
 from tasuki.rollout.room import occupancy
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Build, Receipt, Release, State, Tenant, version_key
+from tasuki.rollout.state import Build, Deployment, Receipt, Release, State, Tenant, version_key
 from tasuki.split import Limits
 
 Fitted = TypeVar("Fitted")
@@ -68,10 +68,11 @@ class Submission:
 
 @dataclass(frozen=True, slots=True)
 class Proposal:
-    """What a dry run would have stored."""
+    """What a dry run would have stored, and the `moves` of others that would have made room for it."""
 
     build: Build
     placement: Placement
+    moves: tuple[PlannedMove, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -107,6 +108,7 @@ class Admission:
         self._now = now
         self._splitters = splitters
         self._tenants_by_name: dict[str, str | None] = {}
+        self._is_making_room = False
         self.compiling = 0
         self.placing = 0
 
@@ -123,15 +125,23 @@ class Admission:
             raise ConflictError(f"{name} is at version {edit.version - 1}, not {submission.base_version}.")
         self._check_quota(submission)
 
+        subject, tried = _subject(edit, submission), []
+
         def store(compiled: Compiled, *, is_best: bool) -> Procedure[State | Refusal]:
             decide = partial(_acknowledge, replace(edit, split_s=self._now().now_s), compiled.build)
+            tried.append(compiled.build)
             yield ForBlobs(compiled.blobs)
             return (yield from self.place(edit.deployment, compiled.build.chain, decide, may_wait=is_best))
 
         self._tenants_by_name[name] = submission.caller.tenant
         try:
             yield from self._check_ports(edit, submission)
-            outcome = yield from self.first_split_that_fits(_subject(edit, submission), store)
+            outcome = yield from self.first_split_that_fits(subject, store)
+            if isinstance(outcome, Refusal) and not _is_proven(outcome):
+                room_maker = self._room_maker(
+                    subject, partial(_acknowledge, replace(edit, split_s=self._now().now_s))
+                )
+                outcome = (yield from self._make_room(room_maker, tried)) or outcome
         finally:
             del self._tenants_by_name[name]
         if isinstance(outcome, Refusal):
@@ -142,20 +152,30 @@ class Admission:
     def dry_run(self, submission: Submission) -> Procedure[Proposal | Refusal]:
         """Do all that `submit` does, but store nothing."""
         edit = self._edit(submission)
+        subject, tried = _subject(edit, submission), []
+
+        def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
+            latest = replace(self._edit(submission), deployment=edit.deployment)
+            return intent.acknowledge(situation, latest, build, placement)
 
         def propose(compiled: Compiled, *, is_best: bool) -> Procedure[Proposal | Refusal]:
-            def decide(situation: Situation, placement: Placement) -> State | Refusal:
-                latest = replace(self._edit(submission), deployment=edit.deployment)
-                return intent.acknowledge(situation, latest, compiled.build, placement)
-
-            chain = compiled.build.chain
-            outcome = yield from self.place(edit.deployment, chain, decide, may_wait=is_best, dry=True)
+            build = compiled.build
+            tried.append(build)
+            outcome = yield from self.place(
+                edit.deployment, build.chain, partial(decide, build), may_wait=is_best, dry=True
+            )
             if isinstance(outcome, Refusal):
                 return outcome
-            return Proposal(compiled.build, outcome.target(outcome.deployments[edit.deployment]).placement)
+            return Proposal(build, outcome.target(outcome.deployments[edit.deployment]).placement)
 
         yield from self._check_ports(edit, submission)
-        return (yield from self.first_split_that_fits(_subject(edit, submission), propose))
+        outcome = yield from self.first_split_that_fits(subject, propose)
+        if isinstance(outcome, Refusal) and not _is_proven(outcome):
+            room_maker = self._room_maker(subject, decide)
+            for build in _worth_making_room_for(tried):
+                if plan := (yield from room_maker.plan(build)):
+                    return Proposal(build, plan.placement, plan.moves)
+        return outcome
 
     # Checking
 
@@ -207,42 +227,31 @@ class Admission:
         self, subject: Subject, fit: Callable[..., Procedure[Fitted | Refusal]]
     ) -> Procedure[Fitted | Refusal]:
         """Give `fit` the best split, and then each next best, which gives up bytes to suit the room left."""
-        refusals: list[Refusal] = []
-        for limits in self._limits_to_try(subject):
-            is_best = not refusals
-            compiled = yield from self._split(subject, limits, is_best=is_best)
-            outcome = (
-                compiled if isinstance(compiled, Refusal) else (yield from fit(compiled, is_best=is_best))
-            )
-            if not isinstance(outcome, Refusal):
-                return outcome
-            refusals.append(outcome)
-            if isinstance(compiled, Refusal) and self._is_final(compiled):
-                break
-        return Refusal(refusals[0].reasons)
+        network, policy = self._now().network, self._now().policy
+        attempts: list[Attempt] = []
+        limits: Limits | None = first_limits(network, subject.service, self._now().switches_to_avoid())
+        while limits and len(attempts) < policy.most_splits:
+            is_best = not any(attempt.segments for attempt in attempts)
+            compiled = yield from self._split(subject, limits, is_first=not attempts)
+            if isinstance(compiled, Refusal):
+                attempts.append(Attempt(limits, compiled))
+            else:
+                outcome = yield from fit(compiled, is_best=is_best)
+                if not isinstance(outcome, Refusal):
+                    return outcome
+                attempts.append(Attempt(limits, outcome, len(compiled.build.chain.segments)))
+            room = occupancy(self._now(), besides=subject.deployment)
+            limits = next_limits(network, subject.service, room, attempts, self._now().switches_to_avoid())
+        return refusal_of(attempts)
 
-    def _limits_to_try(self, subject: Subject) -> Iterator[Limits]:
-        choices = partial(
-            split_limits, self._now().network, subject.service, avoid=self._now().switches_to_avoid()
-        )
-        # The first nearly always fits and does not depend on the room, so that is added up only afterwards.
-        yield next(choices(Occupancy()))
-        room = occupancy(self._now(), besides=subject.deployment)
-        yield from islice(choices(room), 1, self._now().policy.most_splits)
-
-    def _is_final(self, refusal: Refusal) -> bool:
-        """Say whether no later limits could do better. They are tighter, unless they are another model's."""
-        models = [model for model in self._now().network.models if model.stages]
-        return len(models) <= 1 or any(reason.code == "unsupported" for reason in refusal.reasons)
-
-    def _split(self, subject: Subject, limits: Limits, *, is_best: bool) -> Procedure[Compiled | Refusal]:
+    def _split(self, subject: Subject, limits: Limits, *, is_first: bool) -> Procedure[Compiled | Refusal]:
         policy = self._now().policy
-        job = replace(self.compile_job(subject, limits, policy.edit_search_s), may_keep_split=is_best)
-        if is_best and not job.earlier:
+        job = replace(self.compile_job(subject, limits, policy.edit_search_s), may_keep_split=is_first)
+        if is_first and not job.earlier:
             fair_s = policy.queue_search_s * self._splitters / (self.compiling + 1)
             job = replace(job, search_s=min(policy.first_search_s, max(policy.edit_search_s, fair_s)))
         compiled = yield from self.compile(job, subject.tenant)
-        if is_best and isinstance(compiled, Refusal) and not _is_proven(compiled):
+        if is_first and isinstance(compiled, Refusal) and not _is_proven(compiled):
             longer = replace(job, improve=True, search_s=policy.last_chance_search_s)
             compiled = yield from self.compile(longer, subject.tenant)
         return compiled
@@ -262,6 +271,43 @@ class Admission:
             return compiled
         finally:
             self.compiling -= 1
+
+    # Making room
+
+    def _room_maker(self, subject: Subject, decide: making_room.Decide) -> RoomMaker:
+        return RoomMaker(
+            self._now, subject.deployment, subject.tenant, decide, partial(self._split_again, subject.tenant)
+        )
+
+    def _make_room(self, room_maker: RoomMaker, tried: list[Build]) -> Procedure[State | None]:
+        """Move others and store the version. One version does so at a time, or they would undo each other."""
+        if not tried:
+            return None
+        yield from until(lambda: not self._is_making_room)
+        self._is_making_room = True
+        try:
+            for build in _worth_making_room_for(tried):
+                while plan := (yield from room_maker.plan(build)):
+                    if state := (yield from room_maker.carry_out(build, plan)):
+                        return state
+            return None
+        finally:
+            self._is_making_room = False
+
+    def _split_again(
+        self, payer: str | None, other: Deployment, limits: Limits
+    ) -> Procedure[Compiled | Refusal | None]:
+        """Split another deployment's version under new limits, on the share of the tenant that needs it."""
+        state = self._now().state
+        version = state.versions.get(version_key(other.id, other.version))
+        latest = state.deployments.get(other.id)
+        if version is None or latest is None or latest.target != other.target:
+            return None
+        subject = Subject(
+            other.id, other.name, other.version, version.document, state.target(other).chain.service
+        )
+        job = self.compile_job(subject, limits, self._now().policy.first_search_s)
+        return (yield from self.compile(replace(job, may_keep_split=False, improve=True), payer))
 
     # Placing
 
@@ -408,6 +454,11 @@ def _is_obstructed(situation: Situation, release: Release | None) -> bool:
     """Say whether a release has a copy on a switch that is not about to take it."""
     away = situation.state.requested().union(situation.observed.down)
     return release is not None and not release.switches.isdisjoint(away)
+
+
+def _worth_making_room_for(tried: list[Build]) -> list[Build]:
+    """Pick the best split, and the last one tried, which suits the room that is left best."""
+    return tried[:1] + tried[1:][-1:]
 
 
 def _subject(edit: intent.Edit, submission: Submission) -> Subject:

@@ -11,15 +11,19 @@ from typing import Any, TypeVar
 
 from tasuki.fabric import Refusal
 from tasuki.place import (
+    Bookings,
     Chain,
     Network,
+    NoRoom,
     Occupancy,
     Outage,
     PickUp,
     Placed,
     Placement,
+    RoomMade,
     Route,
     Routing,
+    make_room,
     place,
     route,
 )
@@ -89,6 +93,33 @@ class PlaceJob:
 
 
 @dataclass(frozen=True, slots=True)
+class RoomJob:
+    """The arguments of `make_room`. The `residents` may move, and the nodes that are `away` are out."""
+
+    chain: Chain
+    residents: tuple[Placed, ...]
+    fixed: Occupancy
+    away: frozenset[str]
+    avoid: frozenset[str]
+    other_splits: Mapping[str, tuple[Chain, ...]]
+    seed: int = 0
+
+    def run(self, network: Network) -> RoomMade | NoRoom:
+        bookings = Bookings(network.fabric, self.away)
+        for resident in self.residents:
+            bookings.book(*resident)
+        return make_room(
+            network,
+            self.chain,
+            bookings,
+            fixed=self.fixed,
+            avoid=self.avoid,
+            other_splits=self.other_splits,
+            seed=self.seed,
+        )
+
+
+@dataclass(frozen=True, slots=True)
 class RouteJob:
     """The arguments of `route`, but for the room that others have left."""
 
@@ -134,7 +165,7 @@ class ReadCellsJob:
     holders: Mapping[str, tuple[str, ...]]
 
 
-Job = CompileJob | PlaceJob | RouteBatch | ReadCellsJob
+Job = CompileJob | PlaceJob | RoomJob | RouteBatch | ReadCellsJob
 
 
 @dataclass(frozen=True, slots=True)

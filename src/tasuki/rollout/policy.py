@@ -71,6 +71,12 @@ class Policy:
     """Placements made side by side may want the same room, so more of them would mostly be thrown away."""
     wait_for_room_s: float = 10.0
     """An edit waits this long for a VNI or for room that other rollouts are about to release."""
+    most_searches_for_room: int = 4
+    """For moves of others, on behalf of one version. Each learns from why the last was turned back."""
+    most_split_to_give_way: int = 3
+    """Of the deployments that such a search could not move, this many are split again."""
+    wait_for_a_move_s: float = 20.0
+    """A version waits this long for each deployment that moves for it, and is then told to try again."""
 
     # Upkeep
 

@@ -6,7 +6,7 @@ so each one's share is worked out once.
 
 import weakref
 from collections import Counter, defaultdict
-from collections.abc import Callable, ItemsView, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, ItemsView, Iterator, Mapping, Sequence
 from functools import lru_cache
 from typing import Any, TypeVar, TypeVarTuple
 
@@ -183,6 +183,27 @@ class Sum(Mapping[Key, Amount]):
 
 def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
     """Add up all that a new placement of one deployment must leave to the others."""
+    links = others_of(charges_of(situation.state), besides)
+    return _occupancy(situation, links, without={besides}, pinned=_pinned(situation, without=()))
+
+
+def occupancy_without(situation: Situation, movable: Collection[str]) -> Occupancy:
+    """Add up all that would be left if these deployments gave up their placements. Their detours are left."""
+    state = situation.state
+    charges = charges_of(state)
+    for deployment in movable:
+        reserved = state.target(state.deployments[deployment]).placement.load
+        beyond = {link: mbps - reserved.get(link, 0.0) for link, mbps in charges[deployment].load.items()}
+        charges[deployment] = Occupancy(load={link: mbps for link, mbps in beyond.items() if mbps > 0})
+    return _occupancy(
+        situation, others_of(charges, None), without=movable, pinned=_pinned(situation, without=movable)
+    )
+
+
+def _occupancy(
+    situation: Situation, links: Occupancy, *, without: Collection[str | None], pinned: set[str]
+) -> Occupancy:
+    """Complete an occupancy of links with the stages of all deployments but some."""
     state, switches = situation.state, situation.fabric.switches
     uses: dict[str, list[tuple[StageUse, ...]]] = defaultdict(list)
     crossings: Counter[str] = Counter()
@@ -192,19 +213,18 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
             crossings[switch] += 1
     for deployment in state.deployments.values():
         releases = state.releases_of(deployment)
-        if deployment.id != besides and releases:
+        if deployment.id not in without and releases:
             for switch, use in _stage_uses(*releases):
                 uses[switch].append(use)
             crossings.update(_primary_switches(releases[-1]))
-    links = others_of(charges_of(state), besides)
     return Occupancy(
         stages={switch: _stages_of(*parts) for switch, parts in uses.items() if switch in switches},
         load=links.load,
         spare_load=links.spare_load,
         route_entries=links.route_entries,
         crossings={switch: count for switch, count in crossings.items() if switch in switches},
-        pinned=frozenset(_pinned(situation) & switches.keys()),
-        littered=frozenset(stale_switches(state) & switches.keys()),
+        pinned=frozenset(pinned & switches.keys()),
+        stale=frozenset(stale_switches(state) & switches.keys()),
     )
 
 
@@ -233,7 +253,7 @@ def _primary_switches(release: Release) -> frozenset[str]:
     return frozenset(switches)
 
 
-def _pinned(situation: Situation) -> set[str]:
+def _pinned(situation: Situation, *, without: Collection[str]) -> set[str]:
     """Return the switches that could not be reprogrammed without dropping traffic, or at all."""
     state, fabric = situation.state, situation.fabric
     away = state.requested().union(situation.observed.down)
@@ -242,7 +262,7 @@ def _pinned(situation: Situation) -> set[str]:
         if node.blocked and node.admin_state is AdminState.IN_SERVICE:
             pinned.add(name)
     for deployment in state.deployments.values():
-        for release in state.releases_of(deployment):
+        for release in state.releases_of(deployment) if deployment.id not in without else ():
             pinned |= _primary_switches(release) & fabric.cut_switches
             pinned.update(copies[0].switch for copies in release.placement.copies if len(copies) == 1)
             for port in release.chain.service.ports:

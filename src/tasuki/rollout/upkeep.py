@@ -11,7 +11,7 @@ from statistics import fmean
 
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.fabric import Reason, Refusal
-from tasuki.place import Chain, Occupancy, Placement, split_limits
+from tasuki.place import Chain, Placement, first_limits
 from tasuki.rollout import intent
 from tasuki.rollout.admission import Admission, Move, Subject, place_job
 from tasuki.rollout.jobs import Compiled, ForBlobs, ForJob, Procedure, commit
@@ -124,7 +124,7 @@ class Upkeep:
     def _improve(self, deployment: Deployment, old: Release) -> Procedure[None]:
         situation = self._now()
         seed = self._searches.begin(deployment.id, old.build.split, situation.now_s)
-        limits = next(split_limits(situation.network, old.chain.service, Occupancy(), frozenset()))
+        limits = first_limits(situation.network, old.chain.service)
         subject = self._subject(deployment, old)
         job = self._admission.compile_job(subject, limits, situation.policy.improve_search_s)
         compiled = yield from self._admission.compile(replace(job, improve=True, seed=seed), None)

@@ -15,11 +15,15 @@ MOST_NAMED_TABLES = 3
 
 @dataclass(frozen=True, slots=True)
 class Limits:
-    """Each segment must pack into an empty switch of `model`. The budget leaves out the tag."""
+    """Each segment must pack into an empty switch of `model`. The budget leaves out the tag.
+
+    Only a table or an array's tables that cannot fit `model` may have a segment that needs `largest`.
+    """
 
     model: SwitchModel
     carried_budget_bytes: int
     max_segments: int | None = None
+    largest: SwitchModel | None = None
 
     def holds(self, needs: Needs, *, thorough: bool = False) -> bool:
         """Whether a segment with these needs is found to pack into a switch."""

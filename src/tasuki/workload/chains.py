@@ -1,11 +1,13 @@
-"""Draws split programs directly, as the needs of their segments, to test placement without a compiler."""
+"""Chains to plant in a fabric: split from a program, or drawn directly to test placement by itself."""
 
 from dataclasses import replace
 from random import Random
 
-from tasuki.fabric import ArrayNeed, Needs, Service, SwitchModel, TableNeed, pack
+from tasuki.fabric import ArrayNeed, Needs, Refusal, Service, SwitchModel, TableNeed, pack
 from tasuki.forwarding import Register
+from tasuki.p4 import Program
 from tasuki.place import Chain, ChainSegment
+from tasuki.split import Limits, split
 
 _SEGMENTS = (1, 5)
 _TABLES = (4, 24)
@@ -13,6 +15,12 @@ _SHARE_OF_A_SWITCH = (0.1, 0.9)
 _SHARE_STATEFUL = 0.2
 _SHARE_TERNARY = 0.3
 _METADATA_BYTES = 12
+
+
+def chain_of(name: str, service: Service, program: Program, limits: Limits) -> Chain | None:
+    """Splits a program with the least search. The clock stands still, so the result is always the same."""
+    found = split(program, limits, time_limit_s=0, clock=lambda: 0.0)
+    return None if isinstance(found, Refusal) else Chain.of(name, service, found)
 
 
 def draw_chain(name: str, service: Service, model: SwitchModel, random: Random) -> Chain:

@@ -2,7 +2,9 @@
 
 import itertools
 import multiprocessing
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -11,10 +13,14 @@ import msgspec
 
 from tasuki import p4
 from tasuki.errors import InputError
-from tasuki.fabric import Demand, Fabric, Port, Service, dump_fabric, dump_service
+from tasuki.fabric import TAG_BYTES, Demand, Fabric, Port, Service, SwitchModel, dump_fabric, dump_service
 from tasuki.p4c import P4C, has_p4c
+from tasuki.place import Chain
+from tasuki.split import Limits
+from tasuki.workload.chains import chain_of
 from tasuki.workload.families import DEFAULT_FAMILY, FAMILIES, Family, Tenant
 from tasuki.workload.maintenance import draw_maintenance
+from tasuki.workload.planting import Planting, plant
 from tasuki.workload.presets import Preset
 from tasuki.workload.vectors import record_vectors
 
@@ -32,8 +38,11 @@ def write_workload(
         (folder / part).mkdir(parents=True)
     random = Random(seed)
     fabric = preset.fabric(random)
+    if preset.planting:
+        fabric, tenants = _plant_tenants(preset, preset.planting, chosen, fabric, random)
+    else:
+        tenants = chosen.attach(_draw_tenants(preset, fabric, random), fabric)
     (folder / "fabric.json").write_bytes(dump_fabric(fabric))
-    tenants = chosen.attach(_draw_tenants(preset, fabric, random), fabric)
     used = {port.endpoint for tenant in tenants for port in tenant.service.ports}
     for case, switches in draw_maintenance(fabric, used, random).items():
         (folder / "maintenance" / f"{case}.json").write_bytes(msgspec.json.encode({"switches": switches}))
@@ -42,21 +51,49 @@ def write_workload(
 
 
 def _draw_tenants(preset: Preset, fabric: Fabric, random: Random) -> list[Tenant]:
-    """Edits come in rounds, each of which has one edit of every tenant."""
     count, (least, most) = preset.deployments, preset.tables
-    rounds = (random.sample(range(count), count) for _ in itertools.count())
-    editors = list(itertools.islice(itertools.chain.from_iterable(rounds), preset.edits))
+    edits = _draw_edits(count, preset.edits, random)
     weights = [random.lognormvariate(0, 0.6) for _ in range(count)]
     return [
         Tenant(
             f"tenant-{number:02}",
             _draw_service(fabric, 100 * (number + 1), preset.pps * weight / sum(weights), random),
             random.randint(least, most),
-            tuple(place for place, editor in enumerate(editors, 1) if editor == number),
+            edits[number],
             random.getrandbits(64),
         )
         for number, weight in enumerate(weights)
     ]
+
+
+def _draw_edits(tenants: int, edits: int, random: Random) -> list[tuple[int, ...]]:
+    """Returns the places of each tenant's edits among all. They come in rounds, with one of every tenant."""
+    rounds = (random.sample(range(tenants), tenants) for _ in itertools.count())
+    editors = list(itertools.islice(itertools.chain.from_iterable(rounds), edits))
+    return [tuple(place for place, editor in enumerate(editors, 1) if editor == n) for n in range(tenants)]
+
+
+def _plant_tenants(
+    preset: Preset, planting: Planting, family: Family, fabric: Fabric, random: Random
+) -> tuple[Fabric, Sequence[Tenant]]:
+    """Draws tenants whose first versions are known to fit together, and the fabric that is sized for them."""
+    drawn: dict[str, Tenant] = {}
+
+    def draw_chain(name: str, service: Service, model: SwitchModel, random: Random) -> Chain | None:
+        tenant = drawn[name] = Tenant(
+            name, service, random.randint(*preset.tables), (), random.getrandbits(64)
+        )
+        first = next(family.versions(tenant, fabric, Random(tenant.seed)))
+        return chain_of(name, service, first.program, Limits(model, fabric.metadata_budget_bytes - TAG_BYTES))
+
+    planted = plant(fabric, planting, draw_chain, random)
+    if not planted.deployments:
+        raise InputError("No program of this family could be planted in the fabric.")
+    edits = _draw_edits(len(planted.deployments), preset.edits, random)
+    tenants = []
+    for (chain, _), places in zip(planted.deployments, edits, strict=True):
+        tenants.append(replace(drawn[chain.name], service=chain.service, edits=places))
+    return planted.fabric, tenants
 
 
 def _draw_service(fabric: Fabric, first_vni: int, pps: float, random: Random) -> Service:

@@ -6,23 +6,34 @@ from random import Random
 
 from tasuki.fabric import Fabric
 from tasuki.workload.fabrics import RMT, clos, mixed, wan
+from tasuki.workload.planting import Planting
 
 _SLOW = replace(RMT, reprogram_ms=1000)
 
 
 @dataclass(frozen=True, slots=True)
 class Preset:
-    """`tables` is the least and the most of one program. `pps` is all deployments' demand together."""
+    """`tables` is the least and the most of one program. `pps` is all deployments' demand together.
+
+    A `planting` takes the place of `deployments` and `pps`. The fabric then gets as many deployments as fill
+    it so far, and its links are sized round a placement of them all.
+    """
 
     fabric: Callable[[Random], Fabric]
     deployments: int
     tables: tuple[int, int]
     pps: float
     edits: int
+    planting: Planting | None = None
 
 
 def _medium(_: Random) -> Fabric:
     return clos(pods=8, racks=5, planes=4, spines=4, model=_SLOW)
+
+
+def _planted(topology: Callable[[Random], Fabric]) -> Preset:
+    """Four switch models, with stages and links half full."""
+    return Preset(lambda random: mixed(topology(random), random), 0, (40, 140), 0, 200, Planting())
 
 
 PRESETS: Mapping[str, Preset] = {
@@ -31,6 +42,8 @@ PRESETS: Mapping[str, Preset] = {
     "medium": Preset(_medium, 14, (50, 300), 300_000, 84),
     "mixed": Preset(lambda random: mixed(_medium(random), random), 10, (50, 300), 200_000, 60),
     "wan": Preset(lambda random: wan(30, random, model=_SLOW), 8, (50, 200), 100_000, 48),
+    "planted-clos": _planted(lambda _: clos(pods=6, racks=4, planes=3, spines=3)),
+    "planted-wan": _planted(lambda random: wan(36, random)),
     "kestrel": Preset(
         lambda _: clos(pods=30, racks=16, planes=4, spines=30, model=_SLOW), 60, (50, 400), 3_000_000, 360
     ),

@@ -175,6 +175,10 @@ def plan(shown: api.Plan) -> Lines:
             ("live in", f"about {shown.expected_s:g} s{waves}"),
         )
     )
+    for move in shown.moves:
+        how = "be split again and move" if move.split_again else "move"
+        where = f"to {few(move.switches)}" if move.switches else "its routes"
+        yield plain(f"To make room, {move.name or 'another deployment'} would first {how} {where}.", "yellow")
     yield from reasons(shown.warnings, "yellow")
     yield plain(
         f"Nothing has changed. Go ahead with `tasuki apply FILE --base-version {shown.base_version}`.", "dim"

@@ -4,7 +4,7 @@ from tasuki import api
 from tasuki.control.views.fabric import reasons
 from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Chain, Placement
-from tasuki.rollout import Proposal, Situation, forecast
+from tasuki.rollout import PlannedMove, Proposal, Situation, forecast
 
 
 def plan(situation: Situation, name: str, outcome: Proposal | Refusal, tenant: str | None) -> api.Plan:
@@ -25,10 +25,21 @@ def plan(situation: Situation, name: str, outcome: Proposal | Refusal, tenant: s
             "after": _footprint(fabric, chain, placement),
             "switches_to_drain": rollout.switches,
             "detoured": tuple(sorted(d.name for d in rollout.detoured if tenant in (None, d.tenant))),
+            "moves": tuple(_move(situation, move, tenant) for move in outcome.moves),
             "waves": rollout.waves,
             "expected_s": round(rollout.expected_s, 1),
             "warnings": reasons(placement.warnings),
         }
+    )
+
+
+def _move(situation: Situation, move: PlannedMove, tenant: str | None) -> api.PlannedMove:
+    deployment, chain = situation.state.deployments.get(move.deployment), move.compiled.build.chain
+    may_see = tenant is None or (deployment is not None and deployment.tenant == tenant)
+    return api.PlannedMove(
+        name=chain.name if may_see else None,
+        split_again=bool(move.compiled.blobs),
+        switches=forecast.forecast_rollout(situation, chain, move.placement).switches,
     )
 
 

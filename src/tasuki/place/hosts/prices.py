@@ -101,9 +101,9 @@ def _idleness(site: Site) -> Vector:
         _IDLE + _LAST_IDLE_IN_DOMAIN * taken_by_domain[domain] ** 2 + _LAST_IDLE * taken_in_all**4
     )
     # A switch with retired segments beats an empty one, since loading it also clears them away.
-    littered = site.network.mask(site.occupancy.littered)
-    if littered.any():
-        price += _EMPTY * (idle & ~littered)
+    stale = site.network.mask(site.occupancy.stale)
+    if stale.any():
+        price += _EMPTY * (idle & ~stale)
     return np.asarray(price)
 
 
@@ -155,5 +155,5 @@ def _displacing(site: Site, segment: ChainSegment) -> Vector | float:
     fullness = largest_share(totals(segment.needs), site.free - held)
     likelihood = held.any(axis=1) * np.minimum(fullness, 1) ** 2
     likelihood[network.mask(site.contest.held.pinned)] = 1
-    penalties = np.array([site.contest.penalties.get(switch, 0.0) for switch in network.switches])
+    penalties = network.vector(site.contest.switch_penalties)
     return np.asarray(_DISPLACING * (likelihood + penalties))

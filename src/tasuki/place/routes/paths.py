@@ -43,10 +43,17 @@ def larger_load(first: Load, second: Load) -> Loads:
 
 
 def entries_are_scarce(network: Network, chain: Chain, occupancy: Occupancy) -> bool:
-    """Whether a quarter of the switches have so few route entries left that each ECMP path counts."""
-    free = network.route_entries - network.vector(occupancy.route_entries)
+    """Whether a quarter of the switches near the chain's racks have few route entries left."""
+    fabric = network.fabric
+    near = {switch for port in chain.service.ports for switch in fabric.neighbours.get(port.endpoint, ())}
+    near.update(*(fabric.neighbours[switch] for switch in list(near)))
     plenty = _PLENTY_OF_ENTRIES * (len(chain.service.ports) + len(chain.segments))
-    return bool((free < plenty).mean() >= 1 / 4)
+    is_short = [
+        fabric.switches[switch].model.route_entries - occupancy.route_entries.get(switch, 0) < plenty
+        for switch in near
+        if switch in fabric.switches
+    ]
+    return 4 * sum(is_short) >= len(is_short)
 
 
 @dataclass(frozen=True, slots=True)

@@ -305,7 +305,7 @@ class _LinkLimits:
         if self._leaves_slack:
             rows.append(self._limit(limit_mbps - slack_mbps, _UNCOMFORTABLE))
         if contest and self._held_mbps[number]:
-            cost = _CONTESTED * (1 + contest.penalties.get(link, 0.0))
+            cost = _CONTESTED * (1 + contest.link_penalties.get(link, 0.0))
             rows.append(self._limit(limit_mbps - self._held_mbps[number], cost))
         if not self._before_mbps[number]:
             return

@@ -39,8 +39,9 @@ def propose(
         return Faults((blockers.of_hops(chain, hops),))
     occupancy = site.occupancy
     if site.contest:
-        # Paths keep off the room of others' backups where they can, and contested room is to be spared alike.
-        occupancy = occupancy.plus(Occupancy(spare_load=site.contest.held.load))
+        # Paths keep off these two where they can, and take them where they must.
+        held = site.contest.held
+        occupancy = occupancy.plus(Occupancy(spare_load=held.load, route_entries=held.route_entries))
     for _ in range(_TRIES_FOR_ENTRIES):
         found = _route(site, view, copies, occupancy, effort, given)
         if isinstance(found, Placement) or any(reason.code != "route_entries" for reason in found.reasons):

@@ -20,7 +20,7 @@ import numpy as np
 from tasuki.place.hosts import Prices, Room, Site, crowded_switches
 from tasuki.place.model import Copies, Copy, Placement
 from tasuki.place.network import Vector, View
-from tasuki.place.routes import EcmpPath, Traffic, writes_mbps
+from tasuki.place.routes import EcmpPath, Traffic, entries_are_scarce, writes_mbps
 from tasuki.place.search.effort import Effort
 from tasuki.place.search.flows import Flows, Writes
 from tasuki.place.search.proposal import Faults, propose
@@ -32,6 +32,7 @@ _CROWDED = 2.0
 """What it costs to visit a switch that is short of route entries, for each time that it has been."""
 
 _NOISE = 0.05
+_NOISE_PER_PENALTY = 200.0
 _MS_PER_SEGMENT = 0.15
 _MS_PER_TABLE_PACKED = 0.04
 
@@ -41,18 +42,24 @@ _Spot = tuple[int, str]
 
 @dataclass(frozen=True, slots=True)
 class _Branch:
-    """The choices made so far, and the ECMP paths that were best before the last of them."""
+    """The choices made so far, and the ECMP paths that were best before the last of them.
+
+    Only once it `may_add_extras` does a segment get more copies than were asked for, to spread its traffic.
+    """
 
     taken: tuple[tuple[int, Copy], ...] = ()
     no_copy: frozenset[_Spot] = frozenset()
     no_owner: frozenset[_Spot] = frozenset()
     paths: tuple[EcmpPath, ...] | None = None
+    may_add_extras: bool = False
     discrepancies: int = 0
 
 
 def search_thoroughly(site: Site, view: View, prices: Prices, seed: int, effort: Effort) -> Placement | None:
     """Returns the first placement found before the effort is spent."""
     visit_prices = np.where(crowded_switches(site), _CROWDED, 0.0)
+    if site.contest and entries_are_scarce(site.network, site.chain, site.contest.held):
+        visit_prices += _CROWDED * site.network.vector(site.contest.switch_penalties)
     while not effort.is_spent:
         found = _Search(site, view, prices, visit_prices, seed, effort).run()
         if not isinstance(found, Faults):
@@ -78,9 +85,13 @@ class _Search:
         self._flows = Flows(site, view, visit_prices, effort)
         to_ports = [view.hops_from_all(endpoint) for endpoint in self._traffic.endpoints.values()]
         self._hops_to_ports = np.mean(to_ports, axis=0)
-        noise = _NOISE * np.random.default_rng(seed).random(
-            (len(self._segments), len(self._network.switches))
-        )
+        random = np.random.default_rng(seed)
+        noise = _NOISE * random.random((len(self._segments), len(self._network.switches)))
+        self._reluctance_for_extras = 1
+        if site.contest and (penalties := [*site.contest.switch_penalties.values()]):
+            # Deployments that fight over room can go round in circles, unless their wishes vary.
+            noise *= 1 + _NOISE_PER_PENALTY * max(penalties) * random.random()
+            self._reluctance_for_extras = int(random.integers(1, 5))
         # Infinite where a segment can have no copy, whatever else is chosen. Failures to pack add to that.
         self._bias = np.where(np.isfinite(self._hops_to_ports), noise + visit_prices, np.inf)
 
@@ -114,17 +125,24 @@ class _Search:
 
         paths = self._route(branch, copies, prices)
         if paths is None:
-            return []
+            if branch.may_add_extras or all(len(row) < self._wanted for row in copies):
+                return []
+            discrepancies = branch.discrepancies + self._reluctance_for_extras
+            return [replace(branch, may_add_extras=True, discrepancies=discrepancies)]
         branch = replace(branch, paths=paths)
         if missing := self._missing_hosts(paths, copies):
             spot = min(missing, key=lambda spot: (leeway[spot[0]], -missing[spot]))
             return self._children(branch, room, copies, spot)
-        if short := [index for index, row in enumerate(copies) if len(row) < self._wanted]:
+        if short := [index for index, row in enumerate(copies) if not self._is_enough(row)]:
             index = min(short, key=lambda index: leeway[index])
             return self._children(
                 branch, room, copies, (index, self._best_spare(index, copies, prices[index]))
             )
         return self._finish(paths, copies) or []
+
+    def _is_enough(self, copies: Sequence[Copy]) -> bool:
+        """Whether a segment has the copies that were asked for, and one that is ready for the flip."""
+        return len(copies) >= self._wanted and not all(copy.late for copy in copies)
 
     def _new_copy_prices(self, branch: _Branch, room: Room, copies: Sequence[Sequence[Copy]]) -> Vector:
         """Prices one more copy of each segment on each switch."""
@@ -147,7 +165,7 @@ class _Search:
                 host_prices[index] = np.inf
                 row = row[:1]
             elif len(row) >= self._wanted:
-                host_prices[index] += _EXTRA_COPY
+                host_prices[index] += _EXTRA_COPY if branch.may_add_extras else np.inf
             host_prices[index, self._numbers(row)] = 0
         if branch.paths is not None:
             missing = self._missing_hosts(branch.paths, copies)
@@ -242,8 +260,12 @@ class _Search:
             used = {path.hosts()[index] for path in paths}
             idle = [copy for copy in row if copy.switch not in used]
             idle.sort(key=lambda copy: copy.late)
-            surplus = idle[max(0, self._wanted - len(used)) :]
-            needed = [copy for copy in row if copy not in surplus]
+            needed = list(row)
+            for copy in reversed(idle):
+                without = [other for other in needed if other is not copy]
+                is_owner = self._segments[index].registers and copy is row[0]
+                if self._is_enough(without) and not is_owner:
+                    needed = without
             if not self._segments[index].registers:
                 needed.sort(key=lambda copy: copy.late)
             rows.append(tuple(needed))

@@ -1,0 +1,67 @@
+"""Makes room for a chain that does not fit, by moving other deployments out of its way."""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from tasuki.place.bookings import Bookings
+from tasuki.place.making_room.moves import move_aside
+from tasuki.place.making_room.negotiation import negotiate
+from tasuki.place.making_room.wishes import Wishes
+from tasuki.place.model import Chain, Occupancy, Placed, Placement
+from tasuki.place.network import Network
+from tasuki.place.placing import thorough_ms
+from tasuki.place.search import Effort
+
+_SEARCHES = 10
+"""The whole effort, in thorough searches."""
+
+
+@dataclass(frozen=True, slots=True)
+class RoomMade:
+    """Other deployments' new placements, in the order in which to carry them out, and then the chain's."""
+
+    moves: tuple[Placed, ...]
+    placement: Placement
+
+
+@dataclass(frozen=True, slots=True)
+class NoRoom:
+    """`immovable` has the deployments that could not give way, each with the room that it had to fit beside.
+
+    Another split of one of them, to suit that room, might help. The likeliest comes first.
+    """
+
+    immovable: Mapping[str, Occupancy]
+
+
+def make_room(
+    network: Network,
+    chain: Chain,
+    bookings: Bookings,
+    *,
+    fixed: Occupancy | None = None,
+    avoid: frozenset[str] = frozenset(),
+    other_splits: Mapping[str, Sequence[Chain]] | None = None,
+    seed: int = 0,
+    most_ms: float = math.inf,
+) -> RoomMade | NoRoom:
+    """Finds moves after which the chain fits. It leaves `bookings` as they were.
+
+    `bookings` has the deployments that may move, and the chain's own serving version if it has one. `fixed`
+    is all other room that is taken. A deployment may change to one of its `other_splits`, but on a running
+    fabric never to one that adds more bytes, since that would lower its MTU. It gives up after some seconds
+    of work, or after about `most_ms`.
+    """
+    before = dict(bookings.placed)
+    effort = Effort(min(most_ms, _SEARCHES * thorough_ms(network)))
+    wishes = Wishes(network, bookings, avoid, seed, effort)
+    search = move_aside if bookings.running else negotiate
+    try:
+        steps = search(wishes, chain, fixed or Occupancy(), other_splits or {})
+    finally:
+        bookings.restore(before)
+    if steps is None:
+        return NoRoom({name: wishes.last_room[name] for name, _ in wishes.failures.most_common()})
+    *moves, (_, placement) = steps
+    return RoomMade(tuple(moves), placement)
