@@ -1,8 +1,9 @@
 PYTHON ?= python3
+DIST ?= dist
 BIN := .venv/bin
 NATIVE := $(shell find src -name '*.[ch]')
 
-.PHONY: install prerequisites etcd test lint sanitize demo lock
+.PHONY: install prerequisites etcd test lint sanitize demo wheels lock
 
 install: .venv/installed .venv/etcd-sought
 
@@ -68,6 +69,10 @@ sanitize: install
 # With STAY=1 the fabric stays up afterwards.
 demo: install
 	$(BIN)/tasuki demo $(if $(filter-out 0,$(STAY)),--stay)
+
+# Builds dist/tasuki-*.whl, and dist/tasuki_client-*.whl for tenants who run no cluster.
+wheels: .venv/dependencies
+	$(BIN)/pip wheel --quiet --no-deps --no-build-isolation --wheel-dir $(DIST) . ./packages/client
 
 # Pins whatever pyproject.toml has gained, and keeps the other pins.
 lock: .venv/dependencies

@@ -15,8 +15,8 @@ from typer.testing import CliRunner
 from tasuki.cli import remote
 from tasuki.cli.display import plain
 from tasuki.cli.root import app
-from tasuki.errors import ConflictError
-from tests.support.cluster import FABRIC, RACKS, deployment
+from tasuki.errors import ConflictError, InputError
+from tests.support.cluster import DEPTH, FABRIC, RACKS, deployment
 from tests.support.programs import samples
 from tests.support.waiting import eventually
 
@@ -159,3 +159,66 @@ def test_no_way_to_a_new_token_or_one_new_right_widens_the_others(rig, tasuki):
     assert rig.client.tenants() == [narrow[0].model_copy(update={"most_deployments": 2})]
     tasuki("tenant set acme --anywhere")
     assert rig.http(token).get("/v1/caller").json()["tenant"]["endpoints"] is None
+
+
+def test_plan_tells_deleting_every_entry_from_changing_nothing(rig, tasuki, tmp_path):
+    vni = rig.vni()
+    same = write(tmp_path, "diffed", deployment(vni))
+    tasuki(f"apply {same} --wait -m 'The first'")
+    assert "no change to its program, entries or ports" in tasuki(f"plan {same}")
+    assert "nothing was sent" in tasuki(f"apply {same}")
+    assert rig.client.deployment("diffed").version == 1
+
+    edited = deployment(vni, size=32, deliver_to="127.0.0.1:9", entries={"table_entries": []})
+    file = write(tmp_path, "diffed", edited)
+    expected = [
+        "~ table step0: size",
+        "- entries of step0: 1 removed; 0 in all",
+        "~ port 2: deliver_to None → 127.0.0.1:9",
+    ]
+    assert all(line in tasuki(f"plan {file}") for line in expected)
+    tasuki(f"apply {file} --wait")
+    assert all(line in tasuki("rollout diff diffed") for line in expected)
+    assert "The first" in tasuki("rollout history diffed")
+
+    (tmp_path / "fetched.json").write_text(tasuki("rollout show diffed 1"))
+    tasuki(f"apply {tmp_path / 'fetched.json'}")
+    assert "no change" in tasuki("rollout diff diffed 1 3")
+
+
+def test_a_file_is_not_unchanged_once_its_entries_have_been_written_to(rig, tasuki, tmp_path):
+    file = write(tmp_path, "written", deployment(rig.vni()))
+    tasuki(f"apply {file} --wait")
+    row = {"table": "step0", "match": {"key": 9}, "action_name": "set", "action_params": {"to": 1}}
+    rig.http().post("/v1/deployments/written/entries", json={"insert": [row]}).raise_for_status()
+    planned = tasuki(f"plan {file}")
+    assert "entries of step0: 1 removed" in planned
+    assert "would replace 1 write" in planned
+    assert "version 2 is acknowledged" in tasuki(f"apply {file}")
+
+
+def test_init_writes_a_deployment_that_goes_live_within_a_tenants_rights(rig, tasuki, tmp_path):
+    token = rig.add_tenant("acme", rig.vni(), endpoints=[RACKS[2]])
+    for name in ("first", "second"):
+        (tmp_path / f"{name}.json").write_text(json.dumps(deployment(0)["program"]))
+        with pytest.raises(InputError, match="tasuki init"):
+            tasuki(f"apply {tmp_path / name}.json")
+        tasuki(f"init {tmp_path / name}.json --ports 3 --token {token}")
+        assert "live" in tasuki(f"apply {tmp_path / name}.yaml --wait --token {token}")
+
+    file = tmp_path / "first.yaml"
+    head, entries = file.read_text().split("# entries:")
+    file.write_text(head + "entries:" + entries.replace("\n# ", "\n").replace("VALUE", "1"))
+    tasuki(f"apply {file} --wait --token {token}")
+    assert len(rig.client.entries("acme.first").table_entries) == DEPTH
+
+
+@pytest.mark.parametrize(("file", "what"), [("a.p4", "P4 source"), ("a.p4info.txtpb", "a P4Info")])
+def test_apply_says_what_it_wants_instead(tasuki, file, what):
+    with pytest.raises(InputError, match=f"is {what}. Give a deployment"):
+        tasuki(f"apply {file}")
+
+
+def test_no_help_text_gives_a_flag_a_type():
+    for command in ("", "apply", "up", "node start"):
+        assert "<bool>" not in CliRunner().invoke(app, [*command.split(), "--help"]).output

@@ -82,6 +82,11 @@ class Version(Document):
 
     number: int
     author: str
+    message: str = ""
+    digest: str = ""
+    """The SHA-256 of the document, as it was submitted."""
+    writes: int = 0
+    """Of the latest version: how many writes its entries have had since a document last gave them."""
     metadata_bytes: int
     arrived_s: float | None
     """When its request reached the leader."""

@@ -1,5 +1,6 @@
 """Commands that run a cluster: `up`, `node`, `fabric apply` and `cluster`."""
 
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -236,4 +237,6 @@ def _say_waiting(blueprint: "Blueprint", machine: str | None) -> None:
 def _say_ready(blueprint: "Blueprint", info_file: Path) -> None:
     typer.echo(f"The cluster is up: {_census(blueprint)}.")
     typer.echo(f"API: {' '.join(blueprint.api_urls())}")
+    sign_in = f"#token={blueprint.operator_token}" if sys.stdout.isatty() else ""  # Never into a log.
+    typer.echo(f"The page: {blueprint.api_urls()[0]}/{sign_in}")
     typer.echo(f"The operator's token is in {info_file}. Ctrl-C stops everything on this machine.")

@@ -1,14 +1,31 @@
 """Gathers the groups of commands, and turns their errors into messages and exit codes."""
 
-from typing import Annotated
+from typing import Annotated, Any, NoReturn
 
 import typer
+from typer.core import TyperGroup
 
+from tasuki import __version__
 from tasuki.cli import cluster, demo, generate, place, remote, store, traffic
 from tasuki.cli.exits import ExitCode
 from tasuki.errors import TasukiError
 
+
+class _Root(TyperGroup):
+    """Keeps `<bool>` out of every help text, where it would suggest that a flag takes a value."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        commands: list[Any] = [self]
+        for command in commands:
+            commands += getattr(command, "commands", {}).values()
+            for parameter in command.get_params(ctx):
+                if getattr(parameter, "is_flag", False):
+                    parameter.metavar = ""
+        return super().parse_args(ctx, args)
+
+
 app = typer.Typer(
+    cls=_Root,
     name="tasuki",
     no_args_is_help=True,
     pretty_exceptions_enable=False,
@@ -28,9 +45,7 @@ app.add_typer(store.app, name="store", rich_help_panel=cluster.PANEL)
 
 def _show_version(wanted: bool) -> None:
     if wanted:
-        from importlib.metadata import version
-
-        typer.echo(f"tasuki {version('tasuki')}")
+        typer.echo(f"tasuki {__version__}")
         raise typer.Exit
 
 
@@ -47,5 +62,15 @@ def main() -> None:
     try:
         app()
     except (TasukiError, OSError) as error:
-        typer.echo(f"{typer.style('error:', fg='red', bold=True)} {error}", err=True)
-        raise SystemExit(ExitCode.ERROR) from None
+        _fail(str(error))
+    except ModuleNotFoundError as error:
+        from importlib.metadata import distributions
+
+        if any(distributions(name="tasuki")):
+            raise
+        _fail(f"This command needs all of Tasuki, and only tasuki-client is installed ({error}).")
+
+
+def _fail(message: str) -> NoReturn:
+    typer.echo(f"{typer.style('error:', fg='red', bold=True)} {message}", err=True)
+    raise SystemExit(ExitCode.ERROR) from None

@@ -21,7 +21,7 @@ T = TypeVar("T")
 
 app = typer.Typer(no_args_is_help=True, help="Verify, back up and restore what was acknowledged.")
 
-_REMEDY = "Apply the same deployment again, or run `tasuki store verify --repair-from BACKUP`."
+_REMEDY = "Run `tasuki apply --force` on the same deployment, or `tasuki store verify --repair-from BACKUP`."
 
 
 @app.command()

@@ -12,6 +12,7 @@ import pydantic
 
 from tasuki import api
 from tasuki.client.transport import Request, Transport
+from tasuki.digests import digest
 from tasuki.errors import NotFoundError, UnavailableError
 
 READ_TIMEOUT_S = 5.0
@@ -58,13 +59,34 @@ class Client:
         self._transport.close()
 
     def apply(
-        self, name: str, body: bytes, *, base_version: int | None = None, idempotency_key: str | None = None
+        self,
+        name: str,
+        body: bytes,
+        *,
+        base_version: int | None = None,
+        idempotency_key: str | None = None,
+        message: str | None = None,
     ) -> api.Acknowledgement:
         """`body` is an `api.DeploymentRequest` as JSON, such as `read_deployment` gives."""
-        key, query = idempotency_key or uuid.uuid4().hex, {"base_version": base_version}
+        key, query = idempotency_key or uuid.uuid4().hex, {"base_version": base_version, "message": message}
         return self._ask(
             api.Acknowledgement, Request("PUT", _path("deployments", name), SOLVE_TIMEOUT_S, body, query, key)
         )
+
+    def version_that_is(self, name: str, body: bytes) -> api.Version | None:
+        """Return the latest version if submitting this body would change nothing, not even undo a write."""
+        try:
+            latest = self.versions(name)[-1]
+        except NotFoundError:
+            return None
+        if latest.digest != digest(body):
+            return None
+        return latest if not latest.writes or msgspec.json.decode(body).get("keep_entries") else None
+
+    def document(self, name: str, version: int) -> bytes:
+        """Return a version as it was submitted, with its program and entries inline."""
+        path = _path("deployments", name, "versions", str(version))
+        return self._transport.send(Request("GET", path, SOLVE_TIMEOUT_S))
 
     def restore(self, name: str, version: int, *, base_version: int | None = None) -> api.Acknowledgement:
         path, query = (

@@ -10,16 +10,40 @@ from tasuki.errors import InputError
 from tasuki.fabric import parse_document
 from tasuki.p4c import compile_p4
 
+_P4INFO_ADVICE = "Run `tasuki init` on the program to write one, and name this file there as `p4info`."
+
 
 def read_deployment(path: Path, *, name: str | None = None) -> tuple[str, bytes]:
     """The name is the one given, or else the file's `name` key, or else the file's own."""
+    _check_is_deployment_file(path)
     keys = dict(_read_object(path))
+    if "pipelines" in keys or "header_types" in keys:
+        raise _not_a_deployment(path, "a compiled program", f"Run `tasuki init {path}` to write one.")
+    if "table_entries" in keys:
+        raise _not_a_deployment(path, "a file of entries", "Name it there as `entries`.")
+    if "pkgInfo" in keys or "pkg_info" in keys:
+        raise _not_a_deployment(path, "a P4Info", _P4INFO_ADVICE)
     for key in ("program", "entries"):
         if isinstance(pointer := keys.get(key), str):
-            other = path.parent / pointer
-            keys[key] = compile_p4(other) if other.suffix == ".p4" else _read_object(other)
+            keys[key] = read_part(path.parent / pointer)
     keys["name"] = name = name or str(keys.get("name", path.stem))
     return name, msgspec.json.encode(keys)
+
+
+def read_part(path: Path) -> Mapping[str, Any]:
+    """Read a program or its entries. P4 source is compiled."""
+    return compile_p4(path) if path.suffix == ".p4" else _read_object(path)
+
+
+def _check_is_deployment_file(path: Path) -> None:
+    if path.suffix == ".p4":
+        raise _not_a_deployment(path, "P4 source", f"Run `tasuki init {path}` to write one.")
+    if path.suffix == ".txtpb" or "p4info" in "".join(path.suffixes).lower():
+        raise _not_a_deployment(path, "a P4Info", _P4INFO_ADVICE)
+
+
+def _not_a_deployment(path: Path, what: str, advice: str) -> InputError:
+    return InputError(f"{path} is {what}. Give a deployment, which names a program and its ports. {advice}")
 
 
 def _read_object(path: Path) -> Mapping[str, Any]:

@@ -64,6 +64,7 @@ class Submission:
     base_version: int | None = None
     restores: int | None = None
     arrived_s: float | None = None
+    message: str = ""
 
 
 @dataclass(frozen=True, slots=True)
@@ -194,6 +195,7 @@ class Admission:
             idempotency_key=submission.idempotency_key,
             restores=submission.restores,
             arrived_s=submission.arrived_s,
+            message=submission.message,
             read_s=self._now().now_s,
         )
 

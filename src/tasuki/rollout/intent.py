@@ -42,6 +42,7 @@ class Edit:
     arrived_s: float | None = None
     read_s: float | None = None
     split_s: float | None = None
+    message: str = ""
 
 
 def _forget_receipts(state: State) -> None:
@@ -167,6 +168,7 @@ def _remember(situation: Situation, edit: Edit, metadata_bytes: int) -> None:
         arrived_s=edit.arrived_s,
         read_s=edit.read_s,
         split_s=edit.split_s,
+        message=edit.message,
     )
     state.versions.pop(version_key(edit.deployment, edit.version - KEPT_VERSIONS), None)
     if edit.idempotency_key is not None:

@@ -39,6 +39,7 @@ class Version:
     routed_s: float | None = None
     flipped_s: float | None = None
     detoured: frozenset[str] = frozenset()
+    message: str = ""
 
 
 @dataclass(frozen=True, slots=True)

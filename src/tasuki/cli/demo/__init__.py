@@ -11,7 +11,8 @@ from tasuki.cli.cluster import PANEL
 from tasuki.cli.exits import ExitCode
 from tasuki.errors import NotFoundError
 
-EXAMPLES = Path(__file__).parents[4] / "examples"
+EXAMPLES = Path(__file__).parent / "examples"
+"""Links to the parts of examples/ that the demo uses. A wheel holds copies in their place."""
 
 app = typer.Typer()
 
@@ -23,7 +24,7 @@ def demo(
     ] = False,
     pause: Annotated[float, typer.Option(min=0, metavar="SECONDS", help="Between the steps.")] = 2.0,
     examples: Annotated[
-        Path, typer.Option(help="The examples folder.", show_default="the checkout's")
+        Path, typer.Option(help="The examples folder.", show_default="those that Tasuki comes with")
     ] = EXAMPLES,
 ) -> None:
     """Start a fabric, deploy three programs, and edit and drain under traffic that is checked byte for byte.

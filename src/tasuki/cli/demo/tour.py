@@ -51,7 +51,7 @@ def give_tour(examples: Path, state: Path, *, pause_s: float, stay: bool) -> boo
             with suppress(KeyboardInterrupt):
                 tour.watch(traffic, float("inf"))
         else:
-            console.print("\nTo look around, keep it up: [bold]make demo STAY=1")
+            console.print("\nTo look around, keep it up: [bold]tasuki demo --stay")
     return scenes.is_faultless(account)
 
 

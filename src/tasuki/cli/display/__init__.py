@@ -4,6 +4,7 @@ from tasuki.cli.display.contents import entries, tables
 from tasuki.cli.display.deployments import (
     Overview,
     deployment,
+    differences,
     drops,
     events,
     overview,
@@ -29,6 +30,7 @@ __all__ = [
     "Overview",
     "counters",
     "deployment",
+    "differences",
     "drain_progress",
     "drops",
     "endpoints",

@@ -18,6 +18,7 @@ from tasuki.cli.display.words import (
     state,
     table,
 )
+from tasuki.client.changes import Change
 
 _MEANINGS = {
     "program": "the program's own verdict",
@@ -150,7 +151,16 @@ def refusal(name: str, found: Sequence[api.Reason]) -> Lines:
     yield from reasons(found)
 
 
-def plan(shown: api.Plan) -> Lines:
+def differences(found: Sequence[Change]) -> Lines:
+    colours = {"+": "green", "-": "red", "~": "yellow"}
+    for change in found:
+        detail = f": {change.detail}" if change.detail else ""
+        yield indented(plain(f"{change.sign} {change.subject}{detail}", colours[change.sign]))
+    if not found:
+        yield indented(plain("no change to its program, entries or ports", "dim"))
+
+
+def plan(shown: api.Plan, changes: Sequence[Change]) -> Lines:
     if shown.after is None:
         yield plain(f"{shown.name} would be refused.", "bold red")
         yield from reasons(shown.reasons)
@@ -161,6 +171,13 @@ def plan(shown: api.Plan) -> Lines:
         return " → ".join(str(figure(each)) for each in footprints)
 
     yield plain(f"{shown.name} would go to version {shown.base_version + 1}.", "bold")
+    if shown.base_version:
+        yield from differences(changes)
+    if shown.discarded_writes:
+        discarded = counted(shown.discarded_writes, "write")
+        yield indented(
+            plain(f"Its entries would replace {discarded}. `keep_entries: true` keeps those.", "yellow")
+        )
     waves = f", after {counted(shown.waves, 'wave')} of reprogramming" if shown.waves else ""
     yield indented(
         facts(
@@ -201,7 +218,7 @@ def rollout(shown: api.Deployment, version: api.Version, steps: Sequence[api.Eve
 
 def versions(found: Sequence[api.Version]) -> Lines:
     yield table(
-        (">VERSION", "ACKNOWLEDGED", "BY", ">BYTES", ">LIVE AFTER"),
+        (">VERSION", "ACKNOWLEDGED", "BY", ">BYTES", ">LIVE AFTER", "MESSAGE"),
         (
             (
                 v.number,
@@ -209,6 +226,7 @@ def versions(found: Sequence[api.Version]) -> Lines:
                 v.author,
                 v.metadata_bytes,
                 f"{v.live_s - (v.arrived_s or v.acknowledged_s):.2f} s" if v.live_s else None,
+                v.message,
             )
             for v in found
         ),

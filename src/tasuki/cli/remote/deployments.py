@@ -1,4 +1,4 @@
-"""`apply`, `plan`, `status` and `delete`."""
+"""`init`, `apply`, `plan`, `status` and `delete`."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -7,6 +7,7 @@ import typer
 
 from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote.options import Name, Timeout, remote
+from tasuki.errors import ConflictError
 
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -24,6 +25,34 @@ Wait = Annotated[bool, typer.Option("--wait", help="Return only once it is live.
 
 @app.command(rich_help_panel=PANEL)
 @remote
+def init(
+    session: "Session",
+    program: Annotated[Path, typer.Argument(help="P4 source, or p4c's JSON for BMv2.", dir_okay=False)],
+    ports: Annotated[int, typer.Option(min=1, max=510, help="How many, numbered from 1.")] = 2,
+) -> None:
+    """Write a deployment beside a program, with endpoints and VNIs that you may use on this cluster.
+
+    Example:
+      tasuki init router.p4 --ports 4
+    """
+    import re
+
+    from tasuki import p4
+    from tasuki.client import files, starter
+
+    out = program.with_suffix(".yaml")
+    if out.exists():
+        raise ConflictError(f"{out} exists already.")
+    loaded = p4.load_program(files.read_part(program))
+    name = re.sub(r"[^A-Za-z0-9_-]", "-", program.stem).strip("_-") or "program"
+    out.write_text(
+        starter.deployment_text(name, program.name, loaded, starter.free_ports(session.client, ports))
+    )
+    session.say({"file": out}, f"Wrote {out}. Deploy it with `tasuki apply {out} --wait`.")
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
 def apply(
     session: "Session",
     files: Annotated[list[Path], typer.Argument(help="Deployments, as JSON or YAML.", dir_okay=False)],
@@ -32,6 +61,8 @@ def apply(
     base_version: Annotated[
         int | None, typer.Option(min=0, metavar="N", help="Fail unless N is the latest version. 0 is none.")
     ] = None,
+    message: Annotated[str | None, typer.Option("--message", "-m", help="Why, for the history.")] = None,
+    force: Annotated[bool, typer.Option("--force", help="Submit it even if nothing has changed.")] = False,
     timeout_s: Timeout = 300,
 ) -> None:
     """Submit a new version of a deployment. Exits with 3 if it is refused, which changes nothing.
@@ -40,7 +71,7 @@ def apply(
 
     Examples:
       tasuki apply firewall.yaml --wait
-      tasuki apply firewall.yaml --base-version 4
+      tasuki apply firewall.yaml --base-version 4 -m 'Open port 443'
       tasuki apply deployments/*.json
     """
     from functools import partial
@@ -51,17 +82,23 @@ def apply(
         raise typer.BadParameter("--name and --base-version are for one file")
     with session.progress("Reading"):
         wanted = [read_deployment(file, name=name) for file in files]
-    accepted = [
-        submit(
-            session,
-            each,
-            partial(session.client.apply, each, body, base_version=base_version),
-            wait_s=timeout_s if wait else None,
-        )
-        for each, body in wanted
-    ]
-    if not all(accepted):
+    wait_s, is_any_refused = timeout_s if wait else None, False
+    for each, body in wanted:
+        same = None if force else session.client.version_that_is(each, body)
+        if same and base_version in (None, same.number):
+            _say_unchanged(session, each, same, wait_s=wait_s)
+            continue
+        send = partial(session.client.apply, each, body, base_version=base_version, message=message)
+        is_any_refused |= not submit(session, each, send, wait_s=wait_s)
+    if is_any_refused:
         raise typer.Exit(ExitCode.REFUSED)
+
+
+def _say_unchanged(session: "Session", name: str, same: "api.Version", *, wait_s: float | None) -> None:
+    if wait_s is not None:
+        session.wait_until_live(name, same.number, wait_s)
+    answer = {"name": name, "version": same.number, "metadata_bytes": same.metadata_bytes, "unchanged": True}
+    session.say(answer, f"{name}: version {same.number} is the same, so nothing was sent.")
 
 
 def submit(
@@ -100,11 +137,14 @@ def plan(
       tasuki plan firewall.yaml
     """
     from tasuki.cli import display
+    from tasuki.client.changes import changes_from_live
     from tasuki.client.files import read_deployment
 
     with session.progress("Splitting and placing"):
-        planned = session.client.plan(*read_deployment(file, name=name))
-    session.show(planned, display.plan)
+        name, body = read_deployment(file, name=name)
+        planned = session.client.plan(name, body)
+        changes = [] if planned.reasons else changes_from_live(session.client, name, body)
+    session.show({**planned.model_dump(), "changes": changes}, lambda _: display.plan(planned, changes))
     if planned.reasons:
         raise typer.Exit(ExitCode.REFUSED)
 

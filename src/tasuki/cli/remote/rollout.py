@@ -1,4 +1,4 @@
-"""`rollout status`, `history`, `pause`, `resume` and `undo`."""
+"""`rollout status`, `history`, `show`, `diff`, `pause`, `resume` and `undo`."""
 
 from typing import TYPE_CHECKING, Annotated
 
@@ -45,6 +45,46 @@ def history(session: "Session", name: Name) -> None:
     from tasuki.cli import display
 
     session.show(session.client.versions(name), display.versions)
+
+
+@app.command()
+@remote
+def show(
+    session: "Session",
+    name: Name,
+    version: Annotated[int | None, typer.Argument(help="By default the latest.")] = None,
+) -> None:
+    """Print a version as it was submitted, with its program and entries inline. `apply` takes that file.
+
+    Example:
+      tasuki rollout show firewall 2 > firewall-2.json
+    """
+    number = version or session.client.deployment(name).version
+    typer.echo(session.client.document(name, number))
+
+
+@app.command()
+@remote
+def diff(
+    session: "Session",
+    name: Name,
+    old: Annotated[int | None, typer.Argument(help="By default the one before NEW.")] = None,
+    new: Annotated[int | None, typer.Argument(help="By default the latest.")] = None,
+) -> None:
+    """Compare two versions as they were submitted: their tables, entries and ports.
+
+    Examples:
+      tasuki rollout diff firewall
+      tasuki rollout diff firewall 1 3
+    """
+    import json
+
+    from tasuki.cli import display
+    from tasuki.client.changes import changes
+
+    new = new or session.client.deployment(name).version
+    before, after = (json.loads(session.client.document(name, each)) for each in (old or new - 1, new))
+    session.show(changes(before, after), display.differences)
 
 
 @app.command()

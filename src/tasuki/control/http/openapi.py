@@ -1,13 +1,12 @@
 """The API's description. FastAPI infers most of it, and this adds what happens around the routes."""
 
-from importlib.metadata import version
 from typing import Any
 
 from fastapi import FastAPI
 from fastapi.openapi.utils import get_openapi
 from pydantic.json_schema import models_json_schema
 
-from tasuki import api
+from tasuki import __version__, api
 
 _REFERENCE = "#/components/schemas/{model}"
 _OPEN_PATHS = ("/healthz", "/readyz")
@@ -41,7 +40,7 @@ WRITE_BODY = _unparsed_body("WriteRequest")
 def describe(app: FastAPI) -> dict[str, Any]:
     description = get_openapi(
         title="Tasuki",
-        version=version("tasuki"),
+        version=__version__,
         summary="Split P4 programs across a fabric of switches, and change them without losing a packet.",
         routes=app.routes,
         separate_input_output_schemas=False,

@@ -93,6 +93,8 @@ def _version(version: Version) -> api.Version:
     return api.Version(
         number=version.number,
         author=version.author,
+        message=version.message,
+        digest=version.document,
         metadata_bytes=version.metadata_bytes,
         arrived_s=version.arrived_s,
         acknowledged_s=version.acknowledged_s,

@@ -1,11 +1,12 @@
 """Reading, pausing and deleting deployments."""
 
-from fastapi import APIRouter
+from fastapi import APIRouter, Response
 
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext
-from tasuki.rollout import Deployment, intent, tenancy
+from tasuki.errors import NotFoundError
+from tasuki.rollout import Deployment, intent, tenancy, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=GuardedRoute)
 
@@ -40,7 +41,20 @@ async def delete_deployment(name: str, context: Context) -> None:
 @router.get("/{name}/versions")
 async def list_versions(name: str, context: Context) -> list[api.Version]:
     """The versions that can be restored, oldest first."""
-    return views.versions(context.state, context.find(name))
+    deployment = context.find(name)
+    *earlier, latest = views.versions(context.state, deployment)
+    writes = context.leader.entries.writes_before(deployment.id, deployment.version + 1)
+    return [*earlier, latest.model_copy(update={"writes": writes})]
+
+
+@router.get("/{name}/versions/{number}", response_model=api.DeploymentRequest)
+async def get_version(name: str, number: int, context: Context) -> Response:
+    """A version's document, exactly as it was submitted."""
+    deployment = context.find(name)
+    version = context.state.versions.get(version_key(deployment.id, number))
+    if version is None:
+        raise NotFoundError(f"{deployment.name} has no version {number}, or no longer keeps it.")
+    return Response(await context.leader.blobs.get(version.document), media_type="application/json")
 
 
 @router.get("/{name}/routes")

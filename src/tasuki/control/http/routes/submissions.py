@@ -22,6 +22,7 @@ from tasuki.rollout import Submission, intent, reconciler, version_key
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=SubmissionRoute)
 
 LONGEST_KEY = 255
+LONGEST_MESSAGE = 500
 
 Name = Annotated[str, Path(json_schema_extra={"pattern": api.NAME_PATTERN})]
 IdempotencyKey = Annotated[
@@ -45,9 +46,11 @@ async def put_deployment(
     context: Context,
     idempotency_key: IdempotencyKey = None,
     base_version: BaseVersion = None,
+    message: Annotated[str, Query(max_length=LONGEST_MESSAGE, description="Why, for the history.")] = "",
 ) -> api.Acknowledgement:
     """Split and place a new version. A success is the acknowledgement: the version is durable."""
-    acknowledgement = await _submit(context, name, await request.body(), idempotency_key, base_version)
+    body = await request.body()
+    acknowledgement = await _submit(context, name, body, idempotency_key, base_version, message=message)
     response.status_code = 201 if acknowledgement.version == 1 else 200
     return acknowledgement
 
@@ -65,7 +68,10 @@ async def restore_version(
     version = context.state.versions.get(version_key(deployment.id, number))
     if version is not None:
         body = await context.leader.blobs.get(version.document)
-        return await _submit(context, name, body, idempotency_key, base_version, restores=number)
+        message = f"Back to version {number}."
+        return await _submit(
+            context, name, body, idempotency_key, base_version, message=message, restores=number
+        )
     # To restore the oldest version that is kept pushes it out, and the request must still be safe to repeat.
     key = _own_key(context, idempotency_key) if 0 < number < deployment.version else None
     receipt = intent.earlier_answer(context.state, deployment.name, key, document=None, restores=number)
@@ -110,11 +116,16 @@ async def _submit(
     key: str | None,
     base_version: int | None,
     *,
+    message: str,
     restores: int | None = None,
 ) -> api.Acknowledgement:
     (wanted, document), caller = await _read(context, name, body), context.caller
     wanted = replace(
-        wanted, idempotency_key=_own_key(context, key), base_version=base_version, restores=restores
+        wanted,
+        idempotency_key=_own_key(context, key),
+        base_version=base_version,
+        restores=restores,
+        message=message,
     )
     submitted = await submit(context.leader, reconciler.Submit, wanted, document)
     outcome = submitted.outcome

@@ -1,0 +1,84 @@
+"""Both wheels work away from the checkout. Their dependencies are borrowed from this environment."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tomllib
+import zipfile
+from importlib import metadata
+from pathlib import Path
+
+import pytest
+from packaging.requirements import Requirement
+
+from tests.support.cluster import deployment, running_rig
+
+ROOT = Path(__file__).parents[2]
+LARGEST_CLIENT_BYTES = 50e6
+
+
+@pytest.fixture(scope="module")
+def source(tmp_path_factory):
+    """A copy of the project, so that building leaves nothing in the checkout."""
+    copy = tmp_path_factory.mktemp("source")
+    leftovers = shutil.ignore_patterns("__pycache__", "*.egg-info", "*.so", "build")
+    for folder in ("src", "examples", "packages"):
+        shutil.copytree(ROOT / folder, copy / folder, symlinks=True, ignore=leftovers)
+    for file in ("pyproject.toml", "README.md", "LICENSE"):
+        shutil.copy(ROOT / file, copy)
+    return copy
+
+
+def install(project: Path, into: Path) -> list[metadata.Distribution]:
+    """Unpack a project's wheel, and link to the distributions that it asks for and to no others."""
+    build = ["pip", "wheel", "--quiet", "--no-deps", "--no-build-isolation", "--wheel-dir", into, project]
+    subprocess.run([sys.executable, "-m", *build], check=True)
+    with zipfile.ZipFile(next(into.glob("*.whl"))) as wheel:
+        wheel.extractall(into)
+    wanted = tomllib.loads((project / "pyproject.toml").read_text())["project"]["dependencies"]
+    found = {}
+    for requirement in map(Requirement, wanted):
+        if requirement.marker is None or requirement.marker.evaluate({"extra": ""}):
+            needed = metadata.distribution(requirement.name)
+            if found.setdefault(needed.name, needed) is needed:
+                wanted += needed.requires or []
+    for needed in found.values():
+        for top in {file.parts[0] for file in needed.files} - {"..", "__pycache__"}:
+            if not (into / top).exists():
+                (into / top).symlink_to(needed.locate_file(top))
+    return list(found.values())
+
+
+def run(installed: Path, *arguments):
+    """Run the command with nothing on its path but the standard library and `installed`."""
+    python = Path(sys.base_prefix) / "bin" / f"python3.{sys.version_info.minor}"
+    environment = {**os.environ, "PYTHONPATH": str(installed)}
+    command = [python, "-S", "-m", "tasuki", *arguments]
+    return subprocess.run(command, cwd="/", env=environment, capture_output=True, text=True, check=False)
+
+
+def test_the_wheel_runs_the_demo(source, tmp_path):
+    install(source, tmp_path)
+    finished = run(tmp_path, "demo", "--pause", "0")
+    assert finished.returncode == 0, finished.stderr
+
+
+def test_the_client_alone_is_small_deploys_and_says_what_it_lacks(source, tmp_path):
+    (installed := tmp_path / "installed").mkdir()
+    needed = install(source / "packages/client", installed)
+    files = [each.locate_file(file) for each in needed for file in each.files]
+    files += (installed / "tasuki").rglob("*.py")
+    assert sum(file.stat().st_size for file in files if file.exists()) < LARGEST_CLIENT_BYTES
+
+    (tmp_path / "app.json").write_text(json.dumps(deployment(100)))
+    with running_rig(tmp_path / "state"):
+        for command in (
+            ["apply", tmp_path / "app.json", "--wait"],
+            ["plan", tmp_path / "app.json"],
+            ["status"],
+        ):
+            finished = run(installed, *command, "--state", tmp_path / "state")
+            assert finished.returncode == 0, finished.stderr
+    assert "only tasuki-client is installed" in run(installed, "demo").stderr
