@@ -28,6 +28,9 @@ LONGEST_WAIT_S = 30.0
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
 _CHECKS_IN_A_STEP = 250
+_FEWEST_IN_A_CROWD = 8
+_GATHER_S = 0.005
+"""In a crowd, writes gather for so long. They then share a commit, and a message to each controller."""
 
 Found = TypeVar("Found")
 Checked = Sequence[CheckedUpdate | Rejection]
@@ -231,6 +234,8 @@ class Entries:
                     self._woken.clear()
                     for output in self._writer.advance(time.time()):
                         self._carry_out(output, tasks, on_caught_up)
+                    if len(self._answers) >= _FEWEST_IN_A_CROWD:
+                        await asyncio.sleep(_GATHER_S)
         finally:
             self._has_ended = True
             for ticket in self._answers:
