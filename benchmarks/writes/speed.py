@@ -33,6 +33,8 @@ from tasuki.forwarding.packets import VXLAN_HEADER_BYTES, vxlan_header
 ROWS = 50_000
 BATCH = 1000
 CLIENT_PROCESSES = 4
+MOST_CONNECTIONS = 120
+"""Of each of those: 8 for each of 60 tenants in all, which is what a tenant may use."""
 VNI = 16_000_000
 
 
@@ -52,14 +54,15 @@ class Leader:
         return f"{head}\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body
 
     async def send(self, request: bytes, idle: list) -> None:
-        """Use one of the `idle` connections, or a new one."""
-        reader, writer = idle.pop() if idle else await asyncio.open_connection(self.host, self.port)
+        """Use one of the `idle` connections, or a new one if the server may have closed those."""
+        is_fresh = idle and idle[-1][2] > time.monotonic() - 1
+        reader, writer = idle.pop()[:2] if is_fresh else await asyncio.open_connection(self.host, self.port)
         writer.write(request)
         head = await reader.readuntil(b"\r\n\r\n")
         body = await reader.readexactly(int(head.lower().partition(b"content-length:")[2].split()[0]))
         if not head.startswith(b"HTTP/1.1 200"):
             raise RuntimeError(body.decode())
-        idle.append((reader, writer))
+        idle.append((reader, writer, time.monotonic()))
 
     def in_turn(self, requests: Iterable[bytes], *, connections: int = 1) -> list[float]:
         """Send each as soon as a connection's last is answered. Return the milliseconds that each took."""
@@ -80,10 +83,11 @@ class Leader:
 
     def on_time(self, requests: Sequence[bytes], per_s: float, seconds: float) -> list[float]:
         """Send at random moments, answered or not. A time runs from when its request was due."""
-        times_ms, idle = [], []
+        times_ms, idle, connections = [], [], asyncio.Semaphore(MOST_CONNECTIONS)
 
         async def one(due_s: float) -> None:
-            await self.send(random.choice(requests), idle)
+            async with connections:
+                await self.send(random.choice(requests), idle)
             times_ms.append(1000 * (time.monotonic() - due_s))
 
         async def run() -> None:
