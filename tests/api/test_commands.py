@@ -222,3 +222,16 @@ def test_apply_says_what_it_wants_instead(tasuki, file, what):
 def test_no_help_text_gives_a_flag_a_type():
     for command in ("", "apply", "up", "node start"):
         assert "<bool>" not in CliRunner().invoke(app, [*command.split(), "--help"]).output
+
+
+def test_entries_are_added_listed_modified_and_deleted(rig, tasuki, tmp_path):
+    rig.deploy("app", rig.vni())
+    assert "revision 1" in tasuki("entries add app step1 key=0x10 set to=5")
+    tasuki("entries modify app step1 key=16 set to=6")
+    tasuki("entries modify app step1 --default set to=7")
+    assert "default  ->  set to=7\n  key=1001  ->  set to=1002\n  key=16  ->  set to=6" in tasuki(
+        "entries list app step1"
+    )
+    (tmp_path / "rows.json").write_text(tasuki("entries list app step1 -o json"))
+    assert "Deleted 3 entries" in tasuki(f"entries delete app -f {tmp_path / 'rows.json'}")
+    assert "key (exact)" in tasuki("entries tables app")

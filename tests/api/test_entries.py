@@ -170,3 +170,16 @@ def test_a_tenant_writes_only_to_its_own(app):
     tenant.apply("app", body(vni))
     tenant.write("app", insert=chain(2, 50))
     assert (tenant.entries("app").revision, app.client.entries("app").revision) == (1, 0)
+
+
+def test_new_entries_that_would_not_fit_beside_the_written_ones_get_new_segments(app):
+    def reprogrammed():
+        return sum(switch.reprogram_count for switch in app.client.switches())
+
+    before = reprogrammed()
+    app.client.write("app", insert=[row("step1", key, 1) for key in range(100, 130)])
+    app.edit(mark=8)
+    assert reprogrammed() == before
+    app.client.write("app", insert=[row("step1", key, 1) for key in range(100, 160)])
+    app.edit(entries={"table_entries": [row("step1", key, 2) for key in range(10)]})
+    assert reprogrammed() > before

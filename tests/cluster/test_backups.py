@@ -13,7 +13,7 @@ from tasuki.digests import digest
 from tasuki.fabric import dump_fabric, load_fabric
 from tests.cluster.test_old_state import mark_of
 from tests.cluster.test_up import tasuki
-from tests.support.cluster import FABRIC, Rig, body, running_rig
+from tests.support.cluster import FABRIC, Rig, body, entries, running_rig
 from tests.support.waiting import eventually
 
 
@@ -124,3 +124,18 @@ def test_a_restore_takes_a_running_cluster_back_to_the_backup(rig, tmp_path):
     assert mark_of(rig, "app", 100) == 7
     assert [each.name for each in rig.client.deployments()] == ["app"]
     rig.deploy("later", 200)
+
+
+def test_a_backup_has_the_writes_and_a_restore_takes_the_switches_back_to_them(rig, tmp_path):
+    def write_mark(mark):
+        rig.client.write("app", modify=entries(mark)["table_entries"][-1:])
+
+    write_mark(8)
+    assert store(rig, "backup", tmp_path / "file").returncode == 0
+    write_mark(9)
+    write_mark(10)
+    assert store(rig, "restore", tmp_path / "file", "--yes").returncode == 0
+    assert (mark_of(rig, "app", 100), rig.client.entries("app").revision) == (8, 1)
+    write_mark(11)
+    eventually(lambda: mark_of(rig, "app", 100) == 11)
+    assert store(rig, "verify").returncode == 0

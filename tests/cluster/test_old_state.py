@@ -17,7 +17,7 @@ from tasuki.cluster import running_cluster
 from tasuki.cluster.layout.ports import PortClaims
 from tasuki.control import schema
 from tasuki.errors import ConflictError
-from tests.support.cluster import FABRIC, Rig, body
+from tests.support.cluster import FABRIC, Rig, body, entries
 from tests.support.programs import samples
 from tests.support.waiting import eventually
 
@@ -64,6 +64,8 @@ def test_a_folder_with_no_schema_version_resumes_with_everything_in_it(tmp_path)
         ):
             assert [each.name for each in tenant.deployments()] == ["acme.app"]
             assert tenant.explain("app").segments
+            tenant.write("app", modify=entries(4)["table_entries"][-1:])
+            eventually(lambda: mark_of(rig, "acme.app", 2000) == 4)
             tenant.wait_until_live("app", tenant.restore("app", 1).version)
             host.bind(("127.0.0.1", 0))
             host.settimeout(60)

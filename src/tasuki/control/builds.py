@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import msgspec
 
-from tasuki.control.request import Kept, Request
+from tasuki.control.request import Kept, Request, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
 from tasuki.errors import UnsupportedError
@@ -39,12 +39,16 @@ def compile_version(
     blobs: Mapping[str, bytes],
     target_compiler: TargetCompiler,
     kept: Kept | None = None,
+    written_rows: Mapping[str, int] | None = None,
 ) -> Compiled | Refusal:
-    """Split a request's program and its entries, or those `kept`. `blobs` are those of `blobs_needed`."""
+    """Split a request's program and its entries, or those `kept`. `blobs` are those of `blobs_needed`.
+
+    `written_rows` counts, by table, the rows that writes have put beside the earlier builds' banks.
+    """
     try:
         program = load_program(request.program)
         entries = load_entries(request.entries, program)
-        if kept:
+        if kept and kept.catalog:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
         result = _split(job, program, digest(request.program), blobs, target_compiler)
     except UnsupportedError as error:
@@ -55,7 +59,7 @@ def compile_version(
     banks = segment_entries(program, result, entries)
     segments = tuple(
         ChainSegment(
-            _segment_id(job, segment, bank, blobs),
+            _segment_id(job, segment, bank, blobs, written_rows or {}),
             segment.needs,
             tuple(_register(job, r) for r in segment.registers),
         )
@@ -75,6 +79,14 @@ def compile_version(
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
     return Compiled(build, dict(zip(names, (stored, catalog, *programs, *banks), strict=True)))
+
+
+def catalog_of(name: str, body: bytes) -> bytes:
+    """Work out the catalog of a version that was compiled before builds had one."""
+    request = read_request(name, body)
+    program = load_program(request.program)
+    schema = Schema.of(program, load_profiles(request.program))
+    return Catalog.of(program, schema, load_entries(request.entries, program)).encode()
 
 
 def schema_of(request: Request) -> Schema | None:
@@ -112,7 +124,13 @@ def _split(
     return result
 
 
-def _segment_id(job: CompileJob, segment: Segment, bank: bytes, blobs: Mapping[str, bytes]) -> str:
+def _segment_id(
+    job: CompileJob,
+    segment: Segment,
+    bank: bytes,
+    blobs: Mapping[str, bytes],
+    written_rows: Mapping[str, int],
+) -> str:
     """Name a segment. An unchanged one keeps its name, and so its switches, if its two banks fit there."""
     content = digest(segment.program)
     rivals = [
@@ -124,11 +142,14 @@ def _segment_id(job: CompileJob, segment: Segment, bank: bytes, blobs: Mapping[s
     if not rivals:
         return f"{job.deployment}:{content[:24]}"
     kept = rivals[-1][0]
-    if others := {other for name, other in rivals if name == kept} - {digest(bank)}:
+    others = {other for name, other in rivals if name == kept}
+    if others != {digest(bank)} or not written_rows.keys().isdisjoint(segment.tables):
         program = load_program(segment.program)
         ours = load_entries(bank, program)
-        if not all(fit_together(program, ours, load_entries(blobs[other], program)) for other in others):
-            return f"{job.deployment}:{content[:24]}.{job.version}"
+        for other in others:
+            theirs = ours if other == digest(bank) else load_entries(blobs[other], program)
+            if not fit_together(program, ours, theirs, written_rows):
+                return f"{job.deployment}:{content[:24]}.{job.version}"
     return kept
 
 

@@ -13,6 +13,7 @@ from typing import Generic, TypeVar
 import structlog
 
 from tasuki.control.blobs import Blobs
+from tasuki.control.builds import catalog_of
 from tasuki.control.request import Kept
 from tasuki.control.workers import Workers
 from tasuki.digests import digest
@@ -20,7 +21,7 @@ from tasuki.entries import MOST_UPDATES, Catalog, CheckedUpdate, Rejection, Sche
 from tasuki.entries.items import encode
 from tasuki.errors import ConflictError, DeposedError, InputError, TasukiError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed
-from tasuki.rollout import Deployment, Release, Situation, intent
+from tasuki.rollout import Deployment, Release, Situation, intent, version_key
 from tasuki.store import Term
 from tasuki.writes import DeploymentWrites, Rates, Write, Writer, Written, compact, writer
 
@@ -146,6 +147,17 @@ class Entries:
         finally:
             writes.unguard(holder)
 
+    def has_writes(self, deployment: str) -> bool:
+        return self._writer.deployment(deployment).has_writes
+
+    async def written_rows(self, name: str) -> dict[str, int]:
+        """Count, by table, the rows that a deployment's switches hold beside their banks."""
+        deployment = self._state.named(name)
+        if deployment is None or not self.has_writes(deployment.id):
+            return {}
+        async with self._opened(deployment) as writes:
+            return writes.written_rows()
+
     def writes_before(self, deployment: str, version: int) -> int:
         """Count the writes to the entries that were the latest before a version, which may not exist yet."""
         return self._writer.deployment(deployment).writes_before(version)
@@ -186,12 +198,22 @@ class Entries:
             writes = self._writer.deployment(deployment.id)
             while not writes.is_open:
                 for name in writes.missing_catalogs():
-                    if not name:
-                        raise ConflictError(f"{deployment.name} predates writes. Apply it once more, first.")
-                    writes.catalogs[name] = Catalog.decode(await self._blobs.get(name))
+                    blob = await (self._blobs.get(name) if name else self._old_catalog(deployment, writes))
+                    writes.catalogs[name] = Catalog.decode(blob)
                 if not writes.missing_catalogs():
                     await _in_steps(writes.open())
             yield writes
+
+    async def _old_catalog(self, deployment: Deployment, writes: DeploymentWrites) -> bytes:
+        """Work out the catalog that a build of an older Tasuki lacks. Two such could not be told apart."""
+        numbers = {release.version for release in writes.releases if not release.build.catalog}
+        version = self._state.versions.get(version_key(deployment.id, min(numbers, default=0)))
+        if len(numbers) != 1 or version is None:
+            raise ConflictError(
+                f"The rollout of {deployment.name} began before an upgrade, and must end first."
+            )
+        body = await self._blobs.get(version.document)
+        return await self._workers.run(partial(catalog_of, deployment.name, body), deployment.tenant or None)
 
     async def _wait(self, writes: DeploymentWrites, *, live: int) -> None:
         if self._has_ended:

@@ -55,11 +55,15 @@ log = structlog.get_logger()
 
 @dataclass(frozen=True, slots=True)
 class Document:
-    """A deployment's body as it was sent, and as a worker has parsed it, with any entries that it keeps."""
+    """A deployment's body as it was sent, and as a worker has parsed it.
+
+    It has either the entries that it keeps, or how many written rows its own must fit beside in each table.
+    """
 
     body: bytes
     request: Request
     kept: Kept | None = None
+    written_rows: Mapping[str, int] | None = None
 
 
 @dataclass(slots=True)
@@ -279,13 +283,21 @@ class Leader:
             earlier = {digest: await self.blobs.get(digest) for digest in blobs_needed(job)}
             kept = document.kept if document else await self._same_entries(job)
             document = document or await self.read(job.name, await self.blobs.get(job.document), tenant)
-        compiling = partial(compile_version, job, document.request, earlier, self._target_compiler, kept)
+        compiling = partial(
+            compile_version,
+            job,
+            document.request,
+            earlier,
+            self._target_compiler,
+            kept,
+            document.written_rows,
+        )
         return await self.workers.run(compiling, tenant)
 
-    async def _same_entries(self, job: CompileJob) -> Kept | None:
+    async def _same_entries(self, job: CompileJob) -> Kept:
         """Return the entries of a version that is only being split again."""
         build = job.earlier[-1]
-        return Kept(build.lineage, await self.blobs.get(build.catalog)) if build.catalog else None
+        return Kept(build.lineage, await self.blobs.get(build.catalog) if build.catalog else None)
 
     async def _read_cells(self, holders: Mapping[str, tuple[str, ...]]) -> dict[str, Preset]:
         found: dict[str, Preset] = {}

@@ -42,10 +42,13 @@ class Request:
 
 @dataclass(frozen=True, slots=True)
 class Kept:
-    """The entries that a version keeps: their lineage, and an encoded catalog with the base to start from."""
+    """The entries that a version keeps: their lineage, and an encoded catalog with the base to start from.
+
+    With no catalog, the base is the entries in the version's own request.
+    """
 
     lineage: int
-    catalog: bytes
+    catalog: bytes | None
 
 
 def read_request(name: str, body: bytes) -> Request:

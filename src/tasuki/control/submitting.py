@@ -56,7 +56,8 @@ async def _submit_once(
                 return Submitted(await leader.ask(asking(pinned), replace(document, kept=keeping.kept)))
         if document.request.keep_entries:
             return Submitted(Refusal(tuple(map(_reason, keeping.misfits))))
-    outcome = await leader.ask(asking(submission), document)
+    written_rows = await leader.entries.written_rows(submission.name)
+    outcome = await leader.ask(asking(submission), replace(document, written_rows=written_rows))
     known = leader.state.named(submission.name)
     if known is None or isinstance(outcome, Refusal):
         return Submitted(outcome)

@@ -5,7 +5,9 @@ from typing import Any
 import msgspec
 
 from tasuki import p4
-from tasuki.entries.schema import CheckedUpdate, Schema
+from tasuki.entries import items
+from tasuki.entries.items import Body, Kind, Space
+from tasuki.entries.schema import MOST_CALLS, CheckedUpdate, Schema
 from tasuki.entries.updates import DefaultAction, Entity, Member, Rejection, TableEntry, Update, Verb
 from tasuki.errors import InputError
 from tasuki.p4.faults import decode, find
@@ -35,12 +37,9 @@ def read_write(document: bytes, schema: Schema) -> list[CheckedUpdate]:
             try:
                 if row.table not in readers:
                     readers[row.table] = p4.RowReader(find(schema.tables, row.table, "table"))
-                checked = schema.check(_read_update(verb, row, readers[row.table]))
-                if isinstance(checked, Rejection):
-                    raise InputError(checked.message)
+                updates.append(_read_update(verb, row, readers[row.table], schema))
             except InputError as error:
                 raise InputError(f"{verb.value} {number}: {error}.") from None
-            updates.append(checked)
     return updates
 
 
@@ -54,13 +53,20 @@ def name_update(document: bytes, index: int) -> str:
     return f"{Verb.MODIFY.value} {index}"
 
 
-def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader) -> Update:
+def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader, schema: Schema) -> CheckedUpdate:
     """A default action always exists, so to insert one sets it, and to delete one resets it."""
     if row.default_action:
         call = None if verb is Verb.DELETE else reader.default(row)
-        return Update(Verb.MODIFY, DefaultAction(row.table, call))
-    match, calls = reader.match(row), () if verb is Verb.DELETE else reader.calls(row)
-    return Update(verb, TableEntry(row.table, match, reader.priority(row), calls))
+        checked = schema.check(Update(Verb.MODIFY, DefaultAction(row.table, call)))
+        if isinstance(checked, Rejection):
+            raise InputError(checked.message)
+        return checked
+    # The reader makes the schema's other checks, and making them twice would take a third of a write's time.
+    if len(row.actions) > MOST_CALLS:
+        raise InputError(f"an entry may have {MOST_CALLS} actions")
+    key = items.row_key(reader.match(row), reader.priority(row))
+    body = None if verb is Verb.DELETE else items.encode(Body((), items.pack_calls(reader.calls(row))))
+    return CheckedUpdate(verb, Space(Kind.ROW, row.table), key, body)
 
 
 def dump_row(entity: TableEntry | DefaultAction, schema: Schema) -> dict[str, Any]:

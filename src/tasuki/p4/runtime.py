@@ -96,10 +96,13 @@ def dump_entry(entry: Entry, table: TableSignature) -> dict[str, Any]:
     return row | {"priority": entry.priority} if table.has_priorities else row
 
 
-def fit_together(program: Program, a: Entries, b: Entries) -> bool:
-    """Whether each of the program's tables can hold both as its two banks, which share equal rows."""
+def fit_together(program: Program, a: Entries, b: Entries, written: Mapping[str, int] | None = None) -> bool:
+    """Whether each of the program's tables can hold both as its two banks, which share equal rows.
+
+    `written` is how many more rows some tables hold.
+    """
     return all(
-        len({*a.of(name).rows, *b.of(name).rows}) <= table.max_size
+        len({*a.of(name).rows, *b.of(name).rows}) + (written or {}).get(name, 0) <= table.max_size
         for name, table in program.tables().items()
     )
 

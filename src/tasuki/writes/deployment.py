@@ -9,6 +9,7 @@ from tasuki.entries import (
     Change,
     CheckedUpdate,
     Contents,
+    Kind,
     Rejection,
     Schema,
     Space,
@@ -191,6 +192,21 @@ class DeploymentWrites:
     def base_to_keep(self, schema: Schema) -> Catalog:
         opened = self._opened[self.latest.build.lineage]
         return base_to_keep(opened.catalog, opened.contents, schema)
+
+    @property
+    def has_writes(self) -> bool:
+        return bool(self.releases) and not all(each.is_empty for each in self.logs.values())
+
+    def written_rows(self) -> dict[str, int]:
+        """Count each table's rows that differ from its base, in whichever lineage has most."""
+        counts: dict[str, int] = {}
+        for lineage, opened in self._opened.items():
+            for table in self.logs[lineage].last_changed:
+                space = Space(Kind.ROW, table)
+                held, base = opened.contents.spaces[space], opened.catalog.base.get(space, {})
+                unchanged = sum(held.get(key) == value for key, value in base.items())
+                counts[table] = max(counts.get(table, 0), len(held) - unchanged)
+        return counts
 
     def writes_before(self, version: int) -> int:
         """Count the writes to the last lineage that began before a version, made while it was the latest."""

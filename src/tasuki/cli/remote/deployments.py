@@ -107,6 +107,7 @@ def submit(
     """Shows the acknowledgement or the refusal, and says whether it was the first."""
     from tasuki import api
     from tasuki.cli import display
+    from tasuki.cli.display.words import counted
 
     try:
         with session.progress(f"{name}: splitting and placing"):
@@ -120,7 +121,12 @@ def submit(
         session.wait_until_live(name, acknowledged.version, wait_s)
         words += " and live"
     answer = {"name": name, **dict(acknowledged), "live": wait_s is not None}
-    session.say(answer, f"{words}. It adds {acknowledged.metadata_bytes} bytes to a packet.")
+    words += f". It adds {acknowledged.metadata_bytes} bytes to a packet."
+    if acknowledged.discarded_writes:
+        words += (
+            f" Its entries replace the earlier ones, and {counted(acknowledged.discarded_writes, 'write')}."
+        )
+    session.say(answer, words)
     return True
 
 

@@ -26,7 +26,7 @@ class Snapshot:
     split: Split
     banks: tuple[bytes, ...]
     written: View | None
-    """The entries with all writes. A build from before there were writes has only its banks."""
+    """The present entries, unless they are just what the banks hold."""
     registers: dict[str, dict[int, int]]
     down: frozenset[str]
     tenant_mtu_bytes: int
@@ -45,7 +45,7 @@ async def trace(
         split = await split_of(leader, release)
         banks = tuple([await leader.blobs.get(bank) for bank in release.build.banks])
     written = None
-    if release.build.catalog:
+    if leader.entries.has_writes(deployment.id):
         written = (await leader.entries.read(deployment.name, View.copy, of=release)).found
     snapshot = Snapshot(
         release.version,

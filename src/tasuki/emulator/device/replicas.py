@@ -1,9 +1,8 @@
 """A switch's replicas of written entries, and the feeds that wait to be applied to them."""
 
 import asyncio
-import weakref
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import cast
 
@@ -11,7 +10,7 @@ import structlog
 
 from tasuki.emulator import engine
 from tasuki.emulator.node import Node
-from tasuki.forwarding import Binding
+from tasuki.forwarding import Binding, NodeRoutes
 from tasuki.forwarding.feeds import Fed, Feed, take_feed
 
 log = structlog.get_logger()
@@ -33,16 +32,18 @@ class Replicas:
 
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._replicas: weakref.WeakValueDictionary[tuple[str, str, int], engine.Replica]
-        self._replicas = weakref.WeakValueDictionary()
+        self._replicas: dict[Binding, engine.Replica] = {}
         self._queues: dict[engine.Replica, deque[_Job]] = {}
 
     def of(self, binding: Binding, segment: engine.RunningSegment, bank: engine.Bank) -> engine.Replica:
-        key = binding.segment, binding.bank, binding.lineage
-        replica = self._replicas.get(key)
-        if replica is None or replica.bank is not bank:
-            replica = self._replicas[key] = segment.replica(bank, self._node.exclusive)
-        return replica
+        if binding not in self._replicas:
+            self._replicas[binding] = segment.replica(bank, self._node.exclusive)
+        return self._replicas[binding]
+
+    def keep_only(self, routes: Iterable[NodeRoutes]) -> None:
+        """Forget the replicas that none of these generations runs."""
+        in_use = {binding for each in routes for binding in each.bindings.values()}
+        self._replicas = {binding: each for binding, each in self._replicas.items() if binding in in_use}
 
     def feed(self, feed: Feed, answer: Callable[[Fed], None]) -> None:
         """Queue a feed, in place of any that it repeats. One for a generation that is not here is dropped."""

@@ -142,6 +142,7 @@ class Device:
                 authorise()
                 self.node.restrict_senders(change.senders)
             before, self.tables, self.routes = self.routes, tables, routes
+            self.replicas.keep_only(each for number, each in before.items() if routes.get(number) is each)
             with self.node.exclusive():
                 apply_routes(self.node, change, before, routes)
             self._revision, self._rejected = change.revision, None
@@ -173,6 +174,7 @@ class Device:
 
     def _empty(self) -> None:
         self.node.take_down()
+        self.replicas.keep_only(())
         self.tables, self.routes, self._idle_counters, self._rejected = Tables(), {}, {}, None
         self.reporter.state_changed()
 

@@ -1,0 +1,40 @@
+"""The store grows with a deployment's entries and not with its writes, and no tenant can write too fast."""
+
+import pytest
+
+from tasuki.errors import QuotaError
+from tasuki.writes import Rates, rates
+from tests.simulator.world import Weather
+from tests.simulator.writes import TABLES, WritingWorld
+
+CALM = Weather(edits=0, maintenance=0)
+
+
+def test_the_log_stops_growing_while_the_same_rows_are_rewritten():
+    world = WritingWorld(1, CALM)
+    world.settle()
+    world.tick(world._edit)
+    world.settle()
+    [deployment] = world.leader.state.deployments
+
+    def stored_bytes_after(ticks):
+        for value in range(1, ticks):
+            world.tick(
+                lambda value=value: world.leader.write(deployment, {(TABLES[value % 4], value % 3): value})
+            )
+        return sum(len(value) for key, value in world.store.values.items() if key.startswith("entries:"))
+
+    first_hundred = stored_bytes_after(25) * 4
+    assert stored_bytes_after(2000) < 2 * first_hundred
+
+
+def test_a_tenant_that_writes_too_fast_waits_and_delays_no_other():
+    limits = Rates()
+    burst = int(rates.BURST_S * rates.WRITES_PER_S)
+    waits_s = [limits.wait_s("greedy", 1, 100.0) for _ in range(burst + rates.WRITES_PER_S)]
+    assert max(waits_s[: burst - 1]) == 0
+    assert waits_s[-1] == pytest.approx(1, abs=0.01)
+    assert limits.wait_s("modest", 1000, 100.0) == 0
+    limits.wait_s("greedy", 20 * rates.UPDATES_PER_S, 100.0)
+    with pytest.raises(QuotaError):
+        limits.wait_s("greedy", 1, 100.0)
