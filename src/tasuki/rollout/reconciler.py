@@ -276,8 +276,9 @@ class Reconciler:
         """Run what can run, then either decide the requests that wait or take a step of the planner."""
         is_step_due = self._may_plan() and self._timing.due_s(self.situation()) <= self._now_s
         if is_step_due and not self.state.is_stopped:
-            for procedure in self._upkeep.due():
-                self._start(next(self._own_tickets), procedure)
+            with self.situation().containing_faults(None):
+                for procedure in self._upkeep.due():
+                    self._start(next(self._own_tickets), procedure)
         self._run_procedures()
         # A decision may take long, and these outputs should not wait for it. But it is put off only once.
         self._has_put_off = bool(self._outputs) and not self._has_put_off

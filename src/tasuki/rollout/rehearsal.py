@@ -16,7 +16,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.place import Load, Occupancy, Outage, Placement, Routing
 from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.room import charge_for, largest_charge, others_of, wanted_by
+from tasuki.rollout.room import Charges, charge_for, largest_charge, others_of, wanted_by
 from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release
@@ -235,7 +235,7 @@ class _Rehearsal:
         job = RouteJob(
             deployment, coming.chain, hosts, coming.placement.routes, Outage(self._absent), old.holders
         )
-        reasons = harm(old, job.run(self._situation.network, self._charges))
+        reasons = harm(old, self._run(job, self._charges))
         if not reasons and not all(hosts):
             reasons = (Reason("copies", "All copies of a segment are on switches under maintenance."),)
         if not reasons:
@@ -281,7 +281,7 @@ class _Rehearsal:
             others = tuple(tuple(host for host in row if host != switch) for row in hosts)
             outage = Outage(self._absent, draining=frozenset([switch]))
             job = RouteJob(deployment, release.chain, others, release.placement.routes, outage, old.holders)
-            new = job.run(self._situation.network, charges)
+            new = self._run(job, charges)
             if reasons := harm(old, new):
                 return reasons
             added = {link: mbps for link, mbps in new.load.items() if mbps > old.load.get(link, 0.0)}
@@ -368,8 +368,14 @@ class _Rehearsal:
         if (release.serial, hosts) not in self._routed:
             outage = Outage(self._absent)
             job = RouteJob(deployment, release.chain, hosts, release.placement.routes, outage, {})
-            self._routed[release.serial, hosts] = job.run(self._situation.network, self._charges)
+            self._routed[release.serial, hosts] = self._run(job, self._charges)
         return self._routed[release.serial, hosts]
+
+    def _run(self, job: RouteJob, charges: Charges) -> Routing:
+        """Route a deployment. One that cannot be routed at all stands in nobody's way here."""
+        with self._situation.containing_faults(job.deployment):
+            return job.run(self._situation.network, charges)
+        return NO_ROUTES
 
 
 def _on(switch: str, copies: _Copies) -> _Copies:

@@ -277,7 +277,7 @@ class Situation:
         return facts != earlier.facts and not is_too_soon
 
     @contextlib.contextmanager
-    def containing_faults(self, deployment: str) -> Iterator[None]:
+    def containing_faults(self, deployment: str | None) -> Iterator[None]:
         """Let a bug that one deployment runs into stop the work for that one, and for no other."""
         try:
             yield
