@@ -30,6 +30,8 @@ while the machine was shared, and rank options rather than measure the system. F
 ## Rollout
 
 - [One mechanism for every change: generations that close in-band](one-mechanism-for-every-change.md)
+- [One state machine for the leader](one-reconciler.md)
+- [Acknowledging only what can finish](rehearsing-a-rollout.md)
 - [How the planner orders a rollout](planning-rollouts.md)
 - [One round trip for each step of a rollout](one-write-for-each-step.md)
 - [Keeping a flow in order across a flip](order-across-a-flip.md)

@@ -1,0 +1,58 @@
+# Acknowledging only what can finish
+
+## The problem
+
+The gate proved that a placement fits once it is there. But each switch that lacks a segment must first be drained, and on full
+links its traffic may have no detour. The edit was acknowledged, and then waited for ever. In a second kind, traffic could not flip
+onto the early copies alone, and the late copies waited for the flip.
+
+## Options
+
+| | |
+|---|---|
+| Reserve room for every detour, always | No rollout is ever blocked. It would refuse most of what fits on a tight fabric: backups are a warning there, not a rule. |
+| Claim the switches in the same save as the acknowledgement | Covers only the first wave, and puts all routing before the answer. |
+| Run the real planner on ideal nodes until it rests | The most faithful, but it proves only one order of events, and routes every deployment that crosses a switch. |
+| **Rehearse from a fabric at rest, one switch at a time** | The planner tries again whenever the facts change, so it is enough that the rollout can finish *from rest*. |
+
+The last was built. If a switch cannot be drained, the edit is placed again without it, and refused with that link's figures if
+nothing is left. Failures count as healed: a dead switch may delay an edit, and must not refuse it.
+
+## What the simulator then found
+
+It now draws full links, full switches, mixed models, WANs, single copies and allowed drops, and leaves half of the drains in force.
+With the first rehearsal, 10 of 240 such seeds did not come to rest. Hardly any was about the edit's own switches.
+
+| what happened | the rule now |
+|---|---|
+| A drain was granted that an acknowledged edit could not do without. | A drain is rehearsed against every unfinished rollout, and waits for it. |
+| A switch was draining for an edit when a request for maintenance came, and was handed over. | It returns to service, and is claimed anew. |
+| The only copy of an edit was on a switch that a drain had asked for, and fitted nowhere else. | The switch is recalled and loaded first. |
+| A later edit, or a drain, took what a paused edit needed. | Paused edits are rehearsed too, and move out of a drain's way if they can. |
+| A switch restarted, or came back from maintenance, empty. Routes returned to it at once, and it could never be drained again. | It is loaded before it returns to service. |
+| A drain's detours were voided by a change of leader, and were never laid again because they would drop packets, which was allowed. | Its switches return to service, and the drain starts over. |
+| A drain was harmless only because a failure had already cut the flows off. | It is also judged on the healed fabric. |
+| Traffic flipped before a second copy was loaded, and then made that switch impossible to drain. | The flip waits for copies that can still be had. |
+| Two rollouts counted on the same detour. Late copies could be loaded in one order only. | The rehearsal assumes no order. |
+
+## Its cost
+
+It runs in the leader, on the state that is then saved. `kestrel-hot` is the hard case, since almost every deployment there has a warning
+about its backups. These are processor seconds of rehearsal on a loaded machine, with nodes that obey at once.
+
+| | 60 first versions | 45 edits at once | one edit, median |
+|---|---|---|---|
+| Route whoever crosses the switch, unless no link is near full with *everyone's* backups | 46.6 | 17.8 | 17 ms |
+| Count only the backups of those whose traffic crosses that switch | 9.8 | 1.5 | 2 ms |
+| Also remember each detour for as long as its links have room | 1.5 | not run | not run |
+
+Each edit rehearses all unfinished rollouts again, which made the first quadratic.
+
+## Refusing is no way out
+
+NEEDLESS
+
+**A wrong guess.** Detours are laid greedily, so that seemed the likely cause. A linear programme for them ("place: try a linear
+programme for detours that would overload a link") found a detour in none of 35 cases, and nor did laying all paths afresh help. Of six
+needless blocks, three needed a deployment that does not cross the switch to move aside, two a register to change its owner, and
+one the detours of two deployments to be chosen together. None of those is done.
