@@ -32,6 +32,23 @@ def can_be_placed(fabric, chains, occupancy=None, *, serving=None, absent=frozen
     return model.is_feasible()
 
 
+def can_be_carried(fabric, placed, absent):
+    """Whether all the traffic has paths with room, on the copies as they are placed, without `absent` switches."""
+    model = _Model(fabric, Occupancy(), None, absent)
+    for chain, placement in placed:
+        may_run = []
+        for segment, copies in zip(chain.segments, placement.copies, strict=True):
+            hosts = {copy.switch for copy in copies}
+            runs = {switch: model.choice() for switch in model.switches}
+            model.require(model.total(runs[switch] for switch in runs.keys() - hosts) == 0)
+            if segment.registers:
+                model.require(model.total(runs.values()) == 1)
+            may_run.append(runs)
+        for port in {demand.from_port for demand in chain.service.demand}:
+            model.add_port(chain, port, may_run)
+    return model.is_feasible()
+
+
 def _subsets(items):
     return concatenate.from_iterable(combinations(items, size) for size in range(len(items) + 1))
 
