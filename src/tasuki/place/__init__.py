@@ -1,6 +1,7 @@
 """Hosts, routes and backups for segments, and the gate that rechecks any plan."""
 
 from tasuki.place.bookings import Bookings, pinned_by
+from tasuki.place.detours import is_overloaded, spread
 from tasuki.place.gate import gate
 from tasuki.place.limits import (
     Attempt,
@@ -52,6 +53,7 @@ __all__ = [
     "each_copy",
     "first_limits",
     "gate",
+    "is_overloaded",
     "limits_for_giving_way",
     "make_room",
     "next_limits",
@@ -60,5 +62,6 @@ __all__ = [
     "refusal_of",
     "roomier_limits",
     "route",
+    "spread",
     "thorough_ms",
 ]

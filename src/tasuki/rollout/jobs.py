@@ -23,9 +23,11 @@ from tasuki.place import (
     RoomMade,
     Route,
     Routing,
+    is_overloaded,
     make_room,
     place,
     route,
+    spread,
 )
 from tasuki.rollout.room import Charges, others_of
 from tasuki.rollout.situation import Situation
@@ -121,7 +123,10 @@ class RoomJob:
 
 @dataclass(frozen=True, slots=True)
 class RouteJob:
-    """The arguments of `route`, but for the room that others have left."""
+    """The arguments of `route`, but for the room that others have left.
+
+    Unless it `is_urgent`, a slower search goes on where that would overload a link.
+    """
 
     deployment: str
     chain: Chain
@@ -130,18 +135,29 @@ class RouteJob:
     outage: Outage
     holders: Mapping[str, tuple[str, ...]]
     pickups: tuple[PickUp, ...] = ()
+    is_urgent: bool = False
 
     def run(self, network: Network, charges: Charges) -> Routing:
-        return route(
-            network,
-            self.chain,
-            self.hosts,
-            self.primary,
-            others_of(charges, self.deployment),
-            outage=self.outage,
-            holders=self.holders,
-            pickups=self.pickups,
-        )
+        others = others_of(charges, self.deployment)
+
+        def route_along(paths: tuple[Route, ...]) -> Routing:
+            return route(
+                network,
+                self.chain,
+                self.hosts,
+                paths,
+                others,
+                outage=self.outage,
+                holders=self.holders,
+                pickups=self.pickups,
+            )
+
+        routing = route_along(self.primary)
+        if self.is_urgent or routing.stranded or not is_overloaded(routing):
+            return routing
+        paths = spread(network, self.chain, self.hosts, others, self.outage, routing)
+        better = route_along(paths) if paths else routing
+        return routing if is_overloaded(better) or better.stranded else better
 
 
 @dataclass(frozen=True, slots=True)

@@ -413,6 +413,7 @@ def _job(situation: Situation, deployment: Deployment, release: Release) -> Rout
         outage=situation.outage(),
         holders=holders_of(situation, situation.state.current(deployment.id)),
         pickups=buffering.pickups(situation, deployment.id, release),
+        is_urgent=buffering.may_be_buffering(situation, deployment.id),
     )
 
 

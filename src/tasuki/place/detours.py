@@ -1,0 +1,45 @@
+"""Finds a detour within the links' capacity, where `route` alone would overload a link.
+
+`route` lays one path after another, and an early one may take the only room that a later one could use. The
+traffic is then spread by the linear programme of `search/flows.py`, over the copies that there are.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from tasuki.place.hosts import Site
+from tasuki.place.model import Chain, Occupancy, Outage, Route, Routing
+from tasuki.place.network import Network
+from tasuki.place.routes import Traffic
+from tasuki.place.routes.registers import writes_mbps
+from tasuki.place.search.effort import Effort
+from tasuki.place.search.flows import Flows, Writes
+
+_EFFORT_MS = 100
+
+
+def is_overloaded(routing: Routing) -> bool:
+    return any(warning.code == "link_capacity" for warning in routing.warnings)
+
+
+def spread(
+    network: Network,
+    chain: Chain,
+    hosts: Sequence[Sequence[str]],
+    occupancy: Occupancy,
+    outage: Outage,
+    overloaded: Routing,
+) -> tuple[Route, ...] | None:
+    """Return paths that overload no link, for `route` to keep. Registers stay where it has put them."""
+    traffic, host_prices, writes = Traffic(chain), [], []
+    for segment, usable in zip(chain.segments, hosts, strict=True):
+        if segment.registers:
+            owner, *standbys = overloaded.holders[segment.registers[0].id]
+            usable = [owner]
+            writes += [Writes(owner, standby, writes_mbps(segment, traffic)) for standby in standbys]
+        host_prices.append(np.where(network.mask(usable), 0.0, np.inf))
+    site = Site(network, chain, occupancy)
+    flows = Flows(site, network.without(outage), np.zeros(len(network.switches)), Effort(_EFFORT_MS))
+    paths = flows.solve(host_prices, writes)
+    return None if paths is None else tuple(route for path in paths for route in path.routes())
