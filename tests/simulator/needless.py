@@ -23,7 +23,7 @@ DRAINS = 2
 
 
 class Trial(Scenario):
-    """One request at a time, each on a fabric at rest. A verdict is a question and whether its answer was no."""
+    """One request at a time, each on a fabric at rest. Each verdict judges one answer."""
 
     def __init__(self, seed: int) -> None:
         self.draws, setting = random.Random(seed), tenants.Setting.of(seed)
@@ -33,12 +33,14 @@ class Trial(Scenario):
 
     def play(self) -> list[tuple[str, str]]:
         for name in "abc":
-            self._submit("first version", name, tenants.first_build(self.draws, self.fabric, name, name, self.setting))
-        for deployment in list(self.leader.state.deployments.values()):
-            old = self.leader.state.target(deployment).build
-            build = tenants.edited(self.draws, self.fabric, deployment.id, old, self.setting)
+            self._submit(
+                "first version", name, tenants.first_build(self.draws, self.fabric, name, name, self.setting)
+            )
+        for name in list(self.leader.state.deployments):
+            old = self.leader.state.target(self.deployment(name)).build
+            build = tenants.edited(self.draws, self.fabric, name, old, self.setting)
             if build.chain.metadata_bytes <= self.fabric.metadata_budget_bytes:
-                self._submit("edit", deployment.id, build)
+                self._submit("edit", name, build)
         for switch in self.draws.sample(sorted(self.fabric.switches), DRAINS):
             self._drain(switch)
         return self.verdicts
@@ -54,7 +56,9 @@ class Trial(Scenario):
             self.verdicts.append((question, "granted"))
             return
         placed, known = self._placed(), self.leader.state.named(name)
-        undrainable = {s for s in self.fabric.switches if not can_be_carried(self.fabric, placed, frozenset([s]))}
+        undrainable = {
+            s for s in self.fabric.switches if not can_be_carried(self.fabric, placed, frozenset([s]))
+        }
         room = replace(occupancy(self.situation, besides=name), pinned=frozenset(undrainable))
         serving = self.leader.state.target(known).placed if known else None
         fits = can_be_placed(self.fabric, [build.chain], room, serving=serving)

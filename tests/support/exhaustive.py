@@ -33,7 +33,7 @@ def can_be_placed(fabric, chains, occupancy=None, *, serving=None, absent=frozen
 
 
 def can_be_carried(fabric, placed, absent):
-    """Whether all the traffic has paths with room, on the copies as they are placed, without `absent` switches."""
+    """Whether all traffic has paths with room, on the copies as they are placed, without `absent`."""
     model = _Model(fabric, Occupancy(), None, absent)
     for chain, placement in placed:
         may_run = []

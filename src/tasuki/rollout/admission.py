@@ -398,7 +398,14 @@ class Admission:
         absent = self._now().switches_to_avoid()
         if isinstance(placement, Refusal) and move is None and absent:
             # An edit moves its copies off absent switches only if there is room.
-            placement = yield ForJob(replace(job, avoid=job.avoid & undrainable))
+            job = replace(job, avoid=job.avoid & undrainable)
+            placement = yield ForJob(job)
+        # A switch that holds the fabric together may divide none of its flows. The rehearsal will tell.
+        doubtful = job.occupancy.pinned & self._now().fabric.cut_switches
+        doubtful -= undrainable.union(self._now().state.requested(), self._now().observed.down)
+        if isinstance(placement, Refusal) and doubtful and not _is_proven(placement):
+            room = replace(job.occupancy, pinned=job.occupancy.pinned - doubtful)
+            placement = yield ForJob(replace(job, occupancy=room))
         return placement
 
 

@@ -34,6 +34,7 @@ class Obstacle(Refusal):
     """Why a rollout could not finish, and the `switches` that another placement should leave alone."""
 
     switches: frozenset[str] = frozenset()
+    is_at_flip: bool = False
 
 
 def find_obstacle(
@@ -45,8 +46,8 @@ def find_obstacle(
     """
     absent = dead | _granted(after)
     rehearsals = _rehearsals(after, absent)
-    for obstacle in _outcomes(rehearsals, after.state.deployments[deployment.id], release):
-        if obstacle:
+    for rehearsal in _distinct(rehearsals, deployment):
+        if obstacle := next(rehearsal.roll_out(after.state.deployments[deployment.id], release), None):
             return obstacle
     # A dead switch may yet return, and no other's edit may have been spoiled by then.
     if dead:
@@ -101,12 +102,15 @@ def _spoiled_rollout(
     *,
     besides: str | None,
 ) -> Deployment | None:
-    """Find a rollout that could finish `before`, and fails one of the rehearsals of `after`."""
+    """Find a rollout that meets an obstacle in the rehearsals of `after`, which it did not meet `before`."""
     for deployment, coming in _unfinished(after):
-        if deployment.id == besides or not any(_outcomes(rehearsals, deployment, coming)):
+        if deployment.id == besides:
             continue
-        if not all(_outcomes(_rehearsals(before, absent_before), deployment, coming)):
-            return deployment
+        failing = set[str]().union(*_failing_steps(rehearsals, deployment, coming))
+        if failing:
+            earlier = _failing_steps(_rehearsals(before, absent_before), deployment, coming)
+            if not all(failing <= steps for steps in earlier):
+                return deployment
     return None
 
 
@@ -135,14 +139,21 @@ def _rehearsals(situation: Situation, absent: frozenset[str]) -> list["_Rehearsa
     return [_Rehearsal(situation, absent, others_flipped=flipped) for flipped in (False, True)]
 
 
-def _outcomes(
-    rehearsals: list["_Rehearsal"], deployment: Deployment, coming: Release
-) -> Iterator[Obstacle | None]:
-    """Try a rollout in both, unless no other rollout is under way to tell them apart."""
+def _distinct(rehearsals: list["_Rehearsal"], deployment: Deployment) -> list["_Rehearsal"]:
+    """Keep only one of the two, if no other rollout is under way to tell them apart."""
     first, second = rehearsals
-    yield first.roll_out(deployment, coming)
-    if first.others(deployment.id) != second.others(deployment.id):
-        yield second.roll_out(deployment, coming)
+    return [first] if first.others(deployment.id) == second.others(deployment.id) else rehearsals
+
+
+def _failing_steps(rehearsals: list["_Rehearsal"], deployment: Deployment, coming: Release) -> list[set[str]]:
+    """Name for each rehearsal the switches that cannot be drained, and the flip if that cannot be made."""
+    found = []
+    for rehearsal in _distinct(rehearsals, deployment):
+        steps: set[str] = set()
+        for obstacle in rehearsal.roll_out(deployment, coming):
+            steps |= {"the flip"} if obstacle.is_at_flip else obstacle.switches
+        found.append(steps)
+    return found
 
 
 class _Rehearsal:
@@ -183,19 +194,20 @@ class _Rehearsal:
 
     # A rollout
 
-    def roll_out(self, deployment: Deployment, coming: Release) -> Obstacle | None:
-        """Load the early copies, flip, and load the late ones."""
+    def roll_out(self, deployment: Deployment, coming: Release) -> Iterator[Obstacle]:
+        """Load the early copies, flip, and load the late ones. Yield each obstacle, and go on past it."""
         serving = self._state.release(deployment.serving)
         held = self._held(serving) if serving else set()
         # What is loaded of a paused release goes whenever its switch is next reprogrammed.
         if coming is self._state.next_release(deployment):
             held |= self._held(coming)
         if serving is not coming:
-            obstacle = self._load(deployment.id, serving, coming, held)
-            obstacle = obstacle or self._flip(deployment.id, serving, coming, held)
-            if obstacle:
-                return obstacle
-        return self._load(deployment.id, coming, coming, held)
+            if obstacle := self._load(deployment.id, serving, coming, held):
+                yield obstacle
+            if obstacle := self._flip(deployment.id, serving, coming, held):
+                yield obstacle
+        if obstacle := self._load(deployment.id, coming, coming, held):
+            yield obstacle
 
     def _load(
         self, deployment: str, serving: Release | None, coming: Release, held: _Copies
@@ -222,6 +234,8 @@ class _Rehearsal:
                 all_others = held - _on(switch, held) | _on(switch, at_first)
                 if reasons := self._drain(switch, deployment, serving, all_others):
                     blocked[switch] = reasons
+        for switch in blocked:
+            held |= _on(switch, wanted)
         reasons = tuple(_undrainable(switch, why[0]) for switch, why in blocked.items())
         return Obstacle(reasons, frozenset(blocked)) if blocked else None
 
@@ -242,7 +256,9 @@ class _Rehearsal:
             return None
         lacking = {copy.switch for segment, copy in coming.copies() if (copy.switch, segment.id) not in held}
         message = f"Traffic could not flip to the new version. {reasons[0].message}"
-        return Obstacle((replace(reasons[0], message=message, proven=False),), frozenset(lacking))
+        return Obstacle(
+            (replace(reasons[0], message=message, proven=False),), frozenset(lacking), is_at_flip=True
+        )
 
     # A drain
 
@@ -284,7 +300,8 @@ class _Rehearsal:
             new = self._run(job, charges)
             if reasons := harm(old, new):
                 return reasons
-            added = {link: mbps for link, mbps in new.load.items() if mbps > old.load.get(link, 0.0)}
+            reserved = release.placement.load
+            added = {link: mbps for link, mbps in new.load.items() if mbps > reserved.get(link, 0.0)}
             remembered[key] = added
         charge = charges[deployment]
         charges[deployment] = largest_charge([charge, Occupancy(load=added)], charge.route_entries)

@@ -220,9 +220,9 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
     if not buffering.may_be_buffering(situation, current.deployment):
         reasons += worsened_links(old, new)
         # Reprogrammings alone can divide a small fabric, and the cells must then wait for a way across.
-        # But stranded flows do not wait for cells to which no way is about to open.
+        # But stranded flows do not wait for cells to which no way is about to open, unless drops are allowed.
         may_open = situation.reprogramming() or situation.observed.down or situation.state.hold_downs
-        if may_open or not newly_stranded(new, old):
+        if may_open or situation.state.may_drop() or not newly_stranded(new, old):
             reasons += _unrouted_hand_overs(new)
     return reasons if reasons and not buffering.is_dropping(situation, current) else ()
 
