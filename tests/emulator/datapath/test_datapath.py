@@ -48,7 +48,7 @@ class Bench:
         self.loop.set_ingress(VNI, IngressRule(TAG + 2, (), exits, 1500, too_big=99))
         self.intake = self.sockets.enter_context(listening_socket("127.0.0.1", 0, trains=False))
         self.host = self.sockets.enter_context(connected_socket(f"127.0.0.1:{self.intake.getsockname()[1]}"))
-        self.datapath.set_intake(self.intake.fileno(), 0)
+        self.datapath.set_intake(self.intake.fileno(), 0, 0)
 
     def close(self):
         self.datapath.unlock(0)
@@ -158,7 +158,7 @@ def test_a_policer_marks_what_is_beyond_demand_and_sheds_what_is_beyond_a_limit(
 
 def test_a_batch_gathers_only_behind_an_earlier_packet(new_bench):
     bench = new_bench()
-    bench.datapath.set_batch_interval(1e6)
+    bench.datapath.set_intake(bench.intake.fileno(), 1e6, 0)
     bench.enter(bytes(60))
     assert len(bench.sent()) == 1
     bench.enter(bytes(60))

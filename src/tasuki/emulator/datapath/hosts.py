@@ -51,7 +51,7 @@ class Intake:
     def __init__(self, shared: Shared, socket: int, policers: Mapping[int, Policer]) -> None:
         self._shared, self._socket, self._policers = shared, socket, policers
         self._backlog = Backlog(shared)
-        self.phase_s = self.batch_s = 0.0
+        self.phase_s = self.interval_s = 0.0
         self.due_at = math.inf
         shared.watch(socket, select.EPOLLIN, self.serve)
 
@@ -60,11 +60,11 @@ class Intake:
         shared, count = self._shared, self._read()
         shared.moved |= count > 0
         self._backlog.note(is_behind=count >= _ENOUGH_DATAGRAMS)
-        gathers = self.batch_s > 0 and 0 < count < _ENOUGH_DATAGRAMS
+        gathers = self.interval_s > 0 and 0 < count < _ENOUGH_DATAGRAMS
         shared.epoll.modify(self._socket, 0 if gathers else select.EPOLLIN)
         self.due_at = math.inf
         if gathers:
-            self.due_at = shared.now + self.batch_s - (shared.now + self.phase_s) % self.batch_s
+            self.due_at = shared.now + self.interval_s - (shared.now + self.phase_s) % self.interval_s
 
     def _read(self) -> int:
         for count in range(_ENOUGH_DATAGRAMS):

@@ -88,11 +88,11 @@ class Datapath(Protocol):
 
     # Hosts
 
-    def set_intake(self, socket: int, phase_s: float, /) -> None:
-        """Reads VXLAN from a socket. Those with one phase take their batches at the same instants."""
+    def set_intake(self, socket: int, interval_s: float, phase_s: float, /) -> None:
+        """Reads VXLAN from a socket, once in each interval, or with 0 as soon as it comes.
 
-    def set_batch_interval(self, interval_s: float, /) -> None:
-        """With 0, each datagram is read as soon as it comes."""
+        Sockets with one phase are read at the same instants.
+        """
 
     def set_policer(self, vni: int, packets: Rate, bytes_: Rate, within: Rate, beyond: Rate, /) -> None:
         """The first two rates are a port's demand. The others limit the packets of each `TrafficClass`."""

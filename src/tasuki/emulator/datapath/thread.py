@@ -24,7 +24,6 @@ class PythonDatapath:
         self._intakes: dict[int, Intake] = {}
         self._policers: dict[int, Policer] = {}
         self._deliveries: dict[int, tuple[int, int]] = {}
-        self._batch_s = 0.0
         self._watch_at = math.inf
         self._wake_on = 0
         self._stopping = False
@@ -163,15 +162,10 @@ class PythonDatapath:
 
     # Hosts
 
-    def set_intake(self, socket: int, phase_s: float, /) -> None:
+    def set_intake(self, socket: int, interval_s: float, phase_s: float, /) -> None:
         if socket not in self._intakes:
             self._intakes[socket] = Intake(self._shared, socket, self._policers)
-        self._intakes[socket].phase_s, self._intakes[socket].batch_s = phase_s, self._batch_s
-
-    def set_batch_interval(self, interval_s: float, /) -> None:
-        self._batch_s = interval_s
-        for intake in self._intakes.values():
-            intake.batch_s = interval_s
+        self._intakes[socket].interval_s, self._intakes[socket].phase_s = interval_s, phase_s
 
     def set_policer(self, vni: int, packets: Rate, bytes_: Rate, within: Rate, beyond: Rate, /) -> None:
         rates = (packets, bytes_, within, beyond)

@@ -93,7 +93,8 @@ class Node:
                 catch_up_s=self._catch_up_s,
             )
             if vxlan := self._directory.nodes[self.name].vxlan:
-                self._hosts = Hosts(vxlan, self._machine, self._datapath, self.exclusive)
+                load = self._load if self._may_batch else None
+                self._hosts = Hosts(vxlan, self._machine, self._datapath, self.exclusive, load)
                 self._notices = NoticeListener(self.name, self._directory, self._slow_down)
 
     def close(self) -> None:
@@ -218,8 +219,6 @@ class Node:
     def _read_counts(self) -> dict[str, dict[str, int]]:
         if self._hosts:
             self._hosts.collect_counts()
-            if self._may_batch:  # Counts are read twice a second while packets flow, which is often enough.
-                self._datapath.set_batch_interval(self._load.batch_interval_s(time.monotonic()))
         return self._machine.counts()
 
     def _follow_ports(self) -> None:

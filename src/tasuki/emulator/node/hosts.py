@@ -16,7 +16,7 @@ from tasuki.emulator.datapath import Datapath, TrafficClass
 from tasuki.emulator.engine import connected_socket, send_datagrams
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
-from tasuki.emulator.node.load import LONGEST_BATCH_S
+from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
 from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Policer, policer_of
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, NodeMachine, SenderRule, TooBig
@@ -35,7 +35,10 @@ class Hosts:
         machine: NodeMachine,
         datapath: Datapath,
         turn: Callable[[], AbstractContextManager[None]],
+        load: MachineLoad | None,
     ) -> None:
+        """With no `load` to go by, it gathers no batches."""
+        self._load = load
         self._machine, self._datapath, self._turn = machine, datapath, turn
         self._intake = Intake(address)
         self._policers: dict[int, Policer] = {}
@@ -122,6 +125,7 @@ class Hosts:
         self._step_later()
 
     def _measure_rates(self) -> None:
+        """Counts are collected twice a second while packets flow, which is often enough for this too."""
         now = time.monotonic()
         if (window_s := now - self._measured_at) < STEP_S:
             return
@@ -129,6 +133,7 @@ class Hosts:
             for limit, packets in zip(policer.limits, self._admitted.get(vni, (0, 0)), strict=True):
                 limit.admitted_pps = packets / window_s
         self._measured_at, self._admitted = now, {}
+        self._watch_intake()
 
     def _step_later(self) -> None:
         if not self._next_step and any(policer.is_limiting for policer in self._policers.values()):
@@ -151,10 +156,18 @@ class Hosts:
         self._datapath.set_policer(vni, policer.packets, policer.bytes_, within.rate, beyond.rate)
 
     def _watch_intake(self) -> None:
-        """All ports of a deployment get one phase, so that their batches merge where their routes meet."""
-        for sock, deployment in self._intake.owners():
+        """Has the datapath read each socket, in batches that suit the machine's load and the port's rate.
+
+        All ports of a deployment get one phase, so that their batches merge where their routes meet.
+        """
+        now = time.monotonic()
+        for sock, vni in self._intake.owners():
+            policer = None if vni is None else self._policers[vni]
+            pps = sum(limit.admitted_pps for limit in policer.limits) if policer else 0
+            deployment = policer.deployment if policer else NO_DEPLOYMENT
             phase_s = zlib.crc32(deployment.encode()) / (1 << 32) * LONGEST_BATCH_S
-            self._datapath.set_intake(sock.fileno(), phase_s)
+            interval_s = self._load.batch_interval_s(pps, now) if self._load else 0
+            self._datapath.set_intake(sock.fileno(), interval_s, phase_s)
 
 
 def _send(port: Port, records: bytes) -> int:

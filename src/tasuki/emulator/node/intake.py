@@ -55,9 +55,9 @@ class Intake:
     def sockets(self) -> list[socket.socket]:
         return [queue.socket for queue in self._queues]
 
-    def owners(self) -> list[tuple[socket.socket, str]]:
-        """Returns each socket, with the deployment whose port it serves."""
-        return [(queue.socket, queue.deployment) for queue in self._queues]
+    def owners(self) -> list[tuple[socket.socket, int | None]]:
+        """Returns each socket, with the VNI that is steered to it, if there is one."""
+        return [(queue.socket, queue.vni) for queue in self._queues]
 
     def steer(self, deployments: Mapping[int, str]) -> None:
         """`deployments` is by VNI. Read `overflows` first, since a socket may change hands."""

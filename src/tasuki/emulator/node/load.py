@@ -8,10 +8,12 @@ import os
 from pathlib import Path
 from typing import NamedTuple
 
-LONGEST_BATCH_S = 0.01
+LONGEST_BATCH_S = 0.02
 # The load from which each interval is used. Each is a multiple of the next, so that the instants at which
 # two endpoints read fall together even if they judge the load differently.
-_BATCH_INTERVALS_S = ((0.55, LONGEST_BATCH_S), (0.4, LONGEST_BATCH_S / 2), (0.25, LONGEST_BATCH_S / 4))
+_BATCH_INTERVALS_S = ((0.75, LONGEST_BATCH_S), (0.55, 0.01), (0.4, 0.005), (0.25, 0.0025))
+# A batch of this many pays for its wake-ups, so a longer interval would only add delay.
+_AMPLE_PACKETS = 256
 _WINDOW_S = 0.2
 _FULL = 0.85
 # A mean wait for a core that counts as full, for where a quota or an affinity hides the idle cores.
@@ -54,10 +56,10 @@ class MachineLoad:
         self._measure(now)
         return self._load > _FULL
 
-    def batch_interval_s(self, now: float) -> float:
+    def batch_interval_s(self, port_pps: float, now: float) -> float:
         self._measure(now)
         for least_load, interval_s in _BATCH_INTERVALS_S:
-            if self._recent_peak >= least_load:
+            if self._recent_peak >= least_load and (interval_s < LONGEST_BATCH_S or port_pps * interval_s < _AMPLE_PACKETS):
                 return interval_s
         return 0
 

@@ -355,19 +355,15 @@ static PyObject *probe_link(Datapath *self, PyObject *arguments) {
 
 static PyObject *set_intake(Datapath *self, PyObject *arguments) {
     Intake wanted = {0};
-    PARSE("id", &wanted.socket, &wanted.phase_s);
+    PARSE("idd", &wanted.socket, &wanted.interval_s, &wanted.phase_s);
     FOR_EACH(Intake, intake, self->intakes)
         if (intake->socket == wanted.socket) {
+            intake->interval_s = wanted.interval_s;
             intake->phase_s = wanted.phase_s;
             Py_RETURN_NONE;
         }
     watch_socket(self, EPOLL_CTL_ADD, wanted.socket, EPOLLIN, OF_INTAKE, self->intakes.used / sizeof wanted, 0);
     append(&self->intakes, &wanted, sizeof wanted);
-    Py_RETURN_NONE;
-}
-
-static PyObject *set_batch_interval(Datapath *self, PyObject *arguments) {
-    PARSE("d", &self->batch_s);
     Py_RETURN_NONE;
 }
 
@@ -449,7 +445,6 @@ PyTypeObject DatapathType = {
         METHOD("write", write_frames, METH_VARARGS),
         METHOD("probe", probe_link, METH_VARARGS),
         METHOD("set_intake", set_intake, METH_VARARGS),
-        METHOD("set_batch_interval", set_batch_interval, METH_VARARGS),
         METHOD("set_policer", set_policer, METH_VARARGS),
         METHOD("take_policed", take_policed, METH_VARARGS),
         METHOD("remove_policer", remove_policer, METH_VARARGS),

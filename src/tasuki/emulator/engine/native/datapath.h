@@ -43,7 +43,7 @@ typedef struct {
 
 typedef struct {
     int socket;
-    double phase_s, due_at, behind_since; /* `due_at` is 0 unless it is gathering a batch. */
+    double interval_s, phase_s, due_at, behind_since; /* `due_at` is 0 unless it is gathering a batch. */
 } Intake;
 
 typedef struct {
@@ -66,7 +66,7 @@ typedef struct {
     int epoll, timer, doorbell;
     bool running, stopping, wants_python, rang, has_blocked_links;
     unsigned activity, wake_on;
-    double fence_s, batch_s, now, timer_at, watch_at, silence_at, overloaded_at;
+    double fence_s, now, timer_at, watch_at, silence_at, overloaded_at;
     size_t probe_count; /* of those that are neither answered nor reported */
     Buffer upcalls, spare;
     Buffer links, intakes, policers, deliveries; /* arrays of those structures */

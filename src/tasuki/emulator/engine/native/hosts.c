@@ -51,13 +51,13 @@ void serve_intake(Datapath *self, Intake *intake) {
     size_t count = read_datagrams(intake->socket, self->slots, ENOUGH_DATAGRAMS, police, self);
     self->activity |= count ? MOVED : 0;
     note_backlog(self, &intake->behind_since, count >= ENOUGH_DATAGRAMS);
-    bool gathers = self->batch_s && count && count < ENOUGH_DATAGRAMS;
+    bool gathers = intake->interval_s && count && count < ENOUGH_DATAGRAMS;
     if (gathers != (intake->due_at != 0))
         watch_socket(self, gathers ? EPOLL_CTL_DEL : EPOLL_CTL_ADD, intake->socket, EPOLLIN, OF_INTAKE,
                      INDEX_IN(self->intakes, intake), 0);
     intake->due_at = 0;
     if (gathers)
-        intake->due_at = self->now + self->batch_s - fmod(self->now + intake->phase_s, self->batch_s);
+        intake->due_at = self->now + intake->interval_s - fmod(self->now + intake->phase_s, intake->interval_s);
 }
 
 /* Says whether the outlet leads to a host, in which case its packets have gone. */
