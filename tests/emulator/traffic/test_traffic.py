@@ -227,3 +227,17 @@ def test_a_counter_that_flows_share_may_hold_anything():
         for _ in range(3):
             bench.fabric.counts[0] += 7
             assert bench.check(bench.outputs()) == {}
+
+
+def test_a_tenant_that_is_sent_by_one_process_and_checked_by_another_is_counted_once():
+    fabric = Fabric()
+    with listening_socket("127.0.0.1", 0) as free:
+        sink = f"127.0.0.1:{free.getsockname()[1]}"
+    with Traffic([tenant(sink, 300)], fabric.vxlan, processes=2) as traffic, forwarding(fabric, sink):
+        traffic.set_scale(1)
+        while traffic.report().total.right < 100:
+            time.sleep(0.05)
+        total = traffic.finish().total
+        assert len(traffic.pids) == 2
+    assert total.sent == sum(fabric.counts) == total.right + total.droppable
+    assert total.offered == pytest.approx(total.sent, rel=0.5)

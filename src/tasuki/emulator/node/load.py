@@ -59,7 +59,9 @@ class MachineLoad:
     def batch_interval_s(self, port_pps: float, now: float) -> float:
         self._measure(now)
         for least_load, interval_s in _BATCH_INTERVALS_S:
-            if self._recent_peak >= least_load and (interval_s < LONGEST_BATCH_S or port_pps * interval_s < _AMPLE_PACKETS):
+            if self._recent_peak >= least_load and (
+                interval_s < LONGEST_BATCH_S or port_pps * interval_s < _AMPLE_PACKETS
+            ):
                 return interval_s
         return 0
 

@@ -6,6 +6,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
+from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
 from operator import methodcaller
 from typing import Any, Self
@@ -16,8 +17,11 @@ from tasuki.emulator.traffic.tally import Report
 from tasuki.emulator.traffic.tenants import Tenant, Vectors, Version
 from tasuki.emulator.traffic.worker import Share, Worker, work
 from tasuki.errors import InputError, UnavailableError
+from tasuki.fabric import Port
 
-_PPS_PER_PROCESS = 300_000
+# On a full machine a process gets about a third of a core.
+_PPS_PER_PROCESS = 200_000
+_COST_OF_CHECKING = 0.3
 _QUIET_S = 1.0
 
 
@@ -39,13 +43,20 @@ class Traffic:
         driven = {name: at for name, at in vxlan.items() if hosts is None or host_and_port(at)[0] in hosts}
         flows = make_flows(tenants)
         self._shares = []
-        for group in _divide(tenants, processes):
-            names = {tenant.name for tenant in group}
-            sinks = {host_and_port(at) for tenant in group for at in _sinks_of(tenant)}
-            local = tuple(sink for sink in sinks if hosts is None or sink[0] in hosts)
-            self._shares.append(
-                Share(tuple(group), tuple(f for f in flows if f.tenant in names), driven, local)
+        for load in _divide(tenants, processes):
+            checked = {tenant.name for tenant in load.checked}
+            ports = {port.vni: tenant for tenant, port in load.ports if port.endpoint in driven}
+            sinks = {host_and_port(at) for tenant in load.checked for at in _sinks_of(tenant)}
+            names = checked | {tenant.name for tenant in ports.values()}
+            share = Share(
+                tenants=tuple(tenant for tenant in tenants if tenant.name in names),
+                vnis=frozenset(ports),
+                sent=tuple(flow for flow in flows if flow.port.vni in ports),
+                checked=tuple(flow for flow in flows if flow.tenant in checked),
+                vxlan=driven,
+                sinks=tuple(sink for sink in sinks if hosts is None or sink[0] in hosts),
             )
+            self._shares.append(share)
         self._workers: list[tuple[multiprocessing.process.BaseProcess, Connection]] = []
         self._lock = threading.Lock()
 
@@ -144,18 +155,44 @@ def _sinks_of(tenant: Tenant) -> set[str]:
     return {port.deliver_to for port in tenant.service.ports if port.deliver_to}
 
 
-def _divide(tenants: Sequence[Tenant], processes: int) -> list[list[Tenant]]:
-    """Evenly by demand. Tenants that deliver to one address stay together, as one socket gets them all."""
+@dataclass(slots=True)
+class _Load:
+    """Work for one process: tenants to check, and ports to send from. Sending a packet costs 1."""
+
+    checked: list[Tenant] = field(default_factory=list)
+    ports: list[tuple[Tenant, Port]] = field(default_factory=list)
+
+    @property
+    def cost(self) -> float:
+        checked_pps = sum(demand.pps for tenant in self.checked for demand in tenant.service.demand)
+        return _COST_OF_CHECKING * checked_pps + sum(tenant.pps_from(port) for tenant, port in self.ports)
+
+
+def _divide(tenants: Sequence[Tenant], processes: int) -> list[_Load]:
+    """Shares the work out evenly. A tenant that is too large for one process is sent from several."""
+    wholes = [
+        _Load(unit, [(tenant, port) for tenant in unit for port in tenant.service.ports])
+        for unit in _sharing_sinks(tenants)
+    ]
+    fair_cost, pieces = sum(whole.cost for whole in wholes) / processes, []
+    for whole in wholes:
+        if whole.cost <= fair_cost:
+            pieces.append(whole)
+        else:
+            pieces += [_Load(checked=whole.checked), *(_Load(ports=[port]) for port in whole.ports)]
+    loads = [_Load() for _ in range(processes)]
+    for piece in sorted(pieces, key=lambda piece: -piece.cost):
+        lightest = min(loads, key=lambda load: load.cost)
+        lightest.checked += piece.checked
+        lightest.ports += piece.ports
+    return [load for load in loads if load.checked or load.ports]
+
+
+def _sharing_sinks(tenants: Sequence[Tenant]) -> list[list[Tenant]]:
+    """Groups the tenants that deliver to one address. One socket gets them all."""
     units: list[list[Tenant]] = []
     for tenant in tenants:
         joined = [unit for unit in units if any(_sinks_of(tenant) & _sinks_of(other) for other in unit)]
         units = [unit for unit in units if unit not in joined]
         units.append([tenant, *(other for unit in joined for other in unit)])
-    groups: list[list[Tenant]] = [[] for _ in range(min(processes, len(units)))]
-    for unit in sorted(units, key=_pps, reverse=True):
-        min(groups, key=_pps).extend(unit)
-    return [group for group in groups if group]
-
-
-def _pps(tenants: Sequence[Tenant]) -> float:
-    return sum(demand.pps for tenant in tenants for demand in tenant.service.demand)
+    return units

@@ -54,8 +54,9 @@ class Tally:
 class Report:
     """`seconds` is how long packets were sent. `overflowed` counts the generator's own failures to keep up.
 
-    `latency` counts packets by the logarithm of their delay, which between machines includes the
-    difference of their clocks. `examples` describe the first wrong packets.
+    `latency` counts packets by the logarithm of their delay, which under load includes a quarter of a tick
+    in the generator, and between machines the difference of their clocks.
+    `examples` describe the first wrong packets.
     """
 
     seconds: float = 0

@@ -11,7 +11,7 @@ import msgspec
 from tasuki import p4
 from tasuki.emulator.engine import Bank, Segment
 from tasuki.errors import InputError
-from tasuki.fabric import Fabric, Service, dump_service, load_service, parse_document
+from tasuki.fabric import Fabric, Port, Service, dump_service, load_service, parse_document
 
 MARK_BYTES = 16
 """A sample's last bytes are payload that its program neither reads nor sums, so the sender may use them."""
@@ -52,6 +52,9 @@ class Tenant:
     service: Service
     vectors: Vectors
     paddable: bool = True
+
+    def pps_from(self, port: Port) -> float:
+        return sum(demand.pps for demand in self.service.demand if demand.from_port == port.port)
 
 
 def padded(frame: bytes, padding_bytes: int) -> bytes:

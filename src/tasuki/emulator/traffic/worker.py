@@ -20,25 +20,28 @@ TICK_S = 0.01
 _LATEST_TICK_S = 0.1
 # Few enough that a batch stays in the processor's cache while it is checked.
 _DATAGRAMS_PER_CHECK = 512
+# Up to this rate a packet is checked as soon as it is back. Beyond it, waking for each would cost too much.
+_MOST_PROMPT_PPS = 30_000
 
 
 @dataclass(frozen=True, slots=True)
 class Share:
-    """`vxlan` holds the addresses of the endpoints to drive, and `sinks` those at which to listen."""
+    """A process sends from the ports in `vnis` to the endpoints in `vxlan`, and listens at `sinks`."""
 
     tenants: tuple[Tenant, ...]
-    flows: tuple[Flow, ...]
+    vnis: frozenset[int]
+    sent: tuple[Flow, ...]
+    checked: tuple[Flow, ...]
     vxlan: Mapping[str, str]
     sinks: tuple[tuple[str, int], ...]
 
 
 class Worker:
     def __init__(self, share: Share) -> None:
-        self._sender = Sender(
-            [flow for flow in share.flows if flow.port.endpoint in share.vxlan], share.vxlan
-        )
-        self._checker = Checker(share.tenants, share.flows)
+        self._sender = Sender(share.sent, share.vxlan)
+        self._checker = Checker(share.tenants, share.checked)
         self._share = share
+        self._checked_pps = sum(flow.pps for flow in share.checked)
         self._sinks = {sock.fileno(): sock for sock in (listening_socket(*sink) for sink in share.sinks)}
         self._readable = select.poll()
         for number in self._sinks:
@@ -64,7 +67,7 @@ class Worker:
         self._readable.register(parent, select.POLLIN)
         while True:
             self._send()
-            while ready := self._readable.poll(max(self._ticked_at + TICK_S - time.monotonic(), 0) * 1000):
+            while ready := self._wait_for_work():
                 for number, _ in ready:
                     if number in self._sinks:
                         self._checker.check(receive_datagrams(self._sinks[number], _DATAGRAMS_PER_CHECK)[0])
@@ -74,12 +77,21 @@ class Worker:
                 if time.monotonic() > self._ticked_at + _LATEST_TICK_S:
                     break
 
+    def _wait_for_work(self) -> list[tuple[int, int]]:
+        """Returns what can be read, or nothing once the next tick is due."""
+        while not (ready := self._readable.poll(0)):
+            if (left_s := self._ticked_at + TICK_S - time.monotonic()) <= 0:
+                break
+            if self._scale * self._checked_pps < _MOST_PROMPT_PPS:
+                return self._readable.poll(left_s * 1000)
+            time.sleep(min(left_s, TICK_S / 4))
+        return ready
+
     def report(self) -> Report:
         sender, checker = self._sender, self._checker
         counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
         for tenant in self._share.tenants:
-            driven = {port.port for port in tenant.service.ports if port.endpoint in self._share.vxlan}
-            pps = sum(demand.pps for demand in tenant.service.demand if demand.from_port in driven)
+            pps = sum(tenant.pps_from(port) for port in tenant.service.ports if port.vni in self._share.vnis)
             counts[tenant.name] = sender.counts(tenant.name, checker.droppable(tenant.name))
             counts[tenant.name]["offered"] = round(pps * self._scaled_seconds)
             counts[tenant.name]["right"] = checker.right(tenant.name)
