@@ -23,7 +23,7 @@ def sent_mbps(register, pps):
     for tick in range(round(1 / TICK_S)):
         changed = random.sample(range(register.size), min(writes_per_tick, register.size))
         cells.apply(b"".join(index.to_bytes(cells.record_bytes, "little") for index in changed))
-        message = Writes(1 << 30, 9999, register.id, (1 << 31, tick << 20), cells.take_changes(), False)
+        message = Writes(9999, 1 << 30, register.id, (1 << 31, tick << 20), cells.take_changes(), False)
         sent_bytes += frames.encode([message])[1]
     return sent_bytes * 8e-6
 

@@ -64,10 +64,13 @@ class Confirm(_Message, frozen=True):
 
 
 class Writes(_Message, frozen=True):
-    """Absolute values of some cells. With `replace`, all the others are zero."""
+    """Absolute values of some cells. With `replace`, all the others are zero.
 
+    Like a packet, it names its entry by tag, so that a node on the way need only swap that.
+    """
+
+    tag: int
     generation: int
-    entry: int
     register: str
     stamp: Stamp
     cells: bytes

@@ -214,6 +214,11 @@ class PacketLoop:
                     group = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
                     self._leave(rule.tag, group, rule.exits.get(group), _Packet(frame, mark & EXCESS))
 
+    def next_hop(self, link: int, tag: int) -> Exit | None:
+        """Returns where a tag from this link is passed on to, if its entry does nothing else."""
+        rule = self._rules.get(tag)
+        return rule.exits.get(0) if rule and link in rule.sources and not rule.runner else None
+
     def take(self) -> list[tuple[int, bytes, bytes]]:
         """Empties the outlets. For each that has packets: its number, their records, and their origins."""
         outlets, self.outlets, self.excess_s = self.outlets, {}, 0

@@ -113,7 +113,19 @@ def test_packets_do_not_wait_behind_register_writes(new_bench):
     bench = new_bench()
     bench.feed(frame(frames.WRITES, b"cells") + packets(b"after"))
     assert bench.sent() == [(NEXT_TAG, b"after")]
-    assert bench.upcalls() == [(Upcall.MESSAGE, IN, b"cells")]
+    assert bench.upcalls() == [(Upcall.WRITES, IN, b"cells")]
+
+
+def test_register_writes_are_passed_on_but_never_past_any_that_python_holds(new_bench):
+    bench, writes = new_bench(), frames.TAG.pack(TAG) + b"cells"
+    bench.feed(frame(frames.WRITES, writes))
+    assert bench.frames_on(OUT) == [(frames.WRITES, frames.TAG.pack(NEXT_TAG) + b"cells")]
+    bench.datapath.set_queue(OUT, True, 0)
+    bench.feed(frame(frames.WRITES, writes))
+    bench.datapath.set_queue(OUT, False, 0)
+    bench.feed(frame(frames.WRITES, writes))
+    assert bench.frames_on(OUT) == []
+    assert bench.upcalls() == [(Upcall.WRITES, IN, writes)] * 2
 
 
 def test_nothing_is_sent_past_an_outbox(new_bench):

@@ -95,7 +95,14 @@ def random_item(rng):
     usual = [
         Bind(generation),
         Confirm(generation),
-        Writes(generation, entry, COUNT.id, (rng.randrange(9), rng.randrange(99)), cells, rng.random() < 0.5),
+        Writes(
+            100 + entry,
+            generation,
+            COUNT.id,
+            (rng.randrange(9), rng.randrange(99)),
+            cells,
+            rng.random() < 0.5,
+        ),
         Batch(record(100 + entry, Packet(rng.randrange(70), 0).frame()), b""),
     ]
     return rng.choice(rare if rng.random() < 0.1 else usual)
@@ -119,7 +126,9 @@ def receive_frames(machine, neighbour, data):
         del stream[: frames.HEADER.size + len(body)]
         if kind == frames.PACKETS:
             machine.receive_packets(neighbour, body)
-        elif kind in (frames.MESSAGE, frames.WRITES):
+        elif kind == frames.WRITES:
+            machine.receive(neighbour, frames.decode_writes(body))
+        elif kind == frames.MESSAGE:
             machine.receive(neighbour, frames.decode_message(body))
 
 

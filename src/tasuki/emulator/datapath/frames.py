@@ -7,19 +7,21 @@ import msgspec
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding import Batch, Message
-from tasuki.forwarding.messages import Writes
+from tasuki.forwarding.messages import Stamp, Writes
 from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
 
 PACKETS, MESSAGE, PROBE, ALIVE, WRITES = range(5)
-"""`WRITES` is a message too, but one that the packets behind it may overtake."""
+"""`WRITES` is a message too, but packets may overtake it. It starts with its tag, which each hop swaps."""
 
 HEADER = struct.Struct("<BI")
+TAG = struct.Struct("<H")
 LENGTH_BYTES = RECORD_HEADER.size - TAG_BYTES
 _LARGEST_FRAME_BYTES = 1 << 28
 
 PROBE_FRAME, ALIVE_FRAME = HEADER.pack(PROBE, 0), HEADER.pack(ALIVE, 0)
 _encode = msgspec.msgpack.Encoder().encode
 _decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+_writes_decoder = msgspec.msgpack.Decoder(tuple[int, str, Stamp, bytes, bool])
 
 
 def encode(items: list[Batch | Message]) -> tuple[bytes, int]:
@@ -30,8 +32,11 @@ def encode(items: list[Batch | Message]) -> tuple[bytes, int]:
         if isinstance(item, Batch):
             kind, body = PACKETS, item.records
             charged_bytes -= len(item.origins) // ORIGIN_BYTES * LENGTH_BYTES
+        elif isinstance(item, Writes):
+            tag, *rest = msgspec.structs.astuple(item)
+            kind, body = WRITES, TAG.pack(tag) + _encode(rest)
         else:
-            kind, body = WRITES if isinstance(item, Writes) else MESSAGE, _encode(item)
+            kind, body = MESSAGE, _encode(item)
         parts += (HEADER.pack(kind, len(body)), body)
         charged_bytes += len(body)
     return b"".join(parts), charged_bytes
@@ -42,6 +47,13 @@ def decode_message(body: bytes) -> Message:
         return _decoder.decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"A neighbour sent a message that cannot be read: {error}.") from error
+
+
+def decode_writes(body: bytes) -> Writes:
+    try:
+        return Writes(TAG.unpack_from(body)[0], *_writes_decoder.decode(memoryview(body)[TAG.size :]))
+    except (struct.error, msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"A neighbour sent register writes that cannot be read: {error}.") from error
 
 
 def split_frame(stream: bytearray) -> tuple[int, bytes | None]:

@@ -27,6 +27,8 @@ class Upcall(enum.IntEnum):
     """The subject is a VNI, and the body a native word: how many packets its host could not be sent."""
     OVERLOADED = 11
     """The subject is for how many milliseconds a socket has had more waiting than one read could take."""
+    WRITES = 12
+    """The body is register writes that end here, or could not be passed on at once."""
 
 
 class TrafficClass(enum.IntEnum):

@@ -9,6 +9,7 @@ import math
 import os
 import select
 from array import array
+from collections.abc import Mapping
 
 from tasuki.emulator.datapath import frames
 from tasuki.emulator.datapath.interface import Upcall
@@ -28,8 +29,10 @@ _ENDED = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
 
 
 class Link:
-    def __init__(self, shared: Shared, number: int, credit: Bucket, reserve_bytes: float) -> None:
-        self._shared, self._number = shared, number
+    def __init__(
+        self, shared: Shared, links: Mapping[int, "Link"], number: int, credit: Bucket, reserve_bytes: float
+    ) -> None:
+        self._shared, self._links, self._number = shared, links, number
         self.credit, self._reserve_bytes = credit, reserve_bytes
         self.watched = self.tapped = False
         self._socket = -1
@@ -221,6 +224,21 @@ class Link:
             self._shared.moved = True
             if self.tapped:
                 self._tell(Upcall.RECEIVED, body)
-        elif kind in (frames.MESSAGE, frames.WRITES):
+        elif kind == frames.MESSAGE:
             self._tell(Upcall.MESSAGE, body)
-            self._blocked |= kind == frames.MESSAGE
+            self._blocked = True
+        elif kind == frames.WRITES and not self._relay_writes(body):
+            self._tell(Upcall.WRITES, body)
+
+    def _relay_writes(self, body: bytes) -> bool:
+        """Passes register writes along their route, unless they might overtake any that Python holds."""
+        if len(body) < frames.TAG.size or self._blocked or self._shared.upcalls:
+            return False
+        hop = self._shared.loop.next_hop(self._number, *frames.TAG.unpack_from(body))
+        if hop is None or (onward := self._links.get(hop.outlet)) is None:
+            return False
+        if onward._socket < 0 or onward.queued or onward.unsent:
+            return False
+        onward.usable_credit()
+        onward.credit.level -= len(body)
+        return onward._write_frame(frames.WRITES, frames.TAG.pack(hop.tag) + body[frames.TAG.size :])

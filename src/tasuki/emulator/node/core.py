@@ -264,8 +264,9 @@ class Node:
                     self._hosts.count_unreachable(subject, int.from_bytes(body, sys.byteorder))
                 else:
                     self._links.handle(kind, subject, body)
-        if not self._machine.settled:
-            self._carry_out()
+            # Held-up links go on next, so the datapath must first know of all that the outboxes hold.
+            if self._machine.waiting or not self._machine.settled:
+                self._carry_out()
 
     def _carry_out(self) -> None:
         """Does whatever the machine has to say, and sets the timers that it needs."""

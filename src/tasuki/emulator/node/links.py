@@ -19,7 +19,7 @@ from tasuki.emulator.node.link import Link
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric
-from tasuki.forwarding import NodeMachine
+from tasuki.forwarding import Message, NodeMachine
 from tasuki.wire.directory import Directory
 from tasuki.wire.listener import Listener
 from tasuki.wire.peers import Origin
@@ -110,7 +110,9 @@ class Links:
         elif link.session is None:
             return  # An earlier upcall of the same list has ended it.
         elif kind == Upcall.MESSAGE:
-            self._receive(link, body)
+            self._receive(link, frames.decode_message, body)
+        elif kind == Upcall.WRITES:
+            self._receive(link, frames.decode_writes, body)
         elif kind == Upcall.ENDED:
             self._fail(link, "the neighbour ended the session, or garbled it")
         elif kind == Upcall.SILENT:
@@ -119,9 +121,9 @@ class Links:
         elif kind == Upcall.HEARD:
             self._silent_checks.pop(link, None)
 
-    def _receive(self, link: Link, body: bytes) -> None:
+    def _receive(self, link: Link, decode: Callable[[bytes], Message], body: bytes) -> None:
         try:
-            self._machine.receive(link.neighbour, frames.decode_message(body))
+            self._machine.receive(link.neighbour, decode(body))
         except InputError as error:
             self._fail(link, error)
 

@@ -193,7 +193,8 @@ class Closing:
     def _export(self, updates: Iterable[Update]) -> None:
         for vertex, register, stamp, cells, replace in updates:
             if hop := vertex.next_hop(0):
-                writes = Writes(vertex.generation.number, hop.entry, register, stamp, cells, replace)
+                tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
+                writes = Writes(tag, vertex.generation.number, register, stamp, cells, replace)
                 self._traffic.send(hop.node, writes)
 
 

@@ -420,8 +420,12 @@ class NodeMachine:
             self._note_change()
 
     def _receive_on_edge(self, neighbour: str, generation: Generation, message: Close | Writes) -> None:
-        vertex = generation.vertices[message.entry] if 0 <= message.entry < len(generation.vertices) else None
-        if vertex is None or not vertex.is_open or neighbour not in vertex.sources:
+        first_tag = generation.routes.first_tags.get(self._name, 0)
+        tag = first_tag + message.entry if isinstance(message, Close) else message.tag
+        vertex = self._traffic.vertices.get(tag)
+        if vertex is None or vertex.generation is not generation:
+            return
+        if not vertex.is_open or neighbour not in vertex.sources:
             return
         if isinstance(message, Close):
             self._closing.receive_close(neighbour, vertex, message)

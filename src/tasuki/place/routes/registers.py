@@ -15,7 +15,7 @@ from tasuki.place.routes.traffic import Traffic
 
 _INDEX_BYTES = 4
 # The most that a `Writes` message takes, besides its cells and the register's id.
-_MESSAGE_BYTES = 48
+_MESSAGE_BYTES = 32
 _SLACK_HOPS = 2
 
 Holders = Mapping[str, tuple[str, ...]]

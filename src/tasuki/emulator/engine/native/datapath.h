@@ -14,7 +14,9 @@
 #include <sys/epoll.h>
 
 /* The kinds of upcall. The first two are also bits of `activity`. */
-enum { MOVED = 1, SEGMENT_RAN, MESSAGE, ENDED, SILENT, HEARD, SENT, RECEIVED, SHED, UNREACHABLE, OVERLOADED };
+enum {
+    MOVED = 1, SEGMENT_RAN, MESSAGE, ENDED, SILENT, HEARD, SENT, RECEIVED, SHED, UNREACHABLE, OVERLOADED, WRITES,
+};
 enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
 /* A policer's buckets: two for the demand, and then the limit of each class. */
 enum { DEMAND_PACKETS, DEMAND_BYTES, LIMITS };

@@ -4,12 +4,14 @@
 
 /* As in tasuki.emulator.datapath.frames. */
 enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, WRITES_FRAME };
-enum { FRAME_HEADER_BYTES = 5, LARGEST_FRAME_BYTES = 1 << 28, LENGTH_BYTES = 2 };
+enum { FRAME_HEADER_BYTES = 5, LARGEST_FRAME_BYTES = 1 << 28, LENGTH_BYTES = 2, TAG_BYTES = 2 };
 enum { READ_BYTES = 256 << 10, LARGEST_SPARE_BYTES = 4 << 20 };
 enum { MOST_WAITING_BYTES = 4 << 20, MOST_UPCALL_BYTES = 8 << 20 };
 
 /* As shares of the fence time. */
 static const double VOLUNTEER = 0.11, PROBE = 0.15, TRUST = 0.19, SILENCE = 1.0 / 6, WATCH = 0.5;
+
+#define LITTLE_ENDIAN_32(word) (word), (word) >> 8, (word) >> 16, (word) >> 24
 
 Link *find_link(Datapath *self, i64 number) {
     return (u64)number < self->links.used / sizeof(Link) ? (Link *)self->links.bytes + number : NULL;
@@ -79,7 +81,7 @@ bool write_link(Datapath *self, Link *link, Frame head, Frame body) {
 
 /* A failure needs no handling here, as epoll reports the session's end next. */
 static bool write_frame(Datapath *self, Link *link, u8 kind, Frame body) {
-    u8 header[] = {kind, body.length, body.length >> 8, body.length >> 16, body.length >> 24};
+    u8 header[] = {kind, LITTLE_ENDIAN_32(body.length)};
     return write_link(self, link, (Frame){header, sizeof header}, body);
 }
 
@@ -165,16 +167,31 @@ bool send_packets(Datapath *self, Link *link, Outlet *outlet) {
 
 /* Reading */
 
+/* Passes register writes along their route, unless they might overtake any that Python holds. */
+static bool relay_writes(Datapath *self, Link *link, Frame body) {
+    if (body.length < TAG_BYTES || link->blocked || self->upcalls.used)
+        return false;
+    const Exit *exit = loop_next_hop(self->loop, INDEX_IN(self->links, link), body.bytes[0] | body.bytes[1] << 8);
+    Link *next = exit ? find_link(self, exit->outlet) : NULL;
+    if (!next || next->socket < 0 || next->queued || next->unsent.used)
+        return false;
+    u8 head[] = {WRITES_FRAME, LITTLE_ENDIAN_32(body.length), exit->tag, exit->tag >> 8};
+    usable_credit(self, next);
+    next->credit.level -= body.length;
+    return write_link(self, next, (Frame){head, sizeof head}, from(body, TAG_BYTES));
+}
+
 static void take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
     if (kind == PACKETS_FRAME) {
         loop_process(self->loop, INDEX_IN(self->links, link), body);
         self->activity |= MOVED;
         if (link->tapped)
             tell(self, link, RECEIVED, body);
-    } else if (kind == MESSAGE_FRAME || kind == WRITES_FRAME) {
+    } else if (kind == MESSAGE_FRAME) {
         tell(self, link, MESSAGE, body);
-        link->blocked |= kind == MESSAGE_FRAME;
-    }
+        link->blocked = true;
+    } else if (kind == WRITES_FRAME && !relay_writes(self, link, body))
+        tell(self, link, WRITES, body);
 }
 
 /* Links pass one buffer round, so that it stays in the cache. Only one with something unread keeps it. */

@@ -251,6 +251,14 @@ void loop_enter(Loop *self, Frame datagram, u16 mark) {
     leave(self, rule, find_exit(rule, group), frame, mark, 0);
 }
 
+const Exit *loop_next_hop(Loop *self, i64 link, u16 tag) {
+    Rule *rule = *find_rule(self, tag);
+    for (size_t i = 0; rule && !rule->machine && i < rule->number_count; i++)
+        if (rule->numbers[i] == link)
+            return find_exit(rule, 0);
+    return NULL;
+}
+
 /* What Python sees */
 
 bool loop_is_ours(Loop *self) {

@@ -54,6 +54,8 @@ void loop_enter(Loop *, Frame datagram, u16 mark);
 
 /* Returns what to send on a link for these records, which must then be sent. It lasts until the next call. */
 Frame loop_with_markers(Loop *, i64 link, Frame records, Frame origins);
+/* Returns where a tag from this link is passed on to, if its entry does nothing else, or NULL. */
+const Exit *loop_next_hop(Loop *, i64 link, u16 tag);
 
 /* Forgets an outlet's packets, which have been sent. The last outlet takes its place. */
 void loop_clear_outlet(Loop *, Outlet *);
