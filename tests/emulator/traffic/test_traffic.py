@@ -73,7 +73,8 @@ class Bench:
 
     def check(self, outputs):
         self.checker.check(b"".join(record(0, output) for output in outputs))
-        return {kind: count for (_, kind), count in self.checker.faults.items()}
+        faults = {kind: count for (_, kind), count in self.checker.faults.items()}
+        return faults | ({"miscounted": slips} if (slips := self.checker.slips("t")) else {})
 
 
 @pytest.fixture

@@ -15,10 +15,11 @@ from tasuki.emulator.traffic.flows import Flow
 from tasuki.emulator.traffic.packets import (
     COUNTER_BYTES,
     NONE,
+    SHARED,
     SINK,
     Doubt,
     Rows,
-    counter_lead,
+    count_right,
     mark_of,
     without_counter,
 )
@@ -50,7 +51,7 @@ class Checker:
         self.patterns: Rows = np.zeros((len(self.sinks), _widest_pattern(tenants)), np.uint8)
         self._rows = {t.name: np.array([f.number for f in flows if f.tenant == t.name], int) for t in tenants}
         for flow in flows:
-            self.sinks[flow.number] = (1, 0, 0, NONE, NONE, NONE, 0, flow.padding_bytes, 0)
+            self.sinks[flow.number] = (1, 0, 0, 0, NONE, NONE, NONE, 0, flow.padding_bytes, 0)
 
     def allow(self, tenant: str, version: int, vectors: Vectors) -> None:
         self._versions[tenant][version] = vectors
@@ -66,6 +67,10 @@ class Checker:
 
     def right(self, tenant: str) -> int:
         return int(self.sinks["right"][self._rows[tenant]].sum())
+
+    def slips(self, tenant: str) -> int:
+        """Returns how often a flow's counter did not rise with its packets."""
+        return int(self.sinks["slips"][self._rows[tenant]].sum())
 
     def droppable(self, tenant: str) -> Rows:
         """Says of each sample whether some allowed version drops it."""
@@ -98,8 +103,9 @@ class Checker:
             pattern, counter_at = giving[newest]
             self._first_seen_as[flow.tenant, frozenset(giving)] += 1
             self._remember(flow, pattern, counter_at, newest)
-            if counter_at != NONE and not versions[newest].counter_is_shared:
-                self._follow_counter(flow, counter_lead(datagram, counter_at))
+            if versions[newest].counter_is_shared:
+                self.sinks[flow.number]["counter_lead"] = SHARED
+            count_right(self.sinks[flow.number], datagram)
 
     def _pattern(self, flow: Flow, vectors: Vectors) -> tuple[bytes, int]:
         """Returns what a version delivers of a flow, up to the padding, and where its counter is in that."""
@@ -120,13 +126,6 @@ class Checker:
         self.patterns[flow.number, : len(pattern)] = np.frombuffer(pattern, np.uint8)
         sink = self.sinks[flow.number]
         sink["length"], sink["counter_at"], sink["newest"] = len(pattern), counter_at, version
-        sink["right"] += 1
-
-    def _follow_counter(self, flow: Flow, lead: int) -> None:
-        sink = self.sinks[flow.number]
-        if (before := int(sink["counter_lead"])) not in (lead, NONE):
-            self._note(flow, "miscounted", f"had its counter go from {before} to {lead} ahead")
-        sink["counter_lead"] = lead
 
     def _note(self, flow: Flow | None, kind: str, what: str) -> None:
         self.faults[flow.tenant if flow else NOBODY, kind] += 1

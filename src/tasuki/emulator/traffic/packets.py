@@ -18,7 +18,7 @@ from tasuki.emulator.traffic.tenants import MARK_BYTES, PADDING
 from tasuki.forwarding.packets import record, split_records
 
 COUNTER_BYTES = 4
-NONE = -1
+NONE, SHARED = -1, -2
 
 _MARK = struct.Struct("=IIIHH")
 _WORD = 1 << 32
@@ -45,10 +45,11 @@ SINK = np.dtype(
     [
         ("known", "i8"),
         ("right", "i8"),
+        ("slips", "i8"),  # how often its counter did not rise with its packets
         ("highest", "i8"),  # sequence number so far
         ("newest", "i8"),  # version that gives the flow's pattern, or NONE
         ("counter_at", "i8"),  # in the pattern, or NONE
-        ("counter_lead", "i8"),  # of the counter over the sequence number, or NONE if it is not followed
+        ("counter_lead", "i8"),  # of the counter over the sequence number, or NONE so far, or SHARED
         ("length", "i8"),  # of the pattern
         ("padding_bytes", "i8", SIZES),
         ("seen", "u8", _WINDOW_WORDS),  # a ring with a bit for each sequence number
@@ -78,10 +79,14 @@ def mark_of(datagram: bytes) -> Mark:
     return Mark(*_MARK.unpack(datagram[-MARK_BYTES:]))
 
 
-def counter_lead(datagram: bytes, counter_at: int) -> int:
-    """While nothing goes wrong, a flow's counter stays this far ahead of its sequence numbers."""
-    counter = int.from_bytes(datagram[counter_at : counter_at + COUNTER_BYTES], "big")
-    return (counter - mark_of(datagram).sequence) % _WORD
+def count_right(sink: Any, datagram: bytes) -> None:
+    """While nothing goes wrong, a flow's counter stays a fixed way ahead of its sequence numbers."""
+    sink["right"] += 1
+    if (counter_at := sink["counter_at"]) != NONE and sink["counter_lead"] != SHARED:
+        counter = int.from_bytes(datagram[counter_at : counter_at + COUNTER_BYTES], "big")
+        lead = (counter - mark_of(datagram).sequence) % _WORD
+        sink["slips"] += sink["counter_lead"] not in (NONE, lead)
+        sink["counter_lead"] = lead
 
 
 def without_counter(datagram: bytes, counter_at: int) -> bytes:
@@ -131,7 +136,7 @@ def sift_packets(records: bytes, sinks: Rows, patterns: Rows, delays: Rows, now_
         elif not _is_as_expected(sink, patterns[row, : sink["length"]].tobytes(), datagram, mark):
             doubtful.append(record(Doubt.UNEXPECTED, datagram))
         else:
-            sink["right"] += 1
+            count_right(sink, datagram)
     return b"".join(doubtful)
 
 
@@ -149,11 +154,6 @@ def _is_first_arrival(sink: Any, sequence: int) -> bool:
 
 
 def _is_as_expected(sink: Any, pattern: bytes, datagram: bytes, mark: Mark) -> bool:
-    counter_at = int(sink["counter_at"])
     expected = pattern + PADDING[: sink["padding_bytes"][mark.size]]
-    if (
-        sink["newest"] < mark.oldest_version
-        or without_counter(datagram[:-MARK_BYTES], counter_at) != expected
-    ):
-        return False
-    return counter_at == NONE or sink["counter_lead"] in (NONE, counter_lead(datagram, counter_at))
+    found = without_counter(datagram[:-MARK_BYTES], int(sink["counter_at"]))
+    return bool(sink["newest"] >= mark.oldest_version) and found == expected

@@ -95,6 +95,7 @@ class Worker:
             counts[tenant.name] = sender.counts(tenant.name, checker.droppable(tenant.name))
             counts[tenant.name]["offered"] = round(pps * self._scaled_seconds)
             counts[tenant.name]["right"] = checker.right(tenant.name)
+            counts[tenant.name]["miscounted"] = checker.slips(tenant.name)
         for (name, kind), count in checker.faults.items():
             counts[name][kind] += count
         return Report(

@@ -2,7 +2,7 @@
 #include "records.h"
 #include <math.h>
 
-enum { SIZES = 3, COUNTER_BYTES = 4, NONE = -1, DELAY_BUCKETS_PER_DOUBLING = 4 };
+enum { SIZES = 3, COUNTER_BYTES = 4, NONE = -1, SHARED = -2, DELAY_BUCKETS_PER_DOUBLING = 4 };
 enum { UNMARKED, DUPLICATE, UNEXPECTED };
 enum { WINDOW_WORDS = 32, WINDOW = (WINDOW_WORDS - 1) * 64 };
 
@@ -17,7 +17,7 @@ typedef struct {
 } Source;
 
 typedef struct {
-    i64 known, right, highest, newest, counter_at, counter_lead, length, padding_bytes[SIZES];
+    i64 known, right, slips, highest, newest, counter_at, counter_lead, length, padding_bytes[SIZES];
     u64 seen[WINDOW_WORDS];
 } Sink;
 
@@ -91,11 +91,20 @@ static bool is_as_expected(const Sink *sink, Frame pattern, Frame datagram, Mark
     if (sink->counter_at < 0 || (size_t)sink->counter_at + COUNTER_BYTES > pattern.length)
         return !memcmp(datagram.bytes, pattern.bytes, pattern.length);
     size_t after = sink->counter_at + COUNTER_BYTES;
+    return !memcmp(datagram.bytes, pattern.bytes, sink->counter_at) &&
+           !memcmp(datagram.bytes + after, pattern.bytes + after, pattern.length - after);
+}
+
+static void count_right(Sink *sink, Frame datagram, Mark mark) {
+    sink->right++;
+    if (sink->counter_lead == SHARED || sink->counter_at < 0 ||
+        (size_t)sink->counter_at + COUNTER_BYTES > datagram.length)
+        return;
     u32 counter;
     memcpy(&counter, datagram.bytes + sink->counter_at, sizeof counter);
-    return (sink->counter_lead == NONE || sink->counter_lead == (u32)(be32toh(counter) - mark.sequence)) &&
-           !memcmp(datagram.bytes, pattern.bytes, sink->counter_at) &&
-           !memcmp(datagram.bytes + after, pattern.bytes + after, pattern.length - after);
+    u32 lead = be32toh(counter) - mark.sequence;
+    sink->slips += sink->counter_lead != NONE && sink->counter_lead != lead;
+    sink->counter_lead = lead;
 }
 
 PyObject *sift_packets(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -126,7 +135,7 @@ PyObject *sift_packets(PyObject *Py_UNUSED(module), PyObject *arguments) {
         else if (!is_as_expected(sink, pattern, datagram, mark))
             append_record(&doubtful, UNEXPECTED, datagram);
         else
-            sink->right++;
+            count_right(sink, datagram, mark);
     }
     PyBuffer_Release(&sinks);
     PyBuffer_Release(&patterns);
