@@ -17,6 +17,8 @@ _COMPILER_NICENESS = 19
 # One core in so many is kept from the nodes, up to a number that a control plane can use.
 _CORES_FOR_EACH_KEPT, _MOST_KEPT_CORES = 12, 4
 
+_kept_cores: set[int] = set()
+
 
 def go_before_nodes() -> int:
     """For a process of the control plane. Gives what a node that it starts must pass to `become_node`."""
@@ -28,7 +30,9 @@ def go_before_nodes() -> int:
 
 def become_node(behind_by: int) -> None:
     os.nice(behind_by)
-    os.sched_setaffinity(0, cores_for_nodes(os.sched_getaffinity(0)))
+    cores = os.sched_getaffinity(0)
+    _kept_cores.update(cores - cores_for_nodes(cores))
+    os.sched_setaffinity(0, cores - _kept_cores)
 
 
 def cores_for_nodes(cores: set[int]) -> set[int]:
@@ -43,5 +47,9 @@ def become_solver() -> None:
 
 
 def become_compiler() -> None:
-    """Behind all others, since nothing waits for a segment's machine code."""
+    """Behind all others, since nothing waits for a segment's machine code.
+
+    It may use the cores that nodes stay off, or on a full machine it would never finish.
+    """
+    os.sched_setaffinity(0, os.sched_getaffinity(0) | _kept_cores)
     os.setpriority(os.PRIO_PROCESS, 0, _COMPILER_NICENESS)
