@@ -77,8 +77,8 @@ async def test_a_notice_without_the_secret_sheds_nothing(start_rig):
 
 
 def test_a_short_overload_limits_only_the_excess():
-    policer = Policer("tenant", Rate(1, 1), Rate(1, 1))
-    policer.slow_down(LONG_OVERLOAD_S / 2)
+    policer = Policer("tenant", Rate(1, 1), Rate(1, 1), (Limit(admitted_pps=9000), Limit(admitted_pps=9000)))
+    policer.step(LONG_OVERLOAD_S / 2)
     within, beyond = policer.limits
     assert (within.pps, beyond.pps is None) == (None, False)
 
@@ -89,7 +89,7 @@ def test_only_the_deployments_that_load_a_node_are_told():
 
 @pytest.mark.parametrize("offered_pps", [1.2e5, 2e5, 1e6])
 def test_a_limit_settles_near_what_a_node_can_carry_and_is_lifted_afterwards(offered_pps):
-    """The node is a queue that drains at a fixed rate, and sends notices once it has stood for two steps."""
+    """The node is a queue that drains at a fixed rate, and sends notices once it has stood for a step."""
     limit, carried_pps, queue, stood_steps = Limit(admitted_pps=offered_pps), 1e5, 0, 0
     served, delays_s = [], []
     for _ in range(2000):
@@ -99,13 +99,16 @@ def test_a_limit_settles_near_what_a_node_can_carry_and_is_lifted_afterwards(off
         queue -= served[-1]
         delays_s.append(queue / carried_pps)
         stood_steps = stood_steps + 1 if queue > 1000 else 0
-        if stood_steps > 2:
+        limit.has_shed = admitted_pps < offered_pps
+        if stood_steps > 1:
             limit.lower()
-        limit.step(has_shed=admitted_pps < offered_pps)
+        else:
+            limit.relax()
     assert sum(served[1000:]) > 0.9 * carried_pps * STEP_S * 1000
     assert max(delays_s[1000:]) < 0.2
+    limit.has_shed = False
     for _ in range(100):
-        limit.step(has_shed=False)
+        limit.relax()
     assert limit.pps is None
 
 

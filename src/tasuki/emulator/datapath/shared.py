@@ -10,7 +10,7 @@ from tasuki.emulator.datapath.interface import Upcall
 from tasuki.forwarding.packets import PacketLoop
 
 # How long a socket must have had more than one read could take, and how often Python is then told.
-_STANDING_S, _OVERLOADED_EVERY_S = 0.1, 0.05
+_STANDING_S, _OVERLOADED_EVERY_S = 0.1, 0.08
 _MOST_QUIET_UPCALL_BYTES, _MOST_UPCALL_BYTES = 256 << 10, 8 << 20
 
 

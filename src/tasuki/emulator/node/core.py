@@ -71,7 +71,6 @@ class Node:
         )
         self._load = MachineLoad(time.monotonic())
         self._hosts: Hosts | None = None
-        self._notices: NoticeListener | None = None
         self._has_lock = self._has_announced_traffic = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
         self._next_tick: asyncio.TimerHandle | None = None
@@ -94,8 +93,8 @@ class Node:
             )
             if vxlan := self._directory.nodes[self.name].vxlan:
                 load = self._load if self._may_batch else None
-                self._hosts = Hosts(vxlan, self._machine, self._datapath, self.exclusive, load)
-                self._notices = NoticeListener(self.name, self._directory, self._slow_down)
+                notices = NoticeListener(self.name, self._directory)
+                self._hosts = Hosts(vxlan, notices, self._machine, self._datapath, self.exclusive, load)
 
     def close(self) -> None:
         """Stops at once, as a crash would."""
@@ -106,9 +105,9 @@ class Node:
             if pending:
                 pending.cancel()
         with self._locked():
-            for part in (self._links, self._hosts, self._notices):
-                if part:
-                    part.close()
+            self._links.close()
+            if self._hosts:
+                self._hosts.close()
 
     @contextlib.contextmanager
     def exclusive(self) -> Iterator[None]:
@@ -309,8 +308,3 @@ class Node:
             is_busy = self._machine.needs_tick
             self._machine.tick()
             self._next_tick = self._loop.call_later(TICK_S, self._tick) if is_busy else None
-
-    def _slow_down(self, notices: Mapping[str, float]) -> None:
-        if self._hosts:
-            with self.exclusive():
-                self._hosts.slow_down(notices)

@@ -9,7 +9,7 @@ import functools
 import socket
 import time
 import zlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextlib import AbstractContextManager
 
 from tasuki.emulator.datapath import Datapath, TrafficClass
@@ -17,6 +17,7 @@ from tasuki.emulator.engine import connected_socket, send_datagrams
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
 from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
+from tasuki.emulator.node.overload import NoticeListener
 from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Policer, policer_of
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, NodeMachine, SenderRule, TooBig
@@ -32,6 +33,7 @@ class Hosts:
     def __init__(
         self,
         address: Address,
+        notices: NoticeListener,
         machine: NodeMachine,
         datapath: Datapath,
         turn: Callable[[], AbstractContextManager[None]],
@@ -47,14 +49,16 @@ class Hosts:
         self._delivery_sockets: list[socket.socket] = []  # Kept open for as long as the datapath uses them.
         self._measured_at = time.monotonic()
         self._admitted: dict[int, list[int]] = {}
-        self._shedding: set[tuple[int, TrafficClass]] = set()
         self._next_step: asyncio.TimerHandle | None = None
+        self._notices, self._loop = notices, asyncio.get_running_loop()
+        self._loop.add_reader(notices.socket, self._step)
         self._watch_intake()
 
     def close(self) -> None:
         if self._next_step:
             self._next_step.cancel()
-        for sock in self._intake.sockets:
+        self._loop.remove_reader(self._notices.socket)
+        for sock in (self._notices.socket, *self._intake.sockets):
             sock.close()
 
     def follow_ports(self) -> None:
@@ -112,17 +116,8 @@ class Hosts:
                 totals[kind] += admitted[kind]
                 if shed[kind]:
                     self._machine.count_outside(self._deployments[vni], DROP_REASONS[kind], shed[kind])
-                    self._shedding.add((vni, kind))
+                    self._policers[vni].limits[kind].has_shed = True
         self._measure_rates()
-
-    def slow_down(self, notices: Mapping[str, float]) -> None:
-        """Lowers the limits of the deployments that have overloaded a node."""
-        self.collect_counts()
-        for vni, policer in self._policers.items():
-            if policer.deployment in notices:
-                policer.slow_down(notices[policer.deployment])
-                self._set_policer(vni)
-        self._step_later()
 
     def _measure_rates(self) -> None:
         """Counts are collected twice a second while packets flow, which is often enough for this too."""
@@ -135,20 +130,22 @@ class Hosts:
         self._measured_at, self._admitted = now, {}
         self._watch_intake()
 
-    def _step_later(self) -> None:
-        if not self._next_step and any(policer.is_limiting for policer in self._policers.values()):
-            self._next_step = asyncio.get_running_loop().call_later(STEP_S, self._step)
-
     def _step(self) -> None:
-        self._next_step = None
+        """Moves the ports' limits. A notice starts the steps, and they go on while any port has a limit."""
+        notices = self._notices.take()
+        if not notices and not self._next_step:
+            return
         with self._turn():
             self.collect_counts()
             for vni, policer in self._policers.items():
-                for kind in TrafficClass:
-                    policer.limits[kind].step(has_shed=(vni, kind) in self._shedding)
+                policer.step(notices.get(policer.deployment, 0))
                 self._set_policer(vni)
-            self._shedding.clear()
-            self._step_later()
+        if any(policer.is_limiting for policer in self._policers.values()):
+            self._loop.remove_reader(self._notices.socket)
+            self._next_step = self._loop.call_later(STEP_S, self._step)
+        else:
+            self._loop.add_reader(self._notices.socket, self._step)
+            self._next_step = None
 
     def _set_policer(self, vni: int) -> None:
         policer = self._policers[vni]

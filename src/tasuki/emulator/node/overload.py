@@ -5,13 +5,13 @@ along the routes, where it would wait in the very queues that it tells of. One t
 another, and a wrong one can only make an endpoint shed packets, which it counts.
 """
 
-import asyncio
 import contextlib
+import functools
 import hmac
 import socket
 import struct
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 from tasuki.forwarding import NodeRoutes
 from tasuki.wire.directory import Directory
@@ -23,10 +23,7 @@ _PROOF_BYTES = 32
 _LARGEST_DATAGRAM_BYTES = 1024
 # An older notice is taken for a replay. This leaves room for clocks that differ.
 _GOOD_FOR_S = 10.0
-_MOST_AT_ONCE = 256
-
-OnNotices = Callable[[dict[str, float]], None]
-"""Is given the deployments that are to slow down, each with the longest that a queue has stood."""
+_MOST_AT_ONCE = 1024
 
 
 def heaviest(arrivals: Sequence[tuple[NodeRoutes, int]]) -> list[NodeRoutes]:
@@ -39,32 +36,27 @@ def send_notices(directory: Directory, generations: Sequence[NodeRoutes], stood_
     for routes in generations:
         notice = _NOTICE.pack(time.time(), stood_s) + routes.deployment.encode()
         datagram = _proof(directory, notice) + notice
-        for endpoint in directory.nodes.keys() & routes.ingresses:
+        for endpoint in filter(directory.nodes.__contains__, routes.ingresses):
             address = directory.nodes[endpoint].link
-            with contextlib.suppress(OSError), _new_socket(address.family) as sender:
-                sender.sendto(datagram, (address.host, address.port))
+            with contextlib.suppress(OSError):
+                _sender(address.family).sendto(datagram, (address.host, address.port))
 
 
 class NoticeListener:
-    """An endpoint's side. It listens on the running event loop until it is closed."""
+    """An endpoint's side. Notices wait in its socket until they are taken."""
 
-    def __init__(self, endpoint: str, directory: Directory, on_notices: OnNotices) -> None:
-        self._directory, self._on_notices = directory, on_notices
+    def __init__(self, endpoint: str, directory: Directory) -> None:
+        self._directory = directory
         address = directory.nodes[endpoint].link
-        self._socket = _new_socket(address.family)
-        self._socket.bind((address.host, address.port))
-        self._loop = asyncio.get_running_loop()
-        self._loop.add_reader(self._socket, self._receive)
+        self.socket = _new_socket(address.family)
+        self.socket.bind((address.host, address.port))
 
-    def close(self) -> None:
-        self._loop.remove_reader(self._socket)
-        self._socket.close()
-
-    def _receive(self) -> None:
+    def take(self) -> dict[str, float]:
+        """Returns the deployments that are to slow down, each with the longest that a queue has stood."""
         notices: dict[str, float] = {}
         with contextlib.suppress(OSError):
             for _ in range(_MOST_AT_ONCE):
-                datagram = self._socket.recv(_LARGEST_DATAGRAM_BYTES)
+                datagram = self.socket.recv(_LARGEST_DATAGRAM_BYTES)
                 notice = datagram[_PROOF_BYTES:]
                 if not hmac.compare_digest(datagram[:_PROOF_BYTES], _proof(self._directory, notice)):
                     continue
@@ -72,12 +64,16 @@ class NoticeListener:
                 deployment = notice[_NOTICE.size :].decode()
                 if abs(time.time() - sent_at) < _GOOD_FOR_S:
                     notices[deployment] = max(stood_s, notices.get(deployment, 0))
-        if notices:
-            self._on_notices(notices)
+        return notices
 
 
 def _proof(directory: Directory, notice: bytes) -> bytes:
     return proof(directory.secret, b"overload", notice)
+
+
+@functools.cache
+def _sender(family: socket.AddressFamily) -> socket.socket:
+    return _new_socket(family)
 
 
 def _new_socket(family: socket.AddressFamily) -> socket.socket:

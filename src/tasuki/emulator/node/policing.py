@@ -1,8 +1,8 @@
 """What an endpoint lets in at each port: the demand that marks the excess, and the limits under overload.
 
 A packet beyond its port's demand is only marked, so it may still use capacity that is idle. Nothing is shed
-here until some node on the deployment's routes says that it cannot keep up. Each such notice lowers the
-port's limit a little, and the limit rises again, ever faster, while no notice comes. Excess is limited at
+here until some node on the deployment's routes says that it cannot keep up. Each step with a notice lowers
+the port's limit a little, and the limit rises again, ever faster, while none comes. Excess is limited at
 once. Traffic within its demand is limited only if the node's queue has stood for long in spite of that.
 """
 
@@ -11,17 +11,17 @@ from dataclasses import dataclass, field
 from tasuki.emulator.datapath import Rate, TrafficClass
 from tasuki.forwarding import NodeRoutes
 
-STEP_S = 0.05
-"""A limit is lowered or raised once in this time at most."""
+STEP_S = 0.1
+"""A limit is lowered or raised once in this time."""
 LONG_OVERLOAD_S = 2.0
 DROP_REASONS = {TrafficClass.WITHIN_DEMAND: "fabric_overload", TrafficClass.BEYOND_DEMAND: "over_demand"}
 
 # Hosts are processes too, and one that runs late sends a burst.
 _DEMAND_BURST_S, _SMALLEST_BURST_PACKETS = 1.0, 16
 _LIMIT_BURST_S = 0.05
-_LOWERED_TO, _RAISED_BY = 0.95, 0.002
+_LOWERED_TO, _RAISED_BY = 0.92, 0.005
 _LOWEST_LIMIT_PPS = 200
-_LIFTED_AFTER_STEPS = 40
+_LIFTED_AFTER_STEPS = 20
 _UNLIMITED = Rate(1e18, 1e18)
 
 
@@ -31,7 +31,7 @@ class Limit:
 
     pps: float | None = None
     admitted_pps: float = 0
-    _is_lowered: bool = False
+    has_shed: bool = False  # since the last step
     _steps_raised: int = 0
     _steps_unused: int = 0
 
@@ -42,17 +42,17 @@ class Limit:
         return Rate(self.pps, max(self.pps * _LIMIT_BURST_S, _SMALLEST_BURST_PACKETS))
 
     def lower(self) -> None:
-        """Answers a notice. Several in one step count once, as they tell of the same overload."""
-        if not self._is_lowered:
-            present_pps = self.admitted_pps if self.pps is None else self.pps
-            self.pps = max(present_pps * _LOWERED_TO, _LOWEST_LIMIT_PPS)
-            self._is_lowered, self._steps_raised, self._steps_unused = True, 0, 0
+        present_pps = self.admitted_pps if self.pps is None else self.pps
+        if not present_pps:
+            return
+        self.pps = max(present_pps * _LOWERED_TO, _LOWEST_LIMIT_PPS)
+        self._steps_raised = self._steps_unused = 0
 
-    def step(self, *, has_shed: bool) -> None:
-        """Raises a limit that is in the way and was not just lowered, and lifts one that is long idle."""
-        if self._is_lowered or self.pps is None:
-            self._is_lowered = False
-        elif has_shed:
+    def relax(self) -> None:
+        """Raises a limit that is in the way, and lifts one that has long been idle."""
+        if self.pps is None:
+            return
+        if self.has_shed:
             self._steps_raised, self._steps_unused = self._steps_raised + 1, 0
             self.pps *= 1 + _RAISED_BY * self._steps_raised
         elif self._steps_unused < _LIFTED_AFTER_STEPS:
@@ -74,12 +74,18 @@ class Policer:
     def is_limiting(self) -> bool:
         return any(limit.pps is not None for limit in self.limits)
 
-    def slow_down(self, stood_s: float) -> None:
-        """Answers a notice from a node whose queue has stood for `stood_s`."""
+    def step(self, stood_s: float) -> None:
+        """Moves the limits. `stood_s` is the longest standing queue that notices have told of, or 0."""
         within, beyond = self.limits
-        beyond.lower()
-        if stood_s >= LONG_OVERLOAD_S or within.pps is not None:
+        if stood_s:
+            beyond.lower()
+        else:
+            beyond.relax()
+        if stood_s >= LONG_OVERLOAD_S or (stood_s and within.pps is not None):
             within.lower()
+        else:
+            within.relax()
+        within.has_shed = beyond.has_shed = False
 
 
 def policer_of(routes: NodeRoutes, vni: int) -> Policer:

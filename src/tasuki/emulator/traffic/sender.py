@@ -17,6 +17,8 @@ from tasuki.forwarding.packets import VXLAN_HEADER_BYTES, vxlan_header
 # A sender that is later than this gives up on the rest, which shows as offered and not sent.
 _MOST_BACKLOG_S = 0.5
 _MOST_AT_ONCE = 1024
+# Steps of this spread evenly from 0 to 1. With random sizes a port's bytes would wander beyond its demand.
+_GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 
 def now_us() -> int:
@@ -34,7 +36,7 @@ class PortSender:
         self.oldest_version = 1
         self._socket, self._rng = sock, rng
         self._pps = sum(flow.pps for flow in flows)
-        self._credit = rng.random()
+        self._credit, self._size_draw = rng.random(), rng.random()
         heads = [vxlan_header(flow.port.vni) + flow.frame[:-MARK_BYTES] for flow in flows]
         self.heads = b"".join(heads)
         self.sources: Rows = np.zeros(len(flows), SOURCE)
@@ -51,7 +53,8 @@ class PortSender:
         failed = 0
         while count := min(int(self._credit), _MOST_AT_ONCE):
             self._credit -= count
-            offset, size_draw = self._rng.random(), self._rng.random()
+            offset, size_draw = self._rng.random(), (self._size_draw + _GOLDEN_RATIO) % 1
+            self._size_draw = size_draw
             records = make_packets(
                 self.sources, self.heads, count, offset, size_draw, now_us(), self.oldest_version
             )

@@ -7,7 +7,7 @@
 enum { EVENTS_AT_ONCE = 64, STACK_BYTES = 2 << 20, MOST_QUIET_UPCALL_BYTES = 256 << 10 };
 
 /* How long a socket must have had more than one read could take, and how often Python is then told. */
-static const double STANDING_S = 0.1, OVERLOADED_EVERY_S = 0.05;
+static const double STANDING_S = 0.1, OVERLOADED_EVERY_S = 0.08;
 
 typedef struct {
     u32 kind, subject, length;
