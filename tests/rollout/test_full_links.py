@@ -143,3 +143,13 @@ def test_a_switch_that_restarts_is_loaded_before_traffic_makes_it_impossible_to_
     cluster.wiring.start("h")
     cluster.settle()
     assert cluster.situation.loaded("h")
+
+
+def test_an_edit_is_refused_if_a_drain_leaves_its_registers_no_way_to_their_new_switch():
+    cluster = Scenario(fabric("hm9 mg9", "hg", only_rack="hg"))
+    build = cluster.build("a", "X", blocks=8, copies=1)
+    cluster.acknowledge("a", build, cluster.propose("a", build))
+    cluster.settle()
+    assert drain(cluster, ["m"]).state == "ready"
+    [reason] = cluster.submit("a", "Y", blocks=8, copies=1).reasons
+    assert "not handed over" in reason.message

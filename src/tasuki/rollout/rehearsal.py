@@ -243,7 +243,7 @@ class _Rehearsal:
         self, deployment: str, serving: Release | None, coming: Release, held: _Copies
     ) -> Obstacle | None:
         hosts = self._hosts(coming, held)
-        if self._is_as_placed(coming, hosts):
+        if self._is_as_placed(coming, hosts) and not (serving and self._are_divided(serving, coming)):
             return None  # The gate has reserved room for just these routes.
         old = self._routes_at_rest(deployment, serving, self._hosts(serving, held)) if serving else NO_ROUTES
         job = RouteJob(
@@ -258,6 +258,15 @@ class _Rehearsal:
         message = f"Traffic could not flip to the new version. {reasons[0].message}"
         return Obstacle(
             (replace(reasons[0], message=message, proven=False),), frozenset(lacking), is_at_flip=True
+        )
+
+    def _are_divided(self, serving: Release, coming: Release) -> bool:
+        """Say whether the absent switches part two releases' copies, so that registers might not cross."""
+        if not self._absent:
+            return False
+        view = self._situation.network.without(Outage(self._absent))
+        return (
+            len({view.island(switch) for switch in (serving.switches | coming.switches) - self._absent}) > 1
         )
 
     # A drain
