@@ -18,7 +18,7 @@ from tasuki.p4 import Call, KeySignature, Masked, Parameter, TableSignature
 from tasuki.rollout import Build, Caller, Submission, reconciler
 from tasuki.writes import Write, Writer, compact, writer
 from tests.simulator.control import Leader
-from tests.simulator.promises import DURABLE, ONE_VERSION, Promises, expect
+from tests.simulator.promises import DURABLE, ONE_VERSION, PROGRESS, Promises, expect
 from tests.simulator.world import World
 
 HISTORY_S = 1.0
@@ -233,7 +233,8 @@ class WritingLeader(Leader):
                 self.world.compactions += 1
             case writer.Answer(ticket, error):
                 asked, answered = self.asked.pop(ticket), self.world.promises.answered
-                if not isinstance(error, NotFoundError):
+                expect(not error or isinstance(error, NotFoundError), PROGRESS, f"a write waits: {error}")
+                if not error:
                     answered[asked.deployment] = max(answered[asked.deployment], asked.revision)
             case writer.CaughtUp():
                 self._has_news = True

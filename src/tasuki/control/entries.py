@@ -25,13 +25,12 @@ from tasuki.rollout import Deployment, Release, Situation, intent, version_key
 from tasuki.store import Term
 from tasuki.writes import DeploymentWrites, Rates, Write, Writer, Written, compact, writer
 
-LONGEST_WAIT_S = 30.0
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
 _CHECKS_IN_A_STEP = 250
 _FEWEST_IN_A_CROWD = 8
-_GATHER_S = 0.005
-"""In a crowd, writes gather for so long. They then share a commit, and a message to each controller."""
+_GATHER_EACH_S, _LONGEST_GATHER_S = 0.0001, 0.01
+"""The larger a crowd of writes, the longer they gather. They then share a commit, and their messages."""
 
 Found = TypeVar("Found")
 Checked = Sequence[CheckedUpdate | Rejection]
@@ -222,15 +221,7 @@ class Entries:
         answer = self._answers[ticket] = loop.create_future()
         self._writer.wait(ticket, writes.id, live=live)
         self._woken.set()
-        try:
-            async with asyncio.timeout(LONGEST_WAIT_S):
-                await answer
-        except TimeoutError:
-            raise UnavailableError("The write has not yet reached all its switches. It still may.") from None
-        finally:
-            del self._answers[ticket]
-            if answer.cancelled():
-                self._writer.give_up(ticket, writes.id)
+        await answer
 
     # For the leader
 
@@ -257,10 +248,10 @@ class Entries:
                     for output in self._writer.advance(time.time()):
                         self._carry_out(output, tasks, on_caught_up)
                     if len(self._answers) >= _FEWEST_IN_A_CROWD:
-                        await asyncio.sleep(_GATHER_S)
+                        await asyncio.sleep(min(len(self._answers) * _GATHER_EACH_S, _LONGEST_GATHER_S))
         finally:
             self._has_ended = True
-            for ticket in self._answers:
+            for ticket in list(self._answers):
                 self._settle(ticket, DeposedError("This orchestrator no longer leads."))
 
     def _carry_out(
@@ -279,8 +270,8 @@ class Entries:
                 on_caught_up()
 
     def _settle(self, ticket: int, error: Exception | None) -> None:
-        answer = self._answers.get(ticket)
-        if answer is not None and not answer.done():
+        answer = self._answers.pop(ticket)
+        if not answer.done():
             answer.set_exception(error) if error else answer.set_result(None)
 
     async def _save(self, save: writer.Save) -> None:

@@ -12,12 +12,13 @@ from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from tasuki.errors import NotFoundError
+from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
 from tasuki.rollout import Generation, Situation
 from tasuki.writes import log
 from tasuki.writes.deployment import DeploymentWrites, StoreChanges
 
+LONGEST_WAIT_S = 30.0
 HISTORY_S = 30.0
 """For how long old rows are kept for packets on their way. Those that have no route are buffered for 20 s."""
 
@@ -67,6 +68,7 @@ class _Waiter:
     deployment: str
     live: int
     """The revision that must be live."""
+    since_s: float
 
 
 class Writer:
@@ -125,13 +127,8 @@ class Writer:
 
     def wait(self, ticket: int, deployment: str, *, live: int) -> None:
         """Have a ticket answered once all that is decided by now is durable, and revision `live` is live."""
-        self._unsaved.append(_Waiter(ticket, deployment, live))
+        self._unsaved.append(_Waiter(ticket, deployment, live, self._situation.now_s))
         self._to_save[deployment] = None
-
-    def give_up(self, ticket: int, deployment: str) -> None:
-        """Nobody waits for this answer any more. The write goes on."""
-        self._not_live[deployment] = [each for each in self._not_live[deployment] if each.ticket != ticket]
-        self._to_feed[deployment] = None
 
     def saved(self) -> None:
         if self._saving is None:
@@ -167,7 +164,7 @@ class Writer:
         for name in to_feed:
             if writes := self._deployments.get(name):
                 self._feed(writes, now_s)
-            self._answer(name, writes)
+            self._answer(name, writes, now_s)
         if self._saving is None and (self._to_save or self._to_delete):
             self._begin_save()
         outputs, self._outputs = self._outputs, []
@@ -179,13 +176,16 @@ class Writer:
         if lagging and lagging != writes.feeding.lagging:
             self._outputs.append(CaughtUp())
 
-    def _answer(self, name: str, writes: DeploymentWrites | None) -> None:
+    def _answer(self, name: str, writes: DeploymentWrites | None, now_s: float) -> None:
         live = writes.feeding.live if writes and not writes.feeding.is_ahead else 0
         for waiter in self._not_live.pop(name, ()):
             if writes is None:
                 self._outputs.append(Answer(waiter.ticket, NotFoundError("The deployment is deleted.")))
             elif waiter.live <= live:
                 self._outputs.append(Answer(waiter.ticket))
+            elif abs(now_s - waiter.since_s) > LONGEST_WAIT_S:
+                error = UnavailableError("The write is durable, but has not yet reached all its switches.")
+                self._outputs.append(Answer(waiter.ticket, error))
             else:
                 self._not_live[name].append(waiter)
 
