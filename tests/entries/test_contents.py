@@ -50,6 +50,8 @@ class Switch:
     def write(self, verb, entity):
         checked = SCHEMA.check(Update(verb, entity))
         rejection = checked if isinstance(checked, Rejection) else self.transaction.apply(checked, SCHEMA, 1)
+        while self.transaction.stale and not rejection:
+            rejection = self.transaction.refresh_next()
         return rejection and rejection.code
 
 

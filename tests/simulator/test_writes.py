@@ -7,6 +7,7 @@ import pytest
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.writes import feeding
 from tests.simulator.promises import ONE_VERSION, BrokenPromiseError
+from tests.simulator.world import Weather
 from tests.simulator.writes import WritingLeader, WritingWorld
 
 SEEDS = 96
@@ -46,7 +47,7 @@ def commits_a_generation_that_lags(patch):
 
 
 def forgets_an_old_generation_at_the_flip(patch):
-    patch.setattr(feeding, "admits_packets", lambda situation, old: False)
+    patch.setattr(feeding, "_can_carry_new_packets", lambda situation, old: False)
 
 
 def forgets_a_buffered_packets_revision(patch):
@@ -75,3 +76,21 @@ def test_a_broken_write_path_is_caught(monkeypatch, break_it):
     with pytest.raises(BrokenPromiseError, match=ONE_VERSION):
         for seed in range(200):
             WritingWorld.of(seed, "roomy").run()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_dead_rack_holds_writes_up_only_if_it_could_run_the_whole_program_by_itself(seed):
+    world = WritingWorld(seed, Weather(edits=0, maintenance=0))
+    world.settle()
+    world.tick(world._edit)
+    world.settle()
+    [deployment] = world.leader.state.deployments.values()
+    rack = world.leader.state.target(deployment).chain.service.ports[0].endpoint
+    uplinks = set(world.fabric.endpoints[rack].switches)
+    hosts = world.leader.state.current(deployment.id).hosts
+    for node in (rack, *uplinks):
+        world.fail_node(node, "kill", 1000)
+    for value in range(1, 50):
+        world.tick(lambda value=value: world.leader.write(deployment.id, {("repeated", 0): value}))
+    could_be_running = all(uplinks.intersection(copies) for copies in hosts)
+    assert world.promises.answered[deployment.id] > 40 or could_be_running

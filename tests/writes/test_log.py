@@ -35,6 +35,6 @@ def test_a_tenant_that_writes_too_fast_waits_and_delays_no_other():
     assert max(waits_s[: burst - 1]) == 0
     assert waits_s[-1] == pytest.approx(1, abs=0.01)
     assert limits.wait_s("modest", 1000, 100.0) == 0
-    limits.wait_s("greedy", 20 * rates.UPDATES_PER_S, 100.0)
+    limits.wait_s("greedy", 40 * rates.UPDATES_PER_S, 100.0)
     with pytest.raises(QuotaError):
         limits.wait_s("greedy", 1, 100.0)

@@ -72,7 +72,7 @@ class Entries:
         self._term, self._blobs, self._workers, self._send = term, blobs, workers, send
         self._writer = Writer(stored, situation)
         self._state = situation.state
-        self._rates = Rates()
+        self._rates, self._read_rates = Rates(), Rates()
         self._turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._answers: dict[int, asyncio.Future[None]] = {}
         self._tickets = itertools.count()
@@ -124,11 +124,16 @@ class Entries:
 
         The caller must have confirmed that this orchestrator leads.
         """
-        async with self._opened(intent.find(self._state, name)) as writes:
+        deployment = intent.find(self._state, name)
+        async with self._opened(deployment) as writes:
             release = of or writes.latest
             if release.serial not in [each.serial for each in writes.releases]:
                 raise UnavailableError(f"Version {release.version} of {name} has just been replaced.")
-            reading = Reading(release.version, writes.revision, pick(writes.view(release)))
+            view = writes.view(release)
+            reading = Reading(release.version, writes.revision, pick(view))
+        await asyncio.sleep(
+            self._read_rates.wait_s(deployment.tenant or deployment.id, view.listed, time.monotonic())
+        )
         if reading.revision > writes.feeding.revision:
             await self._wait(writes, live=0)
         return reading

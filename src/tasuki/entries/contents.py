@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 from tasuki import p4
 from tasuki.entries import items
-from tasuki.entries.items import Body, Change, Changes, Kind, Space
+from tasuki.entries.items import Body, Change, Changes, Kind, ShallowBody, Space
 from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.updates import Code, DefaultAction, Entity, Rejection, Verb
 
@@ -62,11 +62,14 @@ class View:
 
     def __init__(self, schema: Schema, contents: Contents) -> None:
         self.schema = schema
+        self.listed = 0
+        """How many items have been given out in bulk."""
         self._contents = contents
 
     def all_in(self, space: Space) -> Iterator[Entity]:
         """Give the rows of a table, const ones included, or the members or the groups of a profile."""
         held = self._contents.spaces.get(space, {})
+        self.listed += len(held)
         return self._decoded(space, list(held), list(held.values()))
 
     def count(self, space: Space) -> int:
@@ -87,6 +90,7 @@ class View:
         contents = Contents()
         for space, held in self._contents.spaces.items():
             contents.spaces[space] = held.copy()
+            self.listed += len(held)
         return View(self.schema, contents)
 
     def entries(self, tables: Iterable[str]) -> p4.Entries:
@@ -117,11 +121,14 @@ class Transaction:
         self.contents = contents
         self.steps: list[tuple[Space, bytes, bytes | None, bytes | None]] = []
         """Each has a space, a key, the value before and the value after."""
+        self.stale: list[_Address] = []
+        """Groups and rows whose sources have changed. An update is done once `refresh_next` has taken all."""
 
     def put(self, space: Space, key: bytes, value: bytes | None) -> None:
         self.steps.append((space, key, self.contents.put(space, key, value), value))
 
     def roll_back(self, kept_steps: int = 0) -> None:
+        self.stale.clear()
         while len(self.steps) > kept_steps:
             space, key, old, _ = self.steps.pop()
             self.contents.put(space, key, old)
@@ -150,10 +157,16 @@ class Transaction:
             return None
         return self._set(space, key, order if old is None else items.order_in(old), body)
 
+    def refresh_next(self) -> Rejection | None:
+        """Give one of the `stale` items the calls that its sources have now."""
+        space, key = self.stale.pop()
+        value = self.contents.spaces[space][key]
+        return self._set(space, key, items.order_in(value), items.body_in(value))
+
     def _set(self, space: Space, key: bytes, order: int, body: bytes) -> Rejection | None:
-        """Set an item, with the calls of its sources. Then do the same for each that takes its calls."""
+        """Set an item, with the calls of its sources. Those that take their calls from it become stale."""
         if items.sources_in(body):
-            resolved = self._with_calls_of_sources(items.decode_body(body))
+            resolved = self._with_calls_of_sources(items.decode_shallow(body))
             if isinstance(resolved, Rejection):
                 return resolved
             body = resolved
@@ -163,19 +176,18 @@ class Transaction:
             return Rejection(
                 Code.RESOURCE_EXHAUSTED, f"a deployment's entries may take {MOST_BYTES >> 20} MiB"
             )
-        if space.kind not in (Kind.MEMBER, Kind.GROUP):
-            return None
-        for user_space, user_key in self.contents.users_of(space, key):
-            value = self.contents.spaces[user_space][user_key]
-            if rejection := self._set(user_space, user_key, items.order_in(value), items.body_in(value)):
-                return rejection
+        if space.kind in (Kind.MEMBER, Kind.GROUP):
+            self.stale += self.contents.users_of(space, key)
         return None
 
-    def _with_calls_of_sources(self, body: Body) -> bytes | Rejection:
+    def _with_calls_of_sources(self, body: ShallowBody) -> bytes | Rejection:
         calls: list[items.PackedCall] = []
         for source in body.sources:
             value = self.contents.get(source.space, source.key)
             if value is None:
                 return Rejection(Code.NOT_FOUND, f"{source.space} has no such {_NOUNS[source.space.kind]}")
+            if source.space.kind is Kind.GROUP:  # A row's only source, whose calls it takes as they are.
+                as_encoded = items.decode_shallow(items.body_in(value)).calls
+                return items.encode(ShallowBody(body.sources, as_encoded, body.metadata))
             calls += items.decode_body(items.body_in(value)).calls * source.weight
         return items.encode(Body(body.sources, tuple(calls), body.metadata))

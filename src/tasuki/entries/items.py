@@ -57,6 +57,14 @@ class Body(msgspec.Struct, frozen=True, array_like=True, gc=False):
     metadata: bytes = b""
 
 
+class ShallowBody(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A `Body` whose calls, which may be thousands, are left encoded."""
+
+    sources: tuple[Source, ...]
+    calls: msgspec.Raw
+    metadata: bytes = b""
+
+
 class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Gives a key a value, or with None deletes it. `is_new` says that the key had none before."""
 
@@ -69,6 +77,7 @@ Changes = Mapping[Space, list[Change]]
 
 encode = msgspec.msgpack.Encoder().encode
 decode_body = msgspec.msgpack.Decoder(Body).decode
+decode_shallow = msgspec.msgpack.Decoder(ShallowBody).decode
 decode_changes = msgspec.msgpack.Decoder(list[Change]).decode
 _decode_numbers = msgspec.msgpack.Decoder(list[_Number]).decode
 _decode_id = msgspec.msgpack.Decoder(int).decode
@@ -97,7 +106,7 @@ def calls_in(value: bytes) -> tuple[Call, ...]:
 
 def sources_in(body: bytes) -> tuple[Source, ...]:
     """Return a body's sources. Most have none, and those are not decoded."""
-    return () if body.startswith(_WITHOUT_SOURCES) else decode_body(body).sources
+    return () if body.startswith(_WITHOUT_SOURCES) else decode_shallow(body).sources
 
 
 # Entities

@@ -27,7 +27,6 @@ from tasuki.writes.feeding import Feeding
 from tasuki.writes.log import Head, Receipt, Stored
 from tasuki.writes.versions import JointTransaction, Version
 
-UPDATES_IN_A_STEP = 1000
 KEPT_RECEIPTS = 256
 """Beyond those whose writes are not yet compacted."""
 MOST_MISFITS_NAMED = 10
@@ -231,10 +230,11 @@ class DeploymentWrites:
         rejections: dict[int, Rejection] = {}
         try:
             for index, update in enumerate(write.updates):
-                if index and not index % UPDATES_IN_A_STEP:
-                    yield
-                order = revision << _ORDER_BITS | index
-                if rejection := update if isinstance(update, Rejection) else transaction.apply(update, order):
+                if isinstance(update, Rejection):
+                    rejection: Rejection | None = update
+                else:
+                    rejection = yield from transaction.apply(update, revision << _ORDER_BITS | index)
+                if rejection:
                     rejections[index] = rejection
                     if write.atomic:
                         transaction.roll_back()

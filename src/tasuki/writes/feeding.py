@@ -15,7 +15,7 @@ import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
-from tasuki.forwarding import Run
+from tasuki.forwarding import Phase, Run
 from tasuki.forwarding.feeds import Fed, Feed, Record
 from tasuki.rollout import Generation, Situation, Stage, admits_packets
 from tasuki.writes.log import RECORD_OVERHEAD_BYTES, Log, tables_in
@@ -102,7 +102,7 @@ class Feeding:
         committed = [generation for generation in generations if generation.stage is not Stage.PENDING]
         self._shut &= {generation.number for generation in generations}
         for old in committed[:-1]:
-            if old.number not in self._shut and not admits_packets(situation, old):
+            if old.number not in self._shut and not _can_carry_new_packets(situation, old):
                 self._shut.add(old.number)
         known, self._audiences = self._audiences, {}
         for generation in generations:
@@ -220,3 +220,17 @@ class Feeding:
         return Feed(
             number, generation, host.segment, host.through, through, tuple(records), audience.log.floor, stamp
         )
+
+
+def _can_carry_new_packets(situation: Situation, old: Generation) -> bool:
+    """Say whether a packet that entered now could be delivered by a generation that has been superseded.
+
+    A rack that is wholly out of reach may still admit packets. But once the generation has closed on all
+    nodes in reach, they get nowhere unless every segment also has a copy out there.
+    """
+    if not admits_packets(situation, old):
+        return False
+    if old.stage is not Stage.CLOSED:
+        return True
+    closed_on = {node for node in old.routing.entries if situation.reached(node, old, Phase.CLOSED)}
+    return not any(closed_on.issuperset(hosts) for hosts in old.hosts)

@@ -1,25 +1,25 @@
-"""How fast each tenant may write. One that is too fast is made to wait, so that it slows only itself."""
+"""How fast each tenant may write or read. One that is too fast waits, so that it slows only itself."""
 
 from tasuki.errors import QuotaError
 
 WRITES_PER_S = 2_000
 UPDATES_PER_S = 50_000
 BURST_S = 2.0
-LONGEST_WAIT_S = 10.0
+LONGEST_WAIT_S = 20.0
 
 
 class Rates:
-    """Every write takes some of its tenant's time, of which `BURST_S` can be saved up (a leaky bucket)."""
+    """Every request takes some of its tenant's time, of which `BURST_S` can be saved up (a leaky bucket)."""
 
     def __init__(self) -> None:
         self._spent_until_s: dict[str, float] = {}
 
     def wait_s(self, tenant: str, updates: int, now_s: float) -> float:
-        """Charge a write, and say how long it must wait first."""
+        """Charge a request, and say how long it must wait first."""
         start_s = max(self._spent_until_s.get(tenant, -BURST_S), now_s - BURST_S)
         if start_s > now_s + LONGEST_WAIT_S:
             raise QuotaError(
-                f"A tenant may make {WRITES_PER_S} writes, or change {UPDATES_PER_S} rows, a second."
+                f"A tenant may make {WRITES_PER_S} requests, for {UPDATES_PER_S} rows, a second."
             )
         self._spent_until_s[tenant] = start_s + max(1 / WRITES_PER_S, updates / UPDATES_PER_S)
         return max(0.0, start_s - now_s)

@@ -1,10 +1,26 @@
 """The versions that a write must fit, and the one transaction that it makes on all their entries."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Generator, Iterable, Sequence
 from dataclasses import dataclass
 
-from tasuki.entries import Changes, CheckedUpdate, Code, Contents, Rejection, Schema, Space, Transaction
+from tasuki.entries import (
+    MOST_UPDATES,
+    Changes,
+    CheckedUpdate,
+    Code,
+    Contents,
+    Rejection,
+    Schema,
+    Space,
+    Transaction,
+)
 from tasuki.entries.items import body_in, order_in, value_of
+
+_ITEMS_IN_A_STEP = 500
+_MOST_ITEMS = 2 * MOST_UPDATES
+_TOO_MANY = Rejection(
+    Code.RESOURCE_EXHAUSTED, f"a write may change {_MOST_ITEMS} entries, counting those that follow a group"
+)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -30,13 +46,20 @@ class JointTransaction:
         self._transactions[latest.lineage] = self._own
         self._differs: dict[tuple[Version, Space], bool] = {}
 
-    def apply(self, update: CheckedUpdate, order: int) -> Rejection | None:
-        """Carry out one update everywhere, or else nowhere."""
+    def apply(self, update: CheckedUpdate, order: int) -> Generator[None, None, Rejection | None]:
+        """Carry out one update everywhere, or else nowhere. It yields after every so many items."""
+        own = self._own
         marks = [len(transaction.steps) for transaction in self._transactions.values()]
-        first_step = len(self._own.steps)
-        rejection = self._own.apply(update, self._latest.schema, order)
-        if self._others and not rejection:
-            rejection = self._repeat(self._own.steps[first_step:])
+        done = len(own.steps)
+        rejection = own.apply(update, self._latest.schema, order)
+        while rejection is None:
+            rejection = self._repeat(own.steps[done:]) if self._others else None
+            done = len(own.steps)
+            if not done % _ITEMS_IN_A_STEP:
+                yield
+            if rejection or not own.stale:
+                break
+            rejection = own.refresh_next() if done + len(own.stale) <= _MOST_ITEMS else _TOO_MANY
         if rejection:
             for transaction, mark in zip(self._transactions.values(), marks, strict=True):
                 transaction.roll_back(mark)

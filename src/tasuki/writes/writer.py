@@ -206,7 +206,7 @@ class Writer:
         Safety rests on neither: a switch drops a packet that is older than its floor.
         """
         now_s, samples, feeding = self._situation.now_s, writes.live_since, writes.feeding
-        if not samples or abs(now_s - samples[-1][0]) >= self._history_s / 10:
+        if not samples or abs(now_s - samples[-1][0]) >= self._history_s / 3:
             samples.append((now_s, feeding.live))
         if self._compacting or not is_settled:
             return
