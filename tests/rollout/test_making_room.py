@@ -6,20 +6,30 @@ import pytest
 
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
-from tasuki.rollout import DEFAULT_POLICY, Caller, Compiled, Proposal, Submission, intent, reconciler
+from tasuki.rollout import (
+    DEFAULT_POLICY,
+    Caller,
+    Compiled,
+    Proposal,
+    Submission,
+    intent,
+    maintenance_progress,
+    reconciler,
+)
 from tests.rollout.scenario import Scenario, small_clos
 from tests.simulator.tenants import MODEL
 
 LARGE = replace(MODEL, name="large", stages=4)
 SPINES = frozenset(("plane0-spine0", "plane1-spine0"))
+OTHER_SPINES = frozenset(("plane0-spine1", "plane1-spine1"))
 
 
 class FewLarge(Scenario):
     """Only two switches are large, and deployment a is on them. It may have an `other_split`."""
 
-    def __init__(self, blocks=10, policy=DEFAULT_POLICY):
+    def __init__(self, blocks=10, policy=DEFAULT_POLICY, also_large=frozenset()):
         fabric = small_clos()
-        large = {name: replace(fabric.switches[name], model=LARGE) for name in SPINES}
+        large = {name: replace(fabric.switches[name], model=LARGE) for name in SPINES | also_large}
         super().__init__(replace(fabric, switches={**fabric.switches, **large}), policy)
         self.other_split = None
         build = self.build("a", "x", blocks=blocks)
@@ -68,6 +78,17 @@ def test_another_tenant_is_split_again_only_if_that_keeps_its_mtu(more_bytes):
         assert isinstance(outcome, Refusal)
     else:
         assert [move.compiled.build for move in outcome.moves] == [cluster.other_split]
+
+
+def test_a_drain_of_large_switches_has_another_tenant_moved_off_those_that_are_left():
+    cluster = FewLarge(also_large=OTHER_SPINES)
+    cluster.deploy("b", "y", blocks=20)
+    assert cluster.release("b").switches == OTHER_SPINES
+    cluster.change(intent.request_maintenance, "m", tuple(OTHER_SPINES), "operator", allow_drops=False)
+    request = cluster.leader.state.maintenance["m"]
+    cluster.until(lambda: maintenance_progress(cluster.situation, request).state == "ready")
+    assert cluster.release("b").switches == SPINES
+    cluster.expect_nothing_lost()
 
 
 def test_a_paused_tenant_is_not_moved():

@@ -6,6 +6,7 @@ from tasuki.place.gate import gate
 from tasuki.place.limits import (
     Attempt,
     first_limits,
+    lacks_room,
     limits_for_giving_way,
     next_limits,
     refusal_of,
@@ -54,6 +55,7 @@ __all__ = [
     "first_limits",
     "gate",
     "is_overloaded",
+    "lacks_room",
     "limits_for_giving_way",
     "make_room",
     "next_limits",

@@ -30,6 +30,11 @@ class Attempt:
     segments: int | None = None
 
 
+def lacks_room(refusal: Refusal) -> bool:
+    """Whether a placement failed for want of stages or memory, and not of links or hops."""
+    return refusal.reasons[0].code in _SHORTAGES_OF_ROOM
+
+
 def first_limits(network: Network, service: Service, avoid: frozenset[str] = frozenset()) -> Limits:
     """Returns the limits that nearly always serve. They do not depend on what others hold."""
     return _Choices(network, service, avoid).usual
@@ -48,7 +53,7 @@ def next_limits(
         return None
     choices = _Choices(network, service, avoid)
     shorter, smaller = list(choices.for_shorter_chains()), list(choices.for_smaller_segments(occupancy))
-    lacked_room = attempts[0].segments and attempts[0].refusal.reasons[0].code in _SHORTAGES_OF_ROOM
+    lacked_room = attempts[0].segments and lacks_room(attempts[0].refusal)
     for limits in smaller + shorter if lacked_room else shorter + smaller:
         if not any(_rules_out(attempt, limits) for attempt in attempts):
             return limits

@@ -139,10 +139,8 @@ class Admission:
             yield from self._check_ports(edit, submission)
             outcome = yield from self.first_split_that_fits(subject, store)
             if isinstance(outcome, Refusal) and not _is_proven(outcome):
-                room_maker = self._room_maker(
-                    subject, partial(_acknowledge, replace(edit, split_s=self._now().now_s))
-                )
-                outcome = (yield from self._make_room(room_maker, tried)) or outcome
+                decide = partial(_acknowledge, replace(edit, split_s=self._now().now_s))
+                outcome = (yield from self.make_room(subject, decide, tried)) or outcome
         finally:
             del self._tenants_by_name[name]
         if isinstance(outcome, Refusal):
@@ -281,8 +279,14 @@ class Admission:
             self._now, subject.deployment, subject.tenant, decide, partial(self._split_again, subject.tenant)
         )
 
-    def _make_room(self, room_maker: RoomMaker, tried: list[Build]) -> Procedure[State | None]:
-        """Move others and store the version. One version does so at a time, or they would undo each other."""
+    def make_room(
+        self, subject: Subject, decide: making_room.Decide, tried: list[Build]
+    ) -> Procedure[State | None]:
+        """Move others for one of these builds, and commit what `decide` makes of its placement.
+
+        One version does so at a time, or they would undo each other's work.
+        """
+        room_maker = self._room_maker(subject, decide)
         if not tried:
             return None
         yield from until(lambda: not self._is_making_room)

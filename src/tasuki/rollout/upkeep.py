@@ -11,13 +11,13 @@ from statistics import fmean
 
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.fabric import Reason, Refusal
-from tasuki.place import Chain, Placement, first_limits
+from tasuki.place import Chain, Placement, first_limits, lacks_room
 from tasuki.rollout import intent
 from tasuki.rollout.admission import Admission, Move, Subject, place_job
 from tasuki.rollout.jobs import Compiled, ForBlobs, ForJob, Procedure, commit
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Release, State, version_key
+from tasuki.rollout.state import Build, Deployment, Release, State, version_key
 
 _SPLITTERS_FOR_A_SEARCH = 16
 """The search for better splits takes one splitter in so many."""
@@ -59,7 +59,7 @@ class Upkeep:
     # Moves
 
     def _move(self, deployment: Deployment, move: Move) -> Procedure[None]:
-        """Place a release again. If it fits nowhere else it is split again too, but not on every retry."""
+        """Place a release again. If it fits nowhere, others move or it is split again, but not each time."""
         situation, old = self._now(), move.old
         setbacks = situation.memory.moves
         earlier = setbacks.get(deployment.id)
@@ -74,7 +74,10 @@ class Upkeep:
             outcome = Refusal((Reason("rollout", message),))
         else:
             outcome = yield from fit(Compiled(old.build, {}), is_best=True)
-            if isinstance(outcome, Refusal) and not (deployment.is_stuck_on(old) or move.successor):
+            may_insist = not (deployment.is_stuck_on(old) or move.successor)
+            if isinstance(outcome, Refusal) and may_insist and lacks_room(outcome):
+                outcome = (yield from self._make_room(deployment, old, why)) or outcome
+            if isinstance(outcome, Refusal) and may_insist:
                 outcome = yield from self._admission.first_split_that_fits(
                     self._subject(deployment, old), lambda compiled, is_best: fit(compiled, is_best=False)
                 )
@@ -83,6 +86,12 @@ class Upkeep:
         else:
             setbacks.pop(deployment.id, None)
             self._moves_made[deployment.id] += 1
+
+    def _make_room(self, deployment: Deployment, old: Release, why: str) -> Procedure[State | None]:
+        def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
+            return intent.rearrange(situation, old, build, placement, why)
+
+        return (yield from self._admission.make_room(self._subject(deployment, old), decide, [old.build]))
 
     def _has_moved_enough(self, situation: Situation, deployment: Deployment) -> bool:
         """Bound the moves between two requests or failures, since each changes the facts for the next."""
