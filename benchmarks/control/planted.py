@@ -1,7 +1,7 @@
 """Submits deployments that are known to fit, in many orders, and counts the refusals. All are wrong.
 
     python -m benchmarks.control.planted [SHAPE...] [--seeds 3] [--orders 4] [--edits 200] [--fill 0.5]
-    tasuki workload planted-clos work && python -m benchmarks.control.planted --workload work
+    tasuki workload planted-clos work && python -m benchmarks.control.planted --workload work [--live]
 
 Each shape is tried offline, and as on a running fabric, where others must move by valid transitions and some
 switches cannot be reprogrammed. There the edits follow. Segments are drawn and never split again, so this
@@ -9,14 +9,21 @@ measures placement alone. Times are CPU time.
 """
 
 import argparse
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from random import Random
+from statistics import median
+from tempfile import TemporaryDirectory
 
+from tasuki.api import RefusedError
+from tasuki.client import Client
+from tasuki.client.files import read_deployment
+from tasuki.cluster import running_cluster
 from tasuki.fabric import Fabric, Refusal
 from tasuki.offline import place_workload, read_workload
 from tasuki.place import Bookings, Chain, Network, NoRoom, Placed, Placement, gate, make_room, place
@@ -168,6 +175,44 @@ def place_in_orders(folder: Path, options: argparse.Namespace) -> int:
     return refused
 
 
+def submit_live(folder: Path, options: argparse.Namespace) -> int:
+    """Gives a real cluster a workload in a random order, and then its edits. Returns how many were refused.
+
+    Each tenant's requests go in turn, and `--cores` tenants' side by side.
+    """
+    firsts = sorted((folder / "deployments").iterdir())
+    Random(options.first_seed).shuffle(firsts)
+    files = [*firsts, *sorted((folder / "edits").iterdir())[: options.edits]]
+    turns = {file.stem: threading.Lock() for file in firsts}
+    with (
+        TemporaryDirectory() as state,
+        running_cluster(folder / "fabric.json", Path(state)),
+        Client.from_state(Path(state)) as client,
+    ):
+
+        def submit(file: Path) -> float | None:
+            """Returns the seconds until the answer, or None for a refusal."""
+            name, body = read_deployment(file)
+            with turns[name]:
+                started_s = time.monotonic()
+                try:
+                    version = client.apply(name, body).version
+                except RefusedError as refusal:
+                    print(f"{file.name} was refused: {refusal}", flush=True)
+                    return None
+                took_s = time.monotonic() - started_s
+                client.wait_until_live(name, version)
+                return took_s
+
+        with ThreadPoolExecutor(options.cores) as pool:
+            answers_s = [took_s for took_s in pool.map(submit, files) if took_s is not None]
+    print(
+        f"{folder}, live: {len(answers_s)} of {len(files)} went live,"
+        f" acknowledged in {median(answers_s):.1f} s at the median and {max(answers_s):.1f} s at most"
+    )
+    return len(files) - len(answers_s)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("shapes", nargs="*", metavar="SHAPE", default=list(SHAPES), help=", ".join(SHAPES))
@@ -178,9 +223,13 @@ def main() -> None:
     parser.add_argument("--fill", type=float, default=0.5)
     parser.add_argument("--search", choices=("quick", "thorough", "all"), default="all", help="how far to go")
     parser.add_argument("--workload", type=Path, help="a folder of real programs, instead of the shapes")
+    parser.add_argument("--live", action="store_true", help="submit that workload to a real cluster")
     parser.add_argument("--cores", type=int, default=4)
     options = parser.parse_args()
-    refused = place_in_orders(options.workload, options) if options.workload else try_shapes(options)
+    if options.workload:
+        refused = (submit_live if options.live else place_in_orders)(options.workload, options)
+    else:
+        refused = try_shapes(options)
     raise SystemExit(f"{refused} wrong refusals" if refused else 0)
 
 

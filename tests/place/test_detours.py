@@ -3,7 +3,7 @@ from dataclasses import replace
 import msgspec
 
 from tasuki.forwarding import Export, Import, Run
-from tasuki.place import Occupancy, Outage, Routing
+from tasuki.place import Network, Occupancy, Outage, Routing, spread
 from tasuki.workload import clos
 from tests.place.chains import chain_of, graph_fabric, hosts_of, link_loads, placed, routed, segment, trips
 
@@ -146,3 +146,12 @@ def test_a_detour_keeps_off_switches_with_no_entries_left():
     occupancy = Occupancy(route_entries=dict.fromkeys(["fat", "x"], 16384))
     routing = routed(THIN, light, placed(THIN, light), hosts=(("a",),), occupancy=occupancy)
     assert routing.entries.keys().isdisjoint(occupancy.route_entries)
+
+
+def test_traffic_that_is_spread_round_a_drain_may_take_more_than_max_hops():
+    fabric = graph_fabric("a-gone gone-z a-x x-y y-z", {"in": "a", "out": "z"})
+    chain = chain_of([segment("s")], ["in", "out"], pairs=[(1, 2)], copies=1, max_hops=3)
+    placement, outage = placed(fabric, chain), Outage(draining=frozenset(["gone"]))
+    routing = routed(fabric, chain, placement, hosts=(("a",),), outage=outage)
+    (detour,) = spread(Network(fabric), chain, [["a"]], Occupancy(), outage, routing)
+    assert detour.path == ("a", "x", "y", "z")

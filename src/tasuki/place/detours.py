@@ -5,6 +5,7 @@ traffic is then spread by the linear programme of `search/flows.py`, over the co
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -20,6 +21,7 @@ _EFFORT_MS = 100
 
 
 def is_overloaded(routing: Routing) -> bool:
+    """Whether a routing puts more on some link than the other deployments leave."""
     return any(warning.code == "link_capacity" for warning in routing.warnings)
 
 
@@ -31,7 +33,7 @@ def spread(
     outage: Outage,
     overloaded: Routing,
 ) -> tuple[Route, ...] | None:
-    """Return paths that overload no link, for `route` to keep. Registers stay where it has put them."""
+    """Returns paths that overload no link, for `route` to keep. Registers stay where it has put them."""
     traffic, host_prices, writes = Traffic(chain), [], []
     for segment, usable in zip(chain.segments, hosts, strict=True):
         if segment.registers:
@@ -39,7 +41,8 @@ def spread(
             usable = [owner]
             writes += [Writes(owner, standby, writes_mbps(segment, traffic)) for standby in standbys]
         host_prices.append(np.where(network.mask(usable), 0.0, np.inf))
-    site = Site(network, chain, occupancy)
+    # `max_hops` bounds only the steady state.
+    site = Site(network, replace(chain, service=replace(chain.service, max_hops=None)), occupancy)
     flows = Flows(site, network.without(outage), np.zeros(len(network.switches)), Effort(_EFFORT_MS))
     paths = flows.solve(host_prices, writes)
     return None if paths is None else tuple(route for path in paths for route in path.routes())
