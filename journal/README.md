@@ -72,6 +72,7 @@ while the machine was shared, and rank options rather than measure the system. F
 
 - [Tenants, and what fuzzing the API found](api-security.md)
 - [Closing the doors to a machine's other users](other-users.md)
+- [One tenant must not slow another](fair-shares.md)
 - [A planned stop, and what a restore is](a-planned-stop.md)
 - [What a poll costs the leader](api-polling.md)
 - [How far `plan`, `drain --dry-run` and `trace` can be believed](dry-runs.md)

@@ -1,15 +1,17 @@
 """A tenant sees and changes what is its own, and learns nothing of the rest."""
 
 import re
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from tasuki.control.http.context import MOST_REQUESTS_AT_ONCE
+from tasuki import api
+from tasuki.control.http.queues import MOST_UNDER_WAY
 from tasuki.errors import ConflictError
-from tests.support.cluster import RACKS, body
+from tests.support.cluster import FABRIC, RACKS, body
 from tests.support.programs import samples
 from tests.support.waiting import eventually
 
@@ -142,7 +144,7 @@ def test_a_tenant_that_holds_its_requests_open_starves_only_itself(rig):
     stalled = f"PUT /v1/deployments/x HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n"
     stalled += "Content-Length: 9\r\n\r\n"
     with ExitStack() as held:
-        for _ in range(MOST_REQUESTS_AT_ONCE + 2):
+        for _ in range(MOST_UNDER_WAY + 2):
             held.enter_context(rig.connect()).sendall(stalled.encode())
         eventually(lambda: acme.get("/v1/caller").status_code == 429)
         assert rig.http(other).get("/v1/caller").is_success
@@ -204,3 +206,49 @@ def test_a_document_that_swells_when_parsed_does_not_swell_the_leader(rig, bomb)
     before = peak_bytes()
     assert acme.post("/v1/deployments/a/plan", content=document).status_code == 422
     assert peak_bytes() - before < 6 * len(document)
+
+
+def test_a_burst_of_a_thousand_requests_is_served_in_turn(rig):
+    request = (
+        f"GET /v1/caller HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {rig.add_tenant('acme', rig.vni())}"
+    )
+    address = rig.connect().getpeername()
+    with ExitStack() as held:
+        connections = [held.enter_context(socket.create_connection(address, 60)) for _ in range(1000)]
+        for connection in connections:
+            connection.sendall(f"{request}\r\n\r\n".encode())
+        assert {connection.recv(12) for connection in connections} == {b"HTTP/1.1 200"}
+
+
+def demanding(vni, mbps):
+    return body(vni, demand=[{"from": 1, "to": 2, "pps": mbps * 125, "packet_bytes": 996}])
+
+
+def test_a_tenant_reserves_only_its_share_of_links_and_the_operator_any(rig):
+    vni, link_mbps = rig.vni(), max(FABRIC.capacity_mbps.values())
+    acme = rig.http(rig.add_tenant("acme", vni, link_share=0.1))
+    assert acme.put("/v1/deployments/a", content=demanding(vni, 0.15 * link_mbps)).status_code == 201
+    for send, path in ((acme.put, "b"), (acme.post, "b/plan")):
+        over = send(f"/v1/deployments/{path}", content=demanding(vni + 2, 0.5 * link_mbps))
+        assert (over.status_code, "may reserve 10% of a link" in over.json()["detail"]) == (403, True)
+    rig.client.apply("acme.b", demanding(vni + 2, 0.5 * link_mbps))
+
+
+@pytest.mark.parametrize("right", ["most_port_pairs", "room_share"])
+def test_a_lowered_quota_stops_growth_but_not_an_edit_of_what_is_there(rig, right):
+    acme = rig.http(rig.add_tenant("acme", vni := rig.vni()))
+    assert acme.put("/v1/deployments/a", content=body(vni)).status_code == 201
+    rig.client.change_tenant("acme", api.TenantRequest(**{right: 0}))
+    assert acme.put("/v1/deployments/a", content=body(vni, mark=8)).status_code == 200
+    over = acme.put("/v1/deployments/b", content=body(vni + 2))
+    assert (over.status_code, right in over.json()["detail"]) == (403, True)
+
+
+def test_the_default_quotas_admit_sixteen_small_deployments(rig):
+    token = rig.client.put_tenant(
+        "acme", api.TenantRequest(vnis=[api.VniRange(first=90_000, last=90_099)])
+    ).token
+    for number in range(16):
+        rig.http(token).put(
+            f"/v1/deployments/d{number}", content=body(90_000 + 2 * number)
+        ).raise_for_status()

@@ -80,10 +80,15 @@ class Scenario(World):
     def propose(self, name: str, build: Build, avoid: frozenset[str] = frozenset()) -> Placement | Refusal:
         return replace(place_job(self.situation, name, build.chain, None), avoid=avoid).run(self.network)
 
-    def acknowledge(self, name: str, build: Build, placement: Placement) -> None:
+    def acknowledge(self, name: str, build: Build, placement: Placement, *, tenant: str = "") -> None:
         known = self.leader.state.named(name)
         edit = intent.Edit(
-            name, name, "", "tenant", known.version + 1 if known else 1, self.new_document(name, build)
+            name,
+            name,
+            tenant,
+            tenant or "tenant",
+            known.version + 1 if known else 1,
+            self.new_document(name, build),
         )
         self.change(intent.acknowledge, edit, build, placement)
         assert self.deployment(name).version == edit.version

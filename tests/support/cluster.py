@@ -119,6 +119,7 @@ class Rig:
                 sender.sendto(b"\x08\0\0\0" + vni.to_bytes(3) + b"\0" + frame, (host, int(port)))
 
     def clear(self) -> None:
+        self.client.start_cluster()
         for maintenance in self.client.all_maintenance():
             self.client.undrain(maintenance.name)
         for each in self.client.deployments():

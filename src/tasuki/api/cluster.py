@@ -76,6 +76,12 @@ class TenantRequest(Input):
     endpoints: list[str] | None = None
     """Where its ports may be. Null allows all."""
     most_deployments: int = Field(default=16, ge=0, le=10_000)
+    most_port_pairs: int = Field(default=2048, ge=0, le=1 << 31)
+    """A deployment of n ports has n times n. The default allows one of 45 ports, or 16 of 11."""
+    link_share: float = Field(default=0.25, ge=0, le=1)
+    """The share of any one link that its `demand` may reserve."""
+    room_share: float = Field(default=0.4, ge=0, le=1)
+    """The share of the fabric's table slots, SRAM, TCAM and arrays that its copies may take."""
     senders: list[Cidr] | None = Field(default=None, max_length=32)
     """The networks whose hosts may send on its VNIs. Null allows whoever can reach an endpoint."""
     receivers: list[Cidr] | None = Field(default=None, max_length=32)
@@ -87,6 +93,9 @@ class Tenant(Document):
     vnis: tuple[VniRange, ...]
     endpoints: tuple[str, ...] | None
     most_deployments: int
+    most_port_pairs: int
+    link_share: float
+    room_share: float
     deployments: int
     senders: tuple[str, ...] | None = None
     receivers: tuple[str, ...] | None = None

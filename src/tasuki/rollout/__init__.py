@@ -2,6 +2,7 @@
 
 ```
 reconciler ─┬─ admission   an edit, up to its acknowledgement ── intent ── rehearsal
+            ├─ fairness    tenants' quotas, and their turns to reprogram
             ├─ upkeep      moves, better splits, shorter routes
             ├─ stopping    a planned stop of the whole cluster ── restoring
             └─ planner ─┬─ switches      draining and reprogramming ── lifecycle

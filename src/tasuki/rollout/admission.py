@@ -12,6 +12,7 @@ from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
 from tasuki.fabric import Refusal, Service
 from tasuki.place import Attempt, Chain, Placement, first_limits, next_limits, refusal_of
 from tasuki.rollout import intent, making_room, tenancy
+from tasuki.rollout.fairness import quota_of
 from tasuki.rollout.jobs import (
     Compiled,
     CompileJob,
@@ -102,6 +103,18 @@ class Move:
     loosely: bool = False
 
 
+@dataclass(frozen=True, slots=True)
+class _Placing:
+    """The arguments of `Admission.place`."""
+
+    deployment: str
+    chain: Chain
+    decide: Decide
+    move: Move | None
+    dry: bool
+    tenant: str | None
+
+
 class Admission:
     """The procedures that split and place. `now` gives the latest situation, which any wait makes stale."""
 
@@ -109,6 +122,7 @@ class Admission:
         self._now = now
         self._splitters = splitters
         self._tenants_by_name: dict[str, str | None] = {}
+        self._tenants_placing: set[str] = set()
         self._is_making_room = False
         self.compiling = 0
         self.placing = 0
@@ -129,10 +143,15 @@ class Admission:
         subject, tried = _subject(edit, submission), []
 
         def store(compiled: Compiled, *, is_best: bool) -> Procedure[State | Refusal]:
-            decide = partial(_acknowledge, replace(edit, split_s=self._now().now_s), compiled.build)
-            tried.append(compiled.build)
+            build = compiled.build
+            decide = partial(_acknowledge, replace(edit, split_s=self._now().now_s), build)
+            tried.append(build)
             yield ForBlobs(compiled.blobs)
-            return (yield from self.place(edit.deployment, compiled.build.chain, decide, may_wait=is_best))
+            return (
+                yield from self.place(
+                    edit.deployment, build.chain, decide, may_wait=is_best, tenant=subject.tenant
+                )
+            )
 
         self._tenants_by_name[name] = submission.caller.tenant
         try:
@@ -155,13 +174,18 @@ class Admission:
 
         def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
             latest = replace(self._edit(submission), deployment=edit.deployment)
-            return intent.acknowledge(situation, latest, build, placement)
+            return _acknowledge(latest, build, situation, placement)
 
         def propose(compiled: Compiled, *, is_best: bool) -> Procedure[Proposal | Refusal]:
             build = compiled.build
             tried.append(build)
             outcome = yield from self.place(
-                edit.deployment, build.chain, partial(decide, build), may_wait=is_best, dry=True
+                edit.deployment,
+                build.chain,
+                partial(decide, build),
+                may_wait=is_best,
+                dry=True,
+                tenant=subject.tenant,
             )
             if isinstance(outcome, Refusal):
                 return outcome
@@ -208,6 +232,8 @@ class Admission:
         """Wait for a VNI that is being released, so that to delete and apply again just works."""
         if submission.caller.rights:
             tenancy.check_rights(submission.caller.rights, submission.service)
+        if quota := quota_of(self._now(), submission.caller.tenant, edit.deployment):
+            quota.check_ports(submission.service)
         deadline_s = self._now().now_s + self._now().policy.wait_for_room_s
 
         def is_decided() -> bool:
@@ -326,20 +352,23 @@ class Admission:
         move: Move | None = None,
         may_wait: bool = False,
         dry: bool = False,
+        tenant: str | None = None,
     ) -> Procedure[State | Refusal]:
         """Place a chain, and commit what `decide` makes of that placement, unless the run is `dry`.
 
-        Other rollouts hold room for two releases, and it `may_wait` for them to release some.
+        Other rollouts hold room for two releases, and it `may_wait` for them to release some. A
+        `tenant` who asks is held to its quota, and to one placement at a time.
         """
         deadline_s = self._now().now_s + self._now().policy.wait_for_room_s
-        outcome = yield from self._place_in_turn(deployment, chain, decide, move, dry=dry)
+        placing = _Placing(deployment, chain, decide, move, dry, tenant)
+        outcome = yield from self._place_in_turn(placing)
         for _ in range(_MOST_WAITS_FOR_ROOM if may_wait else 0):
             if not isinstance(outcome, Refusal) or _is_proven(outcome):
                 break
             has_waited = yield from self._wait_for_room(outcome, deadline_s)
             if not has_waited:
                 break
-            outcome = yield from self._place_in_turn(deployment, chain, decide, move, dry=dry)
+            outcome = yield from self._place_in_turn(placing)
         return outcome
 
     def _wait_for_room(self, refusal: Refusal, deadline_s: float) -> Procedure[bool]:
@@ -356,31 +385,30 @@ class Admission:
         yield from until(have_ended)
         return True
 
-    def _place_in_turn(
-        self, deployment: str, chain: Chain, decide: Decide, move: Move | None, *, dry: bool
-    ) -> Procedure[State | Refusal]:
+    def _place_in_turn(self, placing: _Placing) -> Procedure[State | Refusal]:
         # A drain moves most deployments at once, and an edit must not wait in line behind them all.
-        placers = self._now().policy.placers - (1 if move else 0)
-        yield from until(lambda: self.placing < placers)
+        placers = self._now().policy.placers - (1 if placing.move else 0)
+        tenants = {placing.tenant} if placing.tenant else set()
+        yield from until(lambda: self.placing < placers and tenants.isdisjoint(self._tenants_placing))
         self.placing += 1
+        self._tenants_placing |= tenants
         try:
-            return (yield from self._place_until_accepted(deployment, chain, decide, move, dry=dry))
+            return (yield from self._place_until_accepted(placing))
         finally:
             self.placing -= 1
+            self._tenants_placing -= tenants
 
-    def _place_until_accepted(
-        self, deployment: str, chain: Chain, decide: Decide, move: Move | None, *, dry: bool
-    ) -> Procedure[State | Refusal]:
+    def _place_until_accepted(self, placing: _Placing) -> Procedure[State | Refusal]:
         """Place again whenever another deployment took the room first, or the rollout could not finish."""
         undrainable: frozenset[str] = frozenset()
         obstacle, blind_retries = None, 0
         for seed in range(self._now().policy.most_placements):
-            placement = yield from self._ask_placer(deployment, chain, move, undrainable, seed)
+            placement = yield from self._ask_placer(placing, undrainable, seed)
             if isinstance(placement, Refusal):
                 # With switches ruled out, its reasons alone would mislead, and prove nothing.
                 return obstacle or placement
-            deciding = partial(_decide_on, decide, placement)
-            outcome = deciding(self._now()) if dry else (yield from commit(deciding))
+            deciding = partial(_decide_on, placing.decide, placement)
+            outcome = deciding(self._now()) if placing.dry else (yield from commit(deciding))
             if isinstance(outcome, State):
                 return outcome
             if isinstance(outcome, Obstacle):
@@ -392,15 +420,14 @@ class Admission:
                 undrainable |= outcome.switches
         if obstacle:
             return obstacle
-        raise UnavailableError(f"Other changes kept taking the room for {chain.name}.")
+        raise UnavailableError(f"Other changes kept taking the room for {placing.chain.name}.")
 
     def _ask_placer(
-        self, deployment: str, chain: Chain, move: Move | None, undrainable: frozenset[str], seed: int
+        self, placing: _Placing, undrainable: frozenset[str], seed: int
     ) -> Procedure[Placement | Refusal]:
-        job = place_job(self._now(), deployment, chain, move, undrainable, seed)
+        job = place_job(self._now(), placing.deployment, placing.chain, placing.move, undrainable, seed)
         placement: Placement | Refusal = yield ForJob(job)
-        absent = self._now().switches_to_avoid()
-        if isinstance(placement, Refusal) and move is None and absent:
+        if isinstance(placement, Refusal) and placing.move is None and self._now().switches_to_avoid():
             # An edit moves its copies off absent switches only if there is room.
             job = replace(job, avoid=job.avoid & undrainable)
             placement = yield ForJob(job)
@@ -408,8 +435,13 @@ class Admission:
         doubtful = job.occupancy.pinned & self._now().fabric.cut_switches
         doubtful -= undrainable.union(self._now().state.requested(), self._now().observed.down)
         if isinstance(placement, Refusal) and doubtful and not _is_proven(placement):
-            room = replace(job.occupancy, pinned=job.occupancy.pinned - doubtful)
-            placement = yield ForJob(replace(job, occupancy=room))
+            job = replace(job, occupancy=replace(job.occupancy, pinned=job.occupancy.pinned - doubtful))
+            placement = yield ForJob(job)
+        quota = quota_of(self._now(), placing.tenant, placing.deployment)
+        if quota and isinstance(placement, Placement) and quota.overdrawn_link(placement):
+            # Only now, since a quota touches every link, and would slow down and skew every placement.
+            spread: Placement | Refusal = yield ForJob(replace(job, occupancy=quota.confine(job.occupancy)))
+            return spread if isinstance(spread, Placement) else placement
         return placement
 
 
@@ -482,6 +514,9 @@ def _subject(edit: intent.Edit, submission: Submission) -> Subject:
 def _acknowledge(
     edit: intent.Edit, build: Build, situation: Situation, placement: Placement
 ) -> State | Refusal:
+    """The quota is checked on the state that the version is stored in, so no two can share what is left."""
+    if quota := quota_of(situation, edit.author, edit.deployment):
+        quota.check(build.chain, placement)
     return intent.acknowledge(situation, edit, build, placement)
 
 

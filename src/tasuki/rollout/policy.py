@@ -78,6 +78,14 @@ class Policy:
     wait_for_a_move_s: float = 20.0
     """A version waits this long for each deployment that moves for it, and is then told to try again."""
 
+    # Fairness
+
+    edits_before_busy: int = 3
+    busy_within_s: float = 10.0
+    """A tenant with more edits than that within this time lets others' be loaded first, for as long."""
+    stalled_after_s: float = 30.0
+    """Nobody waits for an edit that has been on its way for this long."""
+
     # Upkeep
 
     improve_search_s: float = 12.0

@@ -265,6 +265,9 @@ class Tenant:
     created_s: float
     senders: tuple[str, ...] | None = None
     receivers: tuple[str, ...] | None = None
+    most_port_pairs: int = 2048
+    link_share: float = 0.25
+    room_share: float = 0.4
 
 
 @dataclass

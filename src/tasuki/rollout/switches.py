@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Phase, Pipeline
-from tasuki.rollout import rehearsal
+from tasuki.rollout import fairness, rehearsal
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_detour, note_moments
@@ -36,14 +36,14 @@ def advance(situation: Situation) -> None:
             _start_loading(situation, switch, wanted[switch], Cause.EMPTY_FOR_LOADING)
         else:
             situation.transition(switch, Cause.RELEASED)
-    to_collect = _being_collected(situation)
+    to_collect, worthwhile = _being_collected(situation), fairness.without_waiting(situation, wanted)
     for switch in situation.switches_in(AdminState.DRAINING):
         if switch in maintained:
             if switch not in maybe_needed and _is_empty(situation, switch):
                 situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
                 situation.record("drained", f"{switch} is drained.", switches=(switch,))
             continue
-        is_to_be_loaded = switch in to_collect or _lacks_a_segment(situation, switch, wanted)
+        is_to_be_loaded = switch in to_collect or _lacks_a_segment(situation, switch, worthwhile)
         if state.node(switch).blocked or not is_to_be_loaded:
             situation.transition(switch, Cause.RELEASED)
         elif _is_empty(situation, switch):
@@ -158,6 +158,8 @@ def claim(situation: Situation) -> Procedure[Situation]:
         to_force = [switch for switch in refused if switch in state.may_drop()]
         situation = yield from _claim_or_halve(situation, to_force, allow_drops=True)
 
+    worthwhile = fairness.without_waiting(situation, wanted)
+    lacking = [switch for switch in lacking if _lacks_a_segment(situation, switch, worthwhile)]
     to_load = _due(situation, lacking) or _due(situation, _to_collect(situation))
     return (yield from _claim_harmless(situation, to_load))
 

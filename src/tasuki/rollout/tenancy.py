@@ -48,7 +48,9 @@ def check_rights(tenant: Tenant, service: Service) -> None:
 def check_quota(state: State, tenant: str, rights: Tenant, name: str, coming: set[str]) -> None:
     held, most = coming.union(d.name for d in deployments_of(state, tenant)), rights.most_deployments
     if name not in held and len(held) >= most:
-        raise QuotaError(f"{tenant} may have {most} deployments. Delete one, or ask the operator.")
+        raise QuotaError(
+            f"{tenant} may have {most} deployments. Try again once you have deleted one, or ask the operator."
+        )
 
 
 def put_tenant(given: Situation, name: str, tenant: Tenant, author: str) -> State:

@@ -120,6 +120,7 @@ def tenants(found: Sequence[api.Tenant]) -> Lines:
         (
             each.name,
             f"{each.deployments}/{each.most_deployments}",
+            f"{each.link_share:.0%} / {each.room_share:.0%}",
             ", ".join(f"{vnis.first}-{vnis.last}" for vnis in each.vnis),
             "any" if each.endpoints is None else few(each.endpoints),
             "any" if each.senders is None else few(each.senders),
@@ -127,5 +128,5 @@ def tenants(found: Sequence[api.Tenant]) -> Lines:
         )
         for each in found
     ]
-    headings = ("TENANT", ">DEPLOYMENTS", "VNIS", "ENDPOINTS", "SENDERS", "RECEIVERS")
+    headings = ("TENANT", ">DEPLOYMENTS", ">LINKS / ROOM", "VNIS", "ENDPOINTS", "SENDERS", "RECEIVERS")
     yield table(headings, rows) if rows else "There are no tenants."

@@ -18,6 +18,11 @@ TenantName = Annotated[str, typer.Argument(help="The tenant. Its deployments are
 Vnis = typer.Option("--vni", metavar="FIRST-LAST", help="Its VNIs. Repeat it.")
 Endpoints = Annotated[list[str] | None, typer.Option("--endpoint", help="Where its ports may be. Repeat it.")]
 MostDeployments = Annotated[int | None, typer.Option(min=0, max=10_000, help="How many it may have.")]
+MostPortPairs = Annotated[
+    int | None, typer.Option(min=0, help="Of all its deployments: n ports make n² pairs.")
+]
+LinkShare = Annotated[float | None, typer.Option(min=0, max=1, help="Of any link, that it may reserve.")]
+RoomShare = Annotated[float | None, typer.Option(min=0, max=1, help="Of the fabric's tables and memory.")]
 
 
 def _network(text: str) -> str:
@@ -47,13 +52,16 @@ def add(
     vnis: Annotated[list[str], Vnis],
     endpoints: Endpoints = None,
     most_deployments: MostDeployments = None,
+    most_port_pairs: MostPortPairs = None,
+    link_share: LinkShare = None,
+    room_share: RoomShare = None,
     senders: Senders = None,
     receivers: Receivers = None,
 ) -> None:
     """Add a tenant, and show its token this once.
 
-    By default it may have 16 deployments at any endpoint, anyone may send on its VNIs, and it may deliver
-    wherever the cluster may.
+    By default it may have 16 deployments at any endpoint, 2,048 pairs of ports, 25% of any link
+    and 40% of the fabric's room. Anyone may send on its VNIs, and it may deliver wherever the cluster may.
 
     Example:
       tasuki tenant add acme --vni 7000-7099 --endpoint pod0-rack0 --endpoint pod1-rack0
@@ -64,7 +72,14 @@ def add(
             f"and `tasuki tenant set {name}` changes its rights."
         )
     wanted = _request(
-        vnis, endpoints=endpoints, most_deployments=most_deployments, senders=senders, receivers=receivers
+        vnis,
+        endpoints=endpoints,
+        most_deployments=most_deployments,
+        most_port_pairs=most_port_pairs,
+        link_share=link_share,
+        room_share=room_share,
+        senders=senders,
+        receivers=receivers,
     )
     _show_token(session, session.client.put_tenant(name, wanted))
 
@@ -78,6 +93,9 @@ def set_rights(
     endpoints: Endpoints = None,
     anywhere: Annotated[bool, typer.Option("--anywhere", help="Allow its ports at every endpoint.")] = False,
     most_deployments: MostDeployments = None,
+    most_port_pairs: MostPortPairs = None,
+    link_share: LinkShare = None,
+    room_share: RoomShare = None,
     senders: Senders = None,
     receivers: Receivers = None,
 ) -> None:
@@ -89,7 +107,14 @@ def set_rights(
     if anywhere and endpoints:
         raise typer.BadParameter("give --anywhere or --endpoint, and not both")
     wanted = _request(
-        vnis, endpoints=endpoints, most_deployments=most_deployments, senders=senders, receivers=receivers
+        vnis,
+        endpoints=endpoints,
+        most_deployments=most_deployments,
+        most_port_pairs=most_port_pairs,
+        link_share=link_share,
+        room_share=room_share,
+        senders=senders,
+        receivers=receivers,
     )
     if anywhere:
         wanted = wanted.model_copy(update={"endpoints": None})

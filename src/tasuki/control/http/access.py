@@ -152,10 +152,10 @@ class GuardedRoute(APIRoute):
             context = request.scope["context"] = await admit(request)
             if context.tenant and not self.for_tenants:
                 raise ForbiddenError("Only the operator may do this.")
-            with context.server.serving(context.tenant):
+            async with context.server.queues.turn(context.tenant, is_read=request.method == "GET"):
                 if request.method != "GET":  # Nothing may change before the whole request has come.
                     request = _with_json(request, await read_body(request, self.largest_body_bytes))
-                    if context.tenant:  # Its token may have ended while its body was coming.
+                    if context.tenant:  # Its token may have ended while it waited, or its body was coming.
                         request.scope["context"] = await admit(request)
                 return await handle(request)
 

@@ -1,20 +1,16 @@
 """What one orchestrator remembers between requests. None of it is stored, and no promise rests on it."""
 
-import contextlib
-from collections import Counter, defaultdict, deque
-from collections.abc import Iterator
-
-from fastapi import HTTPException
+from collections import defaultdict, deque
 
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.metrics import RequestMetrics
+from tasuki.control.http.queues import TenantQueues
 from tasuki.control.leader import Leader
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.rollout import State
 from tasuki.store import Store
 
-MOST_REQUESTS_AT_ONCE = 8
 KEPT_REFUSALS = 50
 
 
@@ -30,18 +26,7 @@ class ServerContext:
         self._refusals: dict[str | None, deque[api.Refusal]] = defaultdict(
             lambda: deque(maxlen=KEPT_REFUSALS)
         )
-        self._requests: Counter[str | None] = Counter()
-
-    @contextlib.contextmanager
-    def serving(self, tenant: str | None) -> Iterator[None]:
-        if tenant and self._requests[tenant] >= MOST_REQUESTS_AT_ONCE:
-            detail = f"A tenant may have {MOST_REQUESTS_AT_ONCE} requests under way at once."
-            raise HTTPException(429, detail, {"Retry-After": "1"})
-        self._requests[tenant] += 1
-        try:
-            yield
-        finally:
-            self._requests[tenant] -= 1
+        self.queues = TenantQueues()
 
     def note_refusal(self, tenant: str | None, refusal: api.Refusal) -> None:
         """Each tenant has its own list, so that none can crowd out another's."""

@@ -133,7 +133,7 @@ async def get_metrics(
         found = list(metrics.of_orchestrator(server.metrics, leads=False))
     else:
         context = await access.admit(request)
-        with server.serving(context.tenant):
+        async with server.queues.turn(context.tenant, is_read=True):
             found = await _leaders_metrics(context)
     return Response(await asyncio.to_thread(metrics.render, found), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 

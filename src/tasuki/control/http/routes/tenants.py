@@ -65,6 +65,9 @@ def _rights(wanted: api.TenantRequest) -> dict[str, Any]:
         "endpoints": None if wanted.endpoints is None else frozenset(wanted.endpoints),
         "vni_ranges": tuple((each.first, each.last) for each in wanted.vnis),
         "most_deployments": wanted.most_deployments,
+        "most_port_pairs": wanted.most_port_pairs,
+        "link_share": wanted.link_share,
+        "room_share": wanted.room_share,
         "senders": None if wanted.senders is None else tuple(wanted.senders),
         "receivers": None if wanted.receivers is None else tuple(wanted.receivers),
     }
