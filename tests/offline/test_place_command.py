@@ -117,6 +117,18 @@ def test_the_few_large_switches_are_left_to_a_later_program_that_needs_them(tmp_
     assert hosts(plan["deployments"][1]) == {"pod0-agg0", "pod1-agg1"}
 
 
+def test_only_the_table_that_needs_a_large_switch_takes_one(tmp_path):
+    """Split wholly for the large model, it would need six large switches."""
+    source = program(24, max_size=100_000)
+    source["pipelines"][0]["tables"][12]["max_size"] = 1_200_000
+    done, plan = place(
+        tmp_path, {"d": deployment(10, source)}, fabric=with_large_switches("pod0-agg0", "pod1-agg1")
+    )
+    assert done.returncode == 0
+    copies = [host for segment in plan["deployments"][0]["segments"] for host in segment["hosts"]]
+    assert {host["switch"] for host in copies if "t12" in host["tables"]} == {"pod0-agg0", "pod1-agg1"}
+
+
 def test_an_earlier_program_is_split_again_if_it_holds_the_switches_that_a_later_one_needs(tmp_path):
     """The large model is the usual one here, and the early programs fill all but two of its ten switches."""
     large = [name for name in FABRIC.switches if "leaf" not in name]

@@ -29,6 +29,10 @@ class Limits:
         """Whether a segment with these needs is found to pack into a switch."""
         return not needs.tables or pack(needs, self.model, thorough=thorough) is not None
 
+    def largest_holds(self, needs: Needs) -> bool:
+        """Whether a segment packs into an empty switch of the largest model, where there is one."""
+        return self.largest is not None and pack(needs, self.largest, thorough=True) is not None
+
 
 @dataclass(frozen=True, slots=True)
 class RegisterShape:

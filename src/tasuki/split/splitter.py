@@ -107,7 +107,7 @@ def _decided(limits: Limits, proposal: _Proposal | Refusal) -> Split | Refusal:
         return Refusal((over_budget(proposal.explain(), limits),))
     written = proposal.write()
     for number, segment in enumerate(written.segments):
-        if not limits.holds(segment.needs, thorough=True):
+        if not limits.holds(segment.needs, thorough=True) and not limits.largest_holds(segment.needs):
             message = f"Segment {number} of the best split found was not found to pack into a switch."
             return Refusal((Reason("stages", message, remedy="Shrink its largest tables."),))
     return written

@@ -10,6 +10,7 @@ from tasuki.split.search.annealing import Effort, anneal, within
 from tasuki.split.search.blockers import too_many_segments, unsplittable_parts
 from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.orders import cut_like_hermes, cut_source_order
+from tasuki.split.search.oversized import scaled_down
 from tasuki.split.search.problem import Problem, Solution, Start
 
 _EXACT_WARM_UP_SHARE = 0.1
@@ -35,6 +36,8 @@ def solve(
     Only it makes use of `start`.
     """
     deadline_s = clock() + time_limit_s
+    if limits.largest:
+        problem = scaled_down(problem, limits.model, limits.largest)
     graph = Graph(problem, limits.model)
     if graph.fits(range(len(graph.units))):
         return graph.solution(Assignment((0,) * len(graph.units)))
