@@ -176,7 +176,8 @@ class WritingLeader(Leader):
     def open(self, deployment: str):
         writes = self.writer.deployment(deployment)
         writes.catalogs.update(dict.fromkeys(writes.missing_catalogs(), CATALOG))
-        list(writes.open())
+        if not writes.is_open:
+            list(writes.open())
         return writes
 
     def write(self, deployment: str, rows: dict[tuple[str, int], int | None]) -> None:

@@ -177,8 +177,11 @@ class Entries:
     ) -> Written:
         deployment, is_charged = intent.find(self._state, name), False
         while True:
-            async with self._opened(deployment) as writes:
-                schema = writes.schema
+            writes = self._writer.deployment(deployment.id)
+            while not writes.is_open:
+                async with self._opened(deployment):
+                    pass
+            schema = writes.schema
             updates = await check(schema)
             if not is_charged:
                 is_charged = True

@@ -30,6 +30,7 @@ from tasuki.writes.versions import JointTransaction, Version
 KEPT_RECEIPTS = 256
 """Beyond those whose writes are not yet compacted."""
 MOST_MISFITS_NAMED = 10
+_CHANGES_IN_A_STEP = 2000
 _COUNTED_LINEAGES = 4
 _ORDER_BITS = 24
 """A new row's order is its revision and then its place in the write, so it is after all of the base's."""
@@ -82,6 +83,8 @@ class DeploymentWrites:
         self.writes: defaultdict[int, int] = defaultdict(int, stored.head.writes)
         self._receipts = stored.receipts
         self._opened: dict[int, _Opened] = {}
+        self._versions: list[Version] = []
+        """Those of `releases`, the latest first, once they are open."""
         self._guards: dict[object, Version] = {}
         self._decided: dict[int, dict[Space, list[Change]]] = {}
         self._saving: tuple[int, dict[int, Record]] | None = None
@@ -98,7 +101,9 @@ class DeploymentWrites:
         running = [state.release(generation.release) for generation in self.feeding.generations]
         planned = state.releases_of(deployment)
         older = [release for release in running if release and release not in planned]
-        self.releases = older + planned if deployment.target is not None else []
+        releases = older + planned if deployment.target is not None else []
+        if releases != self.releases:
+            self.releases, self._versions = releases, []
         in_use = [*planned, *filter(None, (state.release(each.release) for each in generations))]
         lineages = {release.build.lineage for release in in_use}
         for lineage in (self.logs.keys() | self._opened.keys()) - lineages:
@@ -144,28 +149,45 @@ class DeploymentWrites:
 
     @property
     def is_open(self) -> bool:
-        if self.missing_catalogs():
-            return False
-        opened = self._opened
-        return all(n in opened and opened[n].catalog is each for n, each in self._newest_catalogs().items())
-
-    def _newest_catalogs(self) -> dict[int, Catalog]:
-        return {release.build.lineage: self.catalogs[release.build.catalog] for release in self.releases}
+        return bool(self._versions)
 
     def open(self) -> Generator[None, None, None]:
-        """Work out the present entries of each lineage, once no catalog is missing."""
-        for lineage, catalog in self._newest_catalogs().items():
+        """Work out the present entries of each lineage, once no catalog is missing.
+
+        It is not open afterwards if its releases have changed between two steps.
+        """
+        if not self.releases:
+            raise NotFoundError("The deployment is deleted.")
+        releases, catalogs = self.releases, dict(self.catalogs)
+        newest = {release.build.lineage: catalogs[release.build.catalog] for release in releases}
+        for lineage, catalog in newest.items():
             opened = self._opened.get(lineage)
             if opened and (opened.catalog is catalog or opened.catalog.base == catalog.base):
-                self._opened[lineage] = _Opened(catalog, opened.contents)
-                continue
-            contents = Contents(catalog.base)
-            for record in self._all_records(lineage):
-                for space, encoded in record.changes.items():
-                    for change in decode_changes(encoded):
-                        contents.put(space, change.key, change.value)
-                yield
+                contents = opened.contents
+            else:
+                contents = yield from self._replay(lineage, catalog)
             self._opened[lineage] = _Opened(catalog, contents)
+        if self.releases is releases:
+            versions: dict[tuple[str, int], Version] = {}
+            for release in reversed(releases):
+                name, lineage = release.build.catalog, release.build.lineage
+                label, contents = (
+                    f"version {release.version}, which still serves",
+                    self._opened[lineage].contents,
+                )
+                versions.setdefault((name, lineage), Version(label, catalogs[name].schema, lineage, contents))
+            self._versions = list(versions.values())
+
+    def _replay(self, lineage: int, catalog: Catalog) -> Generator[None, None, Contents]:
+        contents = Contents(catalog.base)
+        for record in self._all_records(lineage):
+            for space, encoded in record.changes.items():
+                for count, change in enumerate(decode_changes(encoded), 1):
+                    contents.put(space, change.key, change.value)
+                    if not count % _CHANGES_IN_A_STEP:
+                        yield
+            yield
+        return contents
 
     def _all_records(self, lineage: int) -> list[Record]:
         records = list(self.logs[lineage].records) if lineage in self.logs else []
@@ -252,14 +274,7 @@ class DeploymentWrites:
         return Written(latest.version, self.revision, rejections)
 
     def _transaction(self) -> JointTransaction:
-        versions: dict[tuple[str, int], Version] = {}
-        for release in reversed(self.releases):
-            build, label = release.build, f"version {release.version}, which still serves"
-            schema, contents = self.catalogs[build.catalog].schema, self._opened[build.lineage].contents
-            versions.setdefault(
-                (build.catalog, build.lineage), Version(label, schema, build.lineage, contents)
-            )
-        latest, *older = versions.values()
+        latest, *older = self._versions
         guards = [guard for guard in self._guards.values() if guard.lineage == latest.lineage]
         return JointTransaction(latest, older + guards)
 

@@ -25,6 +25,8 @@ from tasuki.wire.directory import Directory
 LARGEST_DEPLOYMENT_BYTES = 64 << 20
 LARGEST_BODY_BYTES = 1 << 20
 BODY_TIMEOUT_S = 60.0
+HAS_ARRIVED = "has_arrived"
+"""Set in a request's scope once all of it is here. Most are by the time they are read, and need no timer."""
 
 _TENANT_TOKEN_PREFIX = "tenant-"
 
@@ -176,7 +178,7 @@ async def read_body(request: Request, largest_bytes: int) -> bytes:
         raise too_large
     body = bytearray()
     try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
+        async with asyncio.timeout(None if request.scope.get(HAS_ARRIVED) else BODY_TIMEOUT_S):
             async for chunk in request.stream():
                 body += chunk
                 if len(body) > largest_bytes:

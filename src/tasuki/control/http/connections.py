@@ -5,7 +5,7 @@ import contextlib
 
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
-from tasuki.control.http.access import LARGEST_DEPLOYMENT_BYTES
+from tasuki.control.http.access import HAS_ARRIVED, LARGEST_DEPLOYMENT_BYTES
 from tasuki.control.http.problems import problem
 from tasuki.wire.listener import ConnectionLimit
 from tasuki.wire.peers import Origin, origin_of
@@ -52,6 +52,7 @@ class BoundedConnection(HttpToolsProtocol):
         super().on_headers_complete()
 
     def on_message_complete(self) -> None:
+        self.scope[HAS_ARRIVED] = True  # type: ignore[literal-required]
         self._allowance_bytes = LARGEST_HEAD_BYTES
         super().on_message_complete()
 

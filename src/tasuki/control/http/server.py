@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import uvicorn
 from fastapi import FastAPI
+from starlette.types import ASGIApp
 
 from tasuki.control.http import openapi, problems
 from tasuki.control.http.connections import BoundedConnection
@@ -15,7 +16,7 @@ from tasuki.control.http.routes import ROUTERS
 from tasuki.control.http.short_cuts import ShortCuts
 
 
-def create_app(server: ServerContext) -> FastAPI:
+def create_app(server: ServerContext) -> ASGIApp:
     # FastAPI's own documentation pages load their scripts from outside.
     app = FastAPI(
         docs_url=None,
@@ -25,12 +26,10 @@ def create_app(server: ServerContext) -> FastAPI:
     )
     app.state.server = server
     app.openapi = functools.cache(lambda: openapi.describe(app))  # type: ignore[method-assign]
-    app.add_middleware(ShortCuts)
-    app.add_middleware(Timed, metrics=server.metrics)
     problems.install(app)
     for router in ROUTERS:
         app.include_router(router)
-    return app
+    return Timed(ShortCuts(app), server.metrics)
 
 
 class _Server(uvicorn.Server):

@@ -3,7 +3,8 @@
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from fastapi import APIRouter, HTTPException, Request, Response
+import structlog
+from fastapi import APIRouter, FastAPI, HTTPException, Request, Response
 from starlette.routing import BaseRoute
 from starlette.types import ASGIApp, Receive, Scope, Send
 
@@ -15,6 +16,8 @@ from tasuki.control.http.routes.submissions import LONGEST_KEY
 from tasuki.errors import TasukiError
 
 _FOLDER = deployments.router.prefix + "/"
+
+log = structlog.get_logger()
 
 _Handler = Callable[[Request, str], Awaitable[api.Document]]
 
@@ -29,12 +32,14 @@ _WRITE = _route_to(entries.write_entries, entries.router)
 
 @dataclass(frozen=True, slots=True)
 class ShortCuts:
-    """Middleware. It answers the operator's polls and anyone's small writes, and passes the rest on."""
+    """Stands in front of the application. It answers the operator's polls and anyone's small writes."""
 
-    app: ASGIApp
+    app: FastAPI
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        answer, request = self.app, Request(scope, receive)
+        scope["app"] = self.app
+        answer: ASGIApp = self.app
+        request = Request(scope, receive)
         if scope["path"].startswith(_FOLDER):
             name, slash, rest = scope["path"].removeprefix(_FOLDER).partition("/")
             if scope["method"] == "GET" and not slash and access.is_operator(request):
@@ -52,7 +57,9 @@ def _is_plain(request: Request) -> bool:
 async def _answer(handler: _Handler, request: Request, name: str) -> Response:
     try:
         return Response((await handler(request, name)).model_dump_json(), media_type="application/json")
-    except (HTTPException, TasukiError) as error:
+    except Exception as error:
+        if not isinstance(error, HTTPException | TasukiError):
+            log.exception("a request failed", path=request.scope["path"])
         return await problems.answer_error(request, error)
 
 
