@@ -22,44 +22,56 @@ _FLOW_UNITS = 1_000_000
 
 
 def of_any_split(site: Site) -> Iterator[Reason]:
-    """What the fabric rules out, however the program is split."""
-    chain = site.chain
-    service, view = chain.service, site.network.without(Outage())
-    endpoints = {port.port: port.endpoint for port in service.ports}
-    if (available := int(site.programmable.sum())) < service.copies:
-        message = (
-            f"{service.copies} copies need as many switches that hold tables, and the fabric has {available}."
-        )
+    """Yields what the fabric rules out, however the program is split. All of it is proven."""
+    yield from _of_too_few_switches(site)
+    yield from _of_ports_apart(site)
+    yield from _of_shortest_paths(site)
+    yield from _of_demand(site)
+
+
+def _of_too_few_switches(site: Site) -> Iterator[Reason]:
+    copies, available = site.chain.service.copies, int(site.programmable.sum())
+    if available < copies:
+        message = f"{copies} copies need as many switches that hold tables, and the fabric has {available}."
         remedy = f"Set copies to {available}." if available else "Add a switch that has stages."
-        yield Reason("copies", message, service.copies, available, proven=True, remedy=remedy)
-    first = service.ports[0].endpoint
-    for name in dict.fromkeys(endpoints.values()):
+        yield Reason("copies", message, copies, available, proven=True, remedy=remedy)
+
+
+def _of_ports_apart(site: Site) -> Iterator[Reason]:
+    view = site.network.without(Outage())
+    endpoints = [port.endpoint for port in site.chain.service.ports]
+    first = endpoints[0]
+    for name in dict.fromkeys(endpoints):
         if view.hops(first, name) >= FAR:
             message = (
                 f"No path leads from endpoint {first} to endpoint {name},"
                 " and every port must reach every port."
             )
-            yield Reason(
-                "no_path", message, proven=True, subjects=(first, name), remedy="Move one of the ports."
-            )
-    visits = {
-        (d.from_port, d.to_port): view.hops(endpoints[d.from_port], endpoints[d.to_port]) - 1
-        for d in service.demand
-    }
-    too_far = {pair: count for pair, count in visits.items() if (service.max_hops or FAR) < count < FAR - 1}
+            remedy = "Move one of the ports."
+            yield Reason("no_path", message, proven=True, subjects=(first, name), remedy=remedy)
+
+
+def _of_shortest_paths(site: Site) -> Iterator[Reason]:
+    """Finds the demands whose shortest path is longer than `max_hops` already."""
+    service, view = site.chain.service, site.network.without(Outage())
+    endpoints = {port.port: port.endpoint for port in service.ports}
+    too_far = {}
+    for demand in service.demand:
+        links = view.hops(endpoints[demand.from_port], endpoints[demand.to_port])
+        if links < FAR and links - 1 > (service.max_hops or FAR):
+            too_far[f"port {demand.from_port} to port {demand.to_port}"] = links - 1
     if too_far:
-        flows, most = tuple(f"port {a} to port {b}" for a, b in too_far), max(too_far.values())
+        flows, most = tuple(too_far), max(too_far.values())
         message = (
             f"The shortest path of {', '.join(flows)} has up to {most} hops,"
             f" and max_hops is {service.max_hops}."
         )
-        remedy = f"Raise max_hops to {max(most, len(chain.segments))} or more."
+        remedy = f"Raise max_hops to {max(most, len(site.chain.segments))} or more."
         yield Reason("max_hops", message, most, service.max_hops, proven=True, subjects=flows, remedy=remedy)
-    yield from _of_demand(site)
 
 
 def _of_demand(site: Site) -> Iterator[Reason]:
-    """A demand that exceeds the maximum flow between its endpoints, with no byte added but the tag."""
+    """Finds each demand above the maximum flow between its endpoints, with no byte added but the tag."""
     chain = site.chain
     network = site.network
     uplinks = {port.port: network.fabric.endpoints[port.endpoint].switches for port in chain.service.ports}
@@ -84,16 +96,15 @@ def _of_demand(site: Site) -> Iterator[Reason]:
 def _maximum_flow_mbps(
     site: Site, sources: Sequence[str], sinks: Sequence[str], *, at_most_mbps: float
 ) -> float:
-    """Capacities are rounded up, so this is never too low."""
+    """Finds the most that the free links can carry. Capacities are rounded up, so it is never too low."""
     network = site.network
     source, sink = len(network.switches), len(network.switches) + 1
     number = network.index | dict.fromkeys(sinks, sink)
     edges = [(source, number[switch], at_most_mbps) for switch in sources]
-    edges += [
-        (number[a], number[b], min(at_most_mbps, max(0.0, mbps - site.occupancy.load.get((a, b), 0.0))))
-        for (a, b), mbps in network.fabric.capacity_mbps.items()
-        if number[a] != sink
-    ]
+    for (start, end), capacity_mbps in network.fabric.capacity_mbps.items():
+        free_mbps = max(0.0, capacity_mbps - site.occupancy.load.get((start, end), 0.0))
+        if number[start] != sink:
+            edges.append((number[start], number[end], min(at_most_mbps, free_mbps)))
     starts, ends, free = np.array(edges).T
     units = np.ceil(free / at_most_mbps * _FLOW_UNITS).astype(np.int32)
     graph = csr_array((units, (starts.astype(np.int32), ends.astype(np.int32))), (sink + 1, sink + 1))
@@ -101,7 +112,7 @@ def _maximum_flow_mbps(
 
 
 def of_segments(site: Site) -> Iterator[Reason]:
-    """What rules out this split, even for each segment by itself."""
+    """Yields what rules out this split, even for each segment by itself."""
     chain = site.chain
     budget = site.network.fabric.metadata_budget_bytes
     if chain.metadata_bytes > budget:
@@ -114,14 +125,16 @@ def of_segments(site: Site) -> Iterator[Reason]:
             remedy="Carry fewer values between tables.",
         )
     room, copies = Room(site), chain.service.copies
-    for index, segment in enumerate(chain.segments if site.programmable.sum() >= copies else ()):
+    if site.programmable.sum() < copies or site.occupancy.pinned:
+        return
+    for index, segment in enumerate(chain.segments):
         roomy = (room.fullness(segment, evicting=True) <= 1) | room.serving_hosts(segment)
-        if roomy.sum() < copies and not site.occupancy.pinned:
+        if roomy.sum() < copies:
             yield _of_room(site, index, int(roomy.sum()))
 
 
 def of_shortage(site: Site, shortage: Shortage) -> Reason:
-    """The search ran out of switches: names the resource if there is too little of one in all."""
+    """Explains why a search ran out of switches, by a resource of which there is too little in all."""
     chain = site.chain
     needed = sum(totals(segment.needs) for segment in chain.segments) * chain.service.copies
     free = np.maximum(0, site.free[site.open]).sum(axis=0)
@@ -138,11 +151,13 @@ def of_shortage(site: Site, shortage: Shortage) -> Reason:
 
 
 def _of_room(site: Site, index: int, found: int) -> Reason:
+    """Explains why too few switches were `found` for one segment, by a resource if one is to blame."""
     chain = site.chain
     segment, copies = chain.segments[index], chain.service.copies
     tables, needed, free = _largest_tables(segment), totals(segment.needs), site.free[site.open]
     for resource, (code, unit) in enumerate(_RESOURCES if len(free) >= copies else ()):
-        if needed[resource] > (available := max(0.0, float(np.sort(free[:, resource])[-copies]))):
+        available = max(0.0, float(np.sort(free[:, resource])[-copies]))
+        if needed[resource] > available:
             message = (
                 f"Segment {index} needs {needed[resource]:.0f} {unit} on each of {copies} switch(es),"
                 f" and the roomiest have only {available:.0f} free."
@@ -182,6 +197,7 @@ def _fewer_copies(chain: Chain, found: int) -> str:
 
 
 def of_hops(chain: Chain, hops: int) -> Reason:
+    """Says that the best route found has so many `hops`, which is too many."""
     limit = chain.service.max_hops
     message = (
         f"The best route found through {len(chain.segments)} segment(s) has {hops} hops,"
@@ -191,11 +207,15 @@ def of_hops(chain: Chain, hops: int) -> Reason:
 
 
 def merged(attempts: Sequence[Sequence[Reason]]) -> tuple[Reason, ...]:
-    """For each kind of blocker, what the attempt that came nearest had to say."""
+    """Keeps, for each kind of blocker, the reasons of the attempt that came nearest."""
+    nearest: dict[str, list[Reason]] = {}
+    for attempt in attempts:
+        for code in dict.fromkeys(reason.code for reason in attempt):
+            reasons = [reason for reason in attempt if reason.code == code]
+            if code not in nearest or _excess(reasons) < _excess(nearest[code]):
+                nearest[code] = reasons
+    return tuple(reason for reasons in nearest.values() for reason in reasons)
 
-    def excess(reasons: list[Reason]) -> float:
-        return sum((reason.needed or 0) - (reason.available or 0) for reason in reasons)
 
-    codes = dict.fromkeys(reason.code for attempt in attempts for reason in attempt)
-    said = ([[reason for reason in attempt if reason.code == code] for attempt in attempts] for code in codes)
-    return tuple(reason for options in said for reason in min(filter(None, options), key=excess))
+def _excess(reasons: Sequence[Reason]) -> float:
+    return sum((reason.needed or 0) - (reason.available or 0) for reason in reasons)

@@ -4,6 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
+from typing import NamedTuple
 
 from tasuki.fabric import (
     Fabric,
@@ -12,19 +13,36 @@ from tasuki.fabric import (
     SwitchModel,
     layout_faults,
     overuse,
-    stage_use,
     sum_stage_use,
 )
-from tasuki.place.model import TOLERANCE_MBPS, Chain, Copy, Occupancy, Placed, Placement, Route
+from tasuki.place.model import (
+    TOLERANCE_MBPS,
+    Chain,
+    ChainSegment,
+    Copy,
+    Occupancy,
+    Placed,
+    Placement,
+    Route,
+    each_copy,
+)
 
 _Link = tuple[str, str]
 _SHARE_TOLERANCE = 1e-6
 
 
+class _Held(NamedTuple):
+    copy: Copy
+    segment: ChainSegment
+
+    def use(self) -> tuple[StageUse, ...]:
+        return self.copy.use(self.segment)
+
+
 def gate(
     fabric: Fabric, chain: Chain, placement: Placement, occupancy: Occupancy, *, serving: Placed | None = None
 ) -> tuple[Reason, ...]:
-    """Every reason not to accept the placement beside `occupancy`, as the successor of `serving`."""
+    """Lists every reason not to accept the placement beside `occupancy`, as the successor of `serving`."""
     if malformed := tuple(_shape_faults(fabric, chain, placement)):
         return malformed
     return (
@@ -36,44 +54,44 @@ def gate(
 
 
 def _shape_faults(fabric: Fabric, chain: Chain, placement: Placement) -> Iterator[Reason]:
+    """Checks that each segment has its copies, laid out as it needs, and that each route meets them."""
     if len(placement.copies) != len(chain.segments):
-        yield Reason(
-            "copies", "The placement is of another chain.", len(chain.segments), len(placement.copies)
-        )
+        message = "The placement is of another chain."
+        yield Reason("copies", message, len(chain.segments), len(placement.copies))
         return
+    wanted = chain.service.copies
     for index, (segment, copies) in enumerate(zip(chain.segments, placement.copies, strict=True)):
         hosts = {copy.switch for copy in copies} & fabric.switches.keys()
-        if len(hosts) < max(len(copies), chain.service.copies):
-            yield Reason(
-                "copies", f"Segment {index} is on too few switches.", chain.service.copies, len(hosts)
-            )
+        if len(hosts) < max(len(copies), wanted):
+            yield Reason("copies", f"Segment {index} is on too few switches.", wanted, len(hosts))
         for copy in copies:
             for fault in layout_faults(segment.needs, copy.layout):
                 yield Reason("stages", f"On {copy.switch}, {fault}.", subjects=(copy.switch,))
     uplinks = {port.port: fabric.endpoints[port.endpoint].switches for port in chain.service.ports}
     for route in placement.routes:
-        if not (
+        is_sound = (
             _meets_the_segments(chain, placement, route)
             and route.path[0] in uplinks.get(route.from_port, ())
             and route.path[-1] in uplinks.get(route.to_port, ())
             and all(link in fabric.capacity_mbps for link in pairwise(route.path))
-        ):
-            message = (
-                f"A route from port {route.from_port} to port {route.to_port} does not lead through the"
-                " segments."
-            )
+        )
+        if not is_sound:
+            flow = f"port {route.from_port} to port {route.to_port}"
+            message = f"A route from {flow} does not lead through the segments."
             yield Reason("no_path", message, subjects=route.path)
 
 
 def _meets_the_segments(chain: Chain, placement: Placement, route: Route) -> bool:
-    """In order, one in a visit, and where there are registers, on the owner unless it is a backup."""
-    path, runs = route.path, route.runs
-    if route.share < 0 or len(runs) != len(chain.segments):
+    """Whether a route runs the segments in order, one in a visit. Only a backup may miss an owner."""
+    if route.share < 0 or len(route.runs) != len(chain.segments):
         return False
-    return all(a < b for a, b in pairwise((-1, *runs, len(path)))) and all(
-        path[at] in [copy.switch for copy in (copies[:1] if segment.registers and route.share else copies)]
-        for segment, copies, at in zip(chain.segments, placement.copies, runs, strict=True)
-    )
+    if not all(earlier < later for earlier, later in pairwise((-1, *route.runs, len(route.path)))):
+        return False
+    for segment, copies, visit in zip(chain.segments, placement.copies, route.runs, strict=True):
+        allowed = copies[:1] if segment.registers and route.share else copies
+        if all(copy.switch != route.path[visit] for copy in allowed):
+            return False
+    return True
 
 
 def _budget_faults(fabric: Fabric, chain: Chain) -> Iterator[Reason]:
@@ -82,99 +100,103 @@ def _budget_faults(fabric: Fabric, chain: Chain) -> Iterator[Reason]:
         yield Reason("metadata_budget", message, chain.metadata_bytes, fabric.metadata_budget_bytes)
 
 
-def _copies_by_switch(placed: Placed | None) -> dict[str, dict[str, tuple[Copy, tuple[StageUse, ...]]]]:
-    found: dict[str, dict[str, tuple[Copy, tuple[StageUse, ...]]]] = defaultdict(dict)
-    for segment, copies in zip(placed[0].segments, placed[1].copies, strict=True) if placed else ():
-        for copy in copies:
-            found[copy.switch][segment.id] = copy, stage_use([(copy.layout, segment.needs)])
+def _copies_by_switch(placed: Placed | None) -> dict[str, dict[str, _Held]]:
+    """Indexes a placement's copies by switch, and then by segment's id."""
+    found: dict[str, dict[str, _Held]] = defaultdict(dict)
+    for segment, copy in each_copy(placed):
+        found[copy.switch][segment.id] = _Held(copy, segment)
     return found
 
 
 def _stage_faults(
     fabric: Fabric, chain: Chain, placement: Placement, occupancy: Occupancy, serving: Placed | None
 ) -> Iterator[Reason]:
-    """Each switch must fit before the flip, without its late copies, and after it, with them."""
-    old = _copies_by_switch(serving)
-    for switch, copies in _copies_by_switch((chain, placement)).items():
-        model = fabric.switches[switch].model
-        if any(
-            name in old[switch] and old[switch][name][0].layout != copy.layout
-            for name, (copy, _) in copies.items()
-        ):
+    """Checks that each switch fits before the flip, without its late copies, and after it, with them."""
+    old_by_switch = _copies_by_switch(serving)
+    for switch, new in _copies_by_switch((chain, placement)).items():
+        old, model = old_by_switch[switch], fabric.switches[switch].model
+        if any(old[name].copy.layout != new[name].copy.layout for name in old.keys() & new.keys()):
             yield Reason("stages", f"A serving segment would be moved within {switch}.", subjects=(switch,))
-        new = [part for name, part in copies.items() if name not in old[switch]]
-        for loaded in ([part for part in new if not part[0].late], new) if new else ():
-            evicted = {name for copy, _ in loaded for name in copy.evicts} - copies.keys()
-            staying = [use for name, (_, use) in old[switch].items() if name not in evicted]
+        after_flip = [held for name, held in new.items() if name not in old]
+        if not after_flip:
+            continue
+        before_flip = [held for held in after_flip if not held.copy.late]
+        for loaded in (before_flip, after_flip):
+            evicted = {name for held in loaded for name in held.copy.evicts} - new.keys()
+            staying = [held.use() for name, held in old.items() if name not in evicted]
             # Another deployment that replaces copies in turn is counted twice, which is no fault of this one.
-            there = sum_stage_use([occupancy.stages.get(switch, ()), *staying])
-            capped = tuple(_capped(stage, model) for stage in there)
-            if faults := overuse(model, sum_stage_use([capped, *(use for _, use in loaded)])):
+            there = _capped(sum_stage_use([occupancy.stages.get(switch, ()), *staying]), model)
+            if faults := overuse(model, sum_stage_use([there, *(held.use() for held in loaded)])):
                 yield Reason("stages", f"On {switch}, {'; '.join(faults)}.", subjects=(switch,))
                 break
 
 
-def _capped(use: StageUse, model: SwitchModel) -> StageUse:
-    return StageUse(
-        min(use.tables, model.tables_per_stage),
-        min(use.sram_blocks, model.sram_blocks_per_stage),
-        min(use.tcam_blocks, model.tcam_blocks_per_stage),
-        min(use.arrays, model.registers_per_stage),
-    )
+def _capped(use: tuple[StageUse, ...], model: SwitchModel) -> tuple[StageUse, ...]:
+    """Cuts what each stage is said to hold down to what it can."""
+    return tuple(StageUse(*map(min, stage, model.per_stage)) for stage in use)
 
 
 def transition_faults(chain: Chain, placement: Placement, serving: Placed | None) -> Iterator[Reason]:
-    """A switch is out while it is loaded, so each segment in use must then have a copy on another."""
+    """Checks that each segment in use has a copy on another switch, while any one is out to be loaded."""
     old, new = _copies_by_switch(serving), _copies_by_switch((chain, placement))
-    loaded = [
-        copy
-        for switch, copies in new.items()
-        for name, (copy, _) in copies.items()
-        if name not in old[switch]
-    ]
-    early, late = ({copy.switch for copy in loaded if copy.late == is_late} for is_late in (False, True))
-    evicted = {
-        (c.switch, name) for c in loaded if not c.late for name in c.evicts if name not in new[c.switch]
-    }
+    early_switches, late_switches = set(), set()
+    evicted_early: set[tuple[str, str]] = set()
+    for segment, copy in each_copy((chain, placement)):
+        if segment.id in old[copy.switch]:
+            continue
+        if copy.late:
+            late_switches.add(copy.switch)
+        else:
+            early_switches.add(copy.switch)
+            evicted_early.update((copy.switch, name) for name in copy.evicts - new[copy.switch].keys())
+
     for segment, copies in zip(serving[0].segments, serving[1].copies, strict=True) if serving else ():
-        left = {copy.switch for copy in copies if (copy.switch, segment.id) not in evicted}
-        if len(left) < 2 and left <= early:
+        left = {copy.switch for copy in copies if (copy.switch, segment.id) not in evicted_early}
+        if len(left) < 2 and left <= early_switches:
             yield Reason("copies", "A serving segment would have no copy at some time before the flip.", 1, 0)
     for index, (segment, copies) in enumerate(zip(chain.segments, placement.copies, strict=True)):
         ready = {copy.switch for copy in copies if not copy.late or segment.id in old[copy.switch]}
-        if len(ready) < 2 and ready <= late:
+        if len(ready) < 2 and ready <= late_switches:
             yield Reason("copies", f"Segment {index} would have no copy at some time after the flip.", 1, 0)
 
 
 def routing_faults(
     fabric: Fabric, chain: Chain, placement: Placement, occupancy: Occupancy, serving: Placed | None
 ) -> Iterator[Reason]:
-    carrying: dict[tuple[int, int], list[Route]] = {
-        (d.from_port, d.to_port): [] for d in chain.service.demand
-    }
-    for route in (route for route in placement.routes if route.share):
-        carrying.setdefault((route.from_port, route.to_port), []).append(route)
-    for pair, routes in carrying.items():
-        flow, limit = f"port {pair[0]} to port {pair[1]}", chain.service.max_hops
-        if abs(sum(route.share for route in routes) - 1) > _SHARE_TOLERANCE:
-            yield Reason("no_path", f"The routes from {flow} do not carry all its demand.", subjects=(flow,))
-        elif limit is not None and (hops := max(len(route.path) for route in routes)) > limit:
-            message = f"A route from {flow} has {hops} hops, and max_hops is {limit}."
-            yield Reason(
-                "max_hops", message, hops, limit, subjects=(flow,), remedy=f"Raise max_hops to {hops}."
-            )
+    """Checks that the routes carry all demand, within `max_hops`, the route entries and the links."""
+    yield from _demand_faults(chain, placement)
     for switch, count in placement.route_entries.items():
         free = fabric.switches[switch].model.route_entries - occupancy.route_entries.get(switch, 0)
-        if count > max(free, serving[1].route_entries.get(switch, 0) if serving else 0):
-            message = f"Two generations of routes need {count} entries on {switch}, which has {free} free."
+        held = serving[1].route_entries.get(switch, 0) if serving else 0
+        if count > max(free, held):
+            message = (
+                f"Two generations of routes need {count} entries on {switch}, which has {max(0, free)} free."
+            )
             yield Reason("route_entries", message, count, free, subjects=(switch,), remedy="Use fewer ports.")
     yield from _capacity_faults(fabric, (chain, placement), occupancy, serving)
+
+
+def _demand_faults(chain: Chain, placement: Placement) -> Iterator[Reason]:
+    by_pair: dict[tuple[int, int], list[Route]] = {(d.from_port, d.to_port): [] for d in chain.service.demand}
+    for route in placement.routes:
+        if route.share:
+            by_pair.setdefault((route.from_port, route.to_port), []).append(route)
+    limit = chain.service.max_hops
+    for (from_port, to_port), routes in by_pair.items():
+        flow = f"port {from_port} to port {to_port}"
+        hops = max((len(route.path) for route in routes), default=0)
+        if abs(sum(route.share for route in routes) - 1) > _SHARE_TOLERANCE:
+            yield Reason("no_path", f"The routes from {flow} do not carry all its demand.", subjects=(flow,))
+        elif limit is not None and hops > limit:
+            message = f"A route from {flow} has {hops} hops, and max_hops is {limit}."
+            remedy = f"Raise max_hops to {hops}."
+            yield Reason("max_hops", message, hops, limit, subjects=(flow,), remedy=remedy)
 
 
 def _capacity_faults(
     fabric: Fabric, new: Placed, occupancy: Occupancy, serving: Placed | None
 ) -> Iterator[Reason]:
-    """Ports flip in any order, so a link is charged each port's larger load, old or new."""
+    """Checks each link. Ports flip in any order, so it is charged each port's larger load, old or new."""
     after, before = _loads(new), _loads(serving)
     for link, by_port in after.items():
         if by_port[None] < -TOLERANCE_MBPS:

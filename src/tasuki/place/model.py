@@ -224,7 +224,7 @@ class Outage:
 
 @dataclass(frozen=True, slots=True)
 class PickUp:
-    """Packets that are parked on a node, and their next step. With no goal they are dropped."""
+    """Packets that are buffered on a node, and their next step. With no goal they are dropped."""
 
     node: str
     resume: Resume

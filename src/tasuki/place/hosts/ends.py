@@ -12,18 +12,23 @@ _MOST_PROFILES = 24
 _MEAN_AS_TIE_BREAK = 0.01
 
 Mbps = Mapping[int, Mapping[int, float]]
+"""Demand, by the port that sends and then the port that receives."""
 
 
 class Ends(NamedTuple):
+    """For each switch, the hops from the ports if it is the first host, and to them if it is the last."""
+
     arrival: Vector
     departure: Vector
 
 
 def mean_ends(view: View, traffic: Traffic, mbps: Mbps) -> Ends:
-    """Weighted by this demand. Where there is none, all ports count alike."""
-    sent = {port: sum(row.values()) for port, row in mbps.items() if row}
-    receivers = sorted({to_port for row in mbps.values() for to_port in row})
-    received = {to_port: sum(row.get(to_port, 0.0) for row in mbps.values()) for to_port in receivers}
+    """Averages the hops over the ports, weighted by this demand. Where there is none, all count alike."""
+    sent = {port: sum(demands.values()) for port, demands in mbps.items() if demands}
+    received: dict[int, float] = {}
+    for demands in mbps.values():
+        for to_port, amount in demands.items():
+            received[to_port] = received.get(to_port, 0.0) + amount
 
     def mean(weights: Mapping[int, float]) -> Vector:
         hops = [view.hops_from_all(traffic.endpoints[port]) for port in weights]
@@ -34,7 +39,7 @@ def mean_ends(view: View, traffic: Traffic, mbps: Mbps) -> Ends:
 
 
 def worst_ends(view: View, traffic: Traffic, mbps: Mbps) -> Iterator[Ends]:
-    """Bounds on the longest route, each of which is exact for some first hosts.
+    """Yields bounds on the longest route, each of which is exact for some first hosts.
 
     The longest route is not a sum of a term for the first host and one for the last. But it is once the
     first host's *profile*, its distance from each sending port, is fixed, and good profiles are few.
@@ -47,8 +52,11 @@ def worst_ends(view: View, traffic: Traffic, mbps: Mbps) -> Iterator[Ends]:
         return
     distances = np.array([hops[port] for port in senders]).T
     profiles = np.unique(np.minimum(distances, FAR), axis=0)
-    for profile in sorted(profiles, key=lambda profile: (profile.max(), profile.sum()))[:_MOST_PROFILES]:
-        routes = [first + hops[to] for port, first in zip(senders, profile, strict=True) for to in mbps[port]]
+    nearest_first = sorted(profiles, key=lambda profile: (profile.max(), profile.sum()))
+    for profile in nearest_first[:_MOST_PROFILES]:
+        routes = []
+        for port, hops_to_first_host in zip(senders, profile, strict=True):
+            routes += [hops_to_first_host + hops[to_port] for to_port in mbps[port]]
         yield Ends(
             (distances - profile).max(axis=1) + _MEAN_AS_TIE_BREAK * mean.arrival,
             np.max(routes, axis=0) + _MEAN_AS_TIE_BREAK * mean.departure,

@@ -89,6 +89,7 @@ class Protector:
         )
 
     def _protected_leg(self, course: _Course, segment: int, leg: Path) -> NextHops:
+        """Adds the vertices of one leg, each with a bypass, and returns the next hops of its start."""
         next_hops: NextHops = ()
         for at in reversed(range(len(leg) - 1)):
             onward = self._graph.forward(leg[at + 1], next_hops) if next_hops else course.runs[segment]
@@ -97,7 +98,7 @@ class Protector:
         return next_hops
 
     def _bypass(self, course: _Course, segment: int, start: str, failure: _Failure) -> NextHops:
-        """A way from `start` to the given segment and on to the end, or no way."""
+        """Adds a way round a failure, from `start` to a copy of the segment and on to the end, if any."""
         hosts, primary = self._hosts[segment], course.ecmp_path.legs[segment][-1]
         others = sorted(
             (h for h in hosts.active if h != primary), key=lambda h: self._finder.view.hops(start, h)
@@ -105,11 +106,9 @@ class Protector:
         for round_node in (True, False):
             for host in (primary, *others):
                 if path := self._path(start, host, failure, course.mbps, round_node=round_node):
-                    end = (
-                        course.runs[segment]
-                        if host == primary
-                        else self._stand_in(course, segment, host, failure)
-                    )
+                    end = course.runs[segment]
+                    if host != primary:
+                        end = self._stand_in(course, segment, host, failure)
                     return self._with_standby(course, segment, path, end, failure)
         return self._to_standby(course, segment, start, failure)
 
@@ -124,11 +123,9 @@ class Protector:
             self._graph.follow(path[at:], end),
             *self._to_standby(course, segment, path[at], failure),
         )
-        return (
-            (self._graph.follow(path[: at + 1], self._graph.forward(path[at], next_hops)),)
-            if at
-            else next_hops
-        )
+        if at == 0:
+            return next_hops
+        return (self._graph.follow(path[: at + 1], self._graph.forward(path[at], next_hops)),)
 
     def _to_standby(self, course: _Course, segment: int, start: str, failure: _Failure) -> NextHops:
         standby = self._hosts[segment].standby
@@ -156,14 +153,17 @@ class Protector:
         return self._run(course, segment, host, ((0, self._bypass(course, segment + 1, host, failure)),))
 
     def _tails(self, course: _Course, host: str, failure: _Failure | None) -> NextHopGroups:
-        """The ways from the last segment to every port: the ECMP path's own, or bypasses after a failure."""
+        """Adds the ways from the last segment to every port: the path's own, or bypasses of a failure."""
         groups = []
         for port in self._traffic.endpoints:
             mbps = course.tail_mbps.get(port)
             if mbps is not None:
                 next_hops = self._tail(host, port, mbps, failure, course.ecmp_path.tails.get(port))
-            elif (next_hops := self._idle_tails.get((host, port, failure), ())) == ():
-                next_hops = self._idle_tails[host, port, failure] = self._tail(host, port, 0.0, failure, None)
+            else:
+                # A tail with no demand is the same for every ECMP path.
+                key = host, port, failure
+                next_hops = self._idle_tails.get(key) or self._tail(host, port, 0.0, failure, None)
+                self._idle_tails[key] = next_hops
             groups.append((port, next_hops))
         return tuple(groups)
 

@@ -1,7 +1,7 @@
 """What becomes of the demand when one switch fails, found by walking the finished graph."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from tasuki.forwarding import Deliver, Run
@@ -26,6 +26,7 @@ class Failures:
 
 
 def try_failures(graph: Graph, traffic: Traffic, ecmp_paths: Iterable[tuple[EcmpPath, NextHops]]) -> Failures:
+    """Kills each switch of each route in turn. Each ECMP path comes with the next hops that enter it."""
     shifted: dict[str, Loads] = defaultdict(dict)
     on_all_routes: dict[tuple[int, int], set[str]] = {}
     backups = []
@@ -41,23 +42,25 @@ def try_failures(graph: Graph, traffic: Traffic, ecmp_paths: Iterable[tuple[Ecmp
                 if arrives and dead in needed:
                     needed.intersection_update(backup.path)
                     backups.append(backup)
-    return Failures(
-        *_worst(list(shifted.items())), tuple(backups), frozenset().union(*on_all_routes.values())
-    )
+    spare_load, causes = _worst(shifted)
+    return Failures(spare_load, causes, tuple(backups), frozenset().union(*on_all_routes.values()))
 
 
 def _walk(graph: Graph, next_hops: NextHops, route: Route, dead: str) -> tuple[Route, bool]:
+    """Returns the way that a route's packets take while a switch is dead, and whether they arrive."""
     visits = list(graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead))
     arrives = bool(visits) and isinstance(visits[-1].action, Deliver)
-    path = tuple([vertex.node for vertex in visits[: len(visits) - arrives]])
+    on_switches = visits[:-1] if arrives else visits
+    path = tuple([vertex.node for vertex in on_switches])
     runs = tuple([at for at, vertex in enumerate(visits) if isinstance(vertex.action, Run)])
     return Route(route.from_port, route.to_port, 0.0, path, runs), arrives
 
 
-def _worst(shifts: Sequence[tuple[str, Loads]]) -> tuple[Loads, dict[Link, str]]:
+def _worst(shifts: Mapping[str, Loads]) -> tuple[Loads, dict[Link, str]]:
+    """Finds the most that any one dead switch shifts onto each link, and which switch that is."""
     worst: Loads = {}
     causes = {}
-    for dead, shift in shifts:
+    for dead, shift in shifts.items():
         for link, mbps in shift.items():
             if mbps > worst.get(link, TOLERANCE_MBPS):
                 worst[link], causes[link] = mbps, dead

@@ -20,6 +20,8 @@ _FORWARD = Forward()
 
 
 class Vertex(NamedTuple):
+    """An entry that names its next hops by their numbers in the graph."""
+
     node: str
     action: Action
     groups: NextHopGroups
@@ -35,6 +37,7 @@ class Graph:
         self._numbers: dict[Vertex, int] = {}
 
     def add(self, node: str, action: Action, groups: NextHopGroups = ()) -> int:
+        """Returns the number of this vertex, which is added unless the graph has it already."""
         vertex = Vertex(node, action, groups)
         number = self._numbers.setdefault(vertex, len(self.vertices))
         if number == len(self.vertices):
@@ -43,25 +46,28 @@ class Graph:
         return number
 
     def forward(self, node: str, next_hops: NextHops) -> int:
+        """Adds a vertex that only passes packets on."""
         return self.add(node, _FORWARD, ((0, next_hops),))
 
     def follow(self, path: Path, end: int) -> int:
-        """The vertex on `path[1]` that leads along the path, with no backups, to `end` on its last node."""
+        """Adds vertices with no backups that lead along a path to `end`. Returns the one on `path[1]`."""
         for node in path[-2:0:-1]:
             end = self.forward(node, (end,))
         return end
 
     def stream(self, path: Path, export: Action, into: Action) -> None:
-        """A route of register writes. It shares no entry, since each must close by itself."""
+        """Adds a route of register writes. It shares no entry, since each must close by itself."""
         self.vertices.append(Vertex(path[-1], into, (), watched=True))
-        for node, action in [*((node, _FORWARD) for node in path[-2:0:-1]), (path[0], export)]:
-            self.vertices.append(Vertex(node, action, ((0, (len(self.vertices) - 1,)),), watched=True))
+        for position in reversed(range(len(path) - 1)):
+            onward: NextHops = (len(self.vertices) - 1,)
+            action = _FORWARD if position else export
+            self.vertices.append(Vertex(path[position], action, ((0, onward),), watched=True))
 
     def nodes(self) -> set[str]:
         return {vertex.node for vertex in self.vertices}
 
     def carrying_vertices(self) -> list[int]:
-        """Those that packets reach while nothing fails."""
+        """Lists the vertices that packets reach while nothing fails."""
         reached = {
             number for number, vertex in enumerate(self.vertices) if isinstance(vertex.action, Ingress)
         }
@@ -72,16 +78,18 @@ class Graph:
         return sorted(reached)
 
     def carrying(self) -> set[str]:
+        """Returns the nodes that packets reach while nothing fails."""
         return {self.vertices[number].node for number in self.carrying_vertices()}
 
     def runs(self, node: str, segment: int) -> bool:
+        """Whether any vertex runs this segment on this node."""
         return any(
             v.node == node and isinstance(v.action, Run) and v.action.segment == segment
             for v in self.vertices
         )
 
     def walk(self, next_hops: NextHops, to_port: int, last_segment: int, dead: str) -> Iterator[Vertex]:
-        """Where a packet goes while one switch is dead. It ends at an endpoint unless it is dropped."""
+        """Follows a packet while one switch is dead. It ends at an endpoint unless it is dropped."""
         while True:
             for number in next_hops:
                 if (vertex := self.vertices[number]).node != dead:
@@ -95,6 +103,7 @@ class Graph:
                 next_hops = vertex.groups[0][1] if vertex.groups else ()
 
     def entries(self) -> dict[str, tuple[Entry, ...]]:
+        """Numbers the vertices of each node from 0, and gives each entry the nodes that send to it."""
         hops: list[Hop] = []
         counts: dict[str, int] = defaultdict(int)
         sources: list[list[str]] = [[] for _ in self.vertices]

@@ -28,6 +28,7 @@ _GREED = 1 + _NEW_SWITCH_METRIC + _IDLE_SWITCH_METRIC + _SCATTER_METRIC
 
 
 def add_load(load: Loads, path: Path, mbps: float) -> None:
+    """Adds to the load of each link of a path."""
     if mbps:
         for link in pairwise(path):
             load[link] = load.get(link, 0.0) + mbps
@@ -83,7 +84,7 @@ class Ledger:
         return self._capacity_mbps.get(link, math.inf) * margin.fill - taken
 
     def admits(self, mbps: float, margin: Margin, besides: Load) -> Callable[[Link], bool] | None:
-        """A test of whether a link has room for this much more. None where every link has."""
+        """Returns a test of whether a link has room for this much more. None where every link has."""
         if not mbps:
             return None
         return lambda link: self.room_mbps(link, margin) - besides.get(link, 0.0) >= mbps - TOLERANCE_MBPS
@@ -124,6 +125,7 @@ class Pathfinder:
         self._metrics: dict[str, float] = {}
 
     def remember(self, path: Path) -> None:
+        """Makes a path the first choice between its ends, and its switches part of the footprint."""
         known = self._known[path[0], path[-1]]
         if path not in known:
             known.append(path)
@@ -136,6 +138,7 @@ class Pathfinder:
         return (limit - self._occupancy.route_entries.get(switch, 0)) // GENERATIONS
 
     def is_intact(self, path: Path) -> bool:
+        """Whether every node and link of a path is in the view."""
         beside = self.view.beside
         return all(b in beside(a) or a in beside(b) for a, b in pairwise(path))
 
@@ -149,21 +152,15 @@ class Pathfinder:
         slack_hops: int = 0,
         most_visits: int = FAR,
     ) -> Path | None:
-        """A path of one link or more. It may be `slack_hops` longer than need be, to stay in the footprint.
+        """Finds a path of one link or more, whose links pass the test `admits`.
 
-        The search gives up after looking beyond `most_visits` switches.
+        It may be `slack_hops` longer than need be, to stay in the footprint. The search gives up
+        after looking beyond `most_visits` switches.
         """
         fewest = self.view.hops(start, goal)
         if fewest >= FAR or goal in obstacles.nodes:
             return None
-        near = next(
-            (
-                path
-                for path in self._known[start, goal]
-                if obstacles.allow(path) and (admits is None or all(map(admits, pairwise(path))))
-            ),
-            None,
-        )
+        near = self._known_path(start, goal, obstacles, admits)
         if near is None or len(near) - 1 > fewest + slack_hops:
             query = _Query(start, goal, obstacles, admits)
             near = near or self._search(query, self.footprint, FAR)
@@ -180,7 +177,16 @@ class Pathfinder:
         """A path that crosses the draining switches only where there is no other way."""
         return self.find(start, goal, Obstacles(draining), slack_hops=slack_hops) or self.find(start, goal)
 
+    def _known_path(
+        self, start: str, goal: str, obstacles: Obstacles, admits: Callable[[Link], bool] | None
+    ) -> Path | None:
+        for path in self._known[start, goal]:
+            if obstacles.allow(path) and (admits is None or all(map(admits, pairwise(path)))):
+                return path
+        return None
+
     def _search(self, query: "_Query", within: set[str] | None, most_visits: int) -> Path | None:
+        """Searches greedily towards the goal (weighted A*), among the switches `within` or else all."""
         view, goal, banned = self.view, query.goal, query.obstacles.nodes
         last_steps = {node for node in view.beside(goal) if query.allows((node, goal))}
         last_steps -= banned - {query.start}
@@ -205,6 +211,7 @@ class Pathfinder:
         return None
 
     def _link_metric(self, switch: str) -> float:
+        """What a hop to this switch costs beyond the hop itself."""
         if switch not in self._metrics:
             # Idle switches are kept clear for edits. The scatter spreads deployments over equal paths.
             metric = 0.0 if switch in self._occupancy.stages else _IDLE_SWITCH_METRIC

@@ -1,4 +1,4 @@
-"""Routes for the packets that are parked at an earlier generation's dead ends."""
+"""Routes for the packets that are buffered where an earlier generation has no route."""
 
 from collections.abc import Iterable, Mapping
 
@@ -15,7 +15,10 @@ def pick_up(
     endpoints: Mapping[int, str],
     pickups: Iterable[PickUp],
 ) -> None:
-    """Each joins an ECMP path or ends at a port. It has no backups: if it breaks, packets park again."""
+    """Adds a route for each pick-up, to an ECMP path or a port.
+
+    It has no backups: if it breaks, packets are buffered again.
+    """
     carrying = graph.carrying_vertices()
     for pickup in pickups:
         if isinstance(pickup.goal, Deliver):
@@ -29,6 +32,7 @@ def pick_up(
 def _next_hops(
     graph: Graph, finder: Pathfinder, draining: frozenset[str], start: str, goals: list[int]
 ) -> NextHops:
+    """Leads to the nearest of these vertices that can be reached."""
     for goal in sorted(goals, key=lambda goal: finder.view.hops(start, graph.vertices[goal].node)):
         node = graph.vertices[goal].node
         if path := finder.find_round(start, node, draining):

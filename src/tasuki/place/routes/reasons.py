@@ -13,6 +13,7 @@ from tasuki.place.routes.traffic import EcmpPath
 def stranded_pairs(
     view: View, chain: Chain, hosts: Sequence[Hosts], ecmp_paths: Mapping[int, Sequence[EcmpPath]]
 ) -> Iterator[Reason]:
+    """Yields a reason for each pair of ports between which some packets have no path."""
     for source in chain.service.ports:
         last_hosts = {ecmp_path.legs[-1][-1] for ecmp_path in ecmp_paths[source.port]}
         for target in chain.service.ports:
@@ -27,6 +28,7 @@ def stranded_pairs(
 
 
 def _why_stranded(view: View, hosts: Sequence[Hosts], source: str, target: str) -> str:
+    """Names the first thing that is missing between two endpoints."""
     for endpoint in (source, target):
         if endpoint in view.absent:
             return f"endpoint {endpoint} is down"
@@ -43,6 +45,7 @@ def _why_stranded(view: View, hosts: Sequence[Hosts], source: str, target: str) 
 
 
 def overloads(capacity_mbps: Load, occupancy: Occupancy, load: Load) -> Iterator[Reason]:
+    """Yields a reason for each link on which this load is more than the others leave."""
     for link, mbps in load.items():
         free = capacity_mbps[link] - occupancy.load.get(link, 0.0)
         if mbps > free + TOLERANCE_MBPS:
@@ -60,7 +63,7 @@ def overloads(capacity_mbps: Load, occupancy: Occupancy, load: Load) -> Iterator
 def weak_backups(
     capacity_mbps: Load, occupancy: Occupancy, load: Load, failures: Failures
 ) -> Iterator[Reason]:
-    """One warning for the worst link, which counts the others' backups as if they all failed over at once."""
+    """Warns of the link that a failure would overload most, if all deployments failed over at once."""
     short = []
     for link in dict.fromkeys([*failures.spare_load, *load]):
         free = capacity_mbps[link] - occupancy.load.get(link, 0.0) - load.get(link, 0.0)
@@ -82,9 +85,10 @@ def weak_backups(
 
 
 def single_points(view: View, chain: Chain, failures: Failures) -> Iterator[Reason]:
-    """An endpoint's only switch is left out, since no placement could do without it."""
-    attached = (view.beside(port.endpoint) for port in chain.service.ports)
-    switches = sorted(failures.indispensable.difference(*(only for only in attached if len(only) == 1)))
+    """Warns of switches that have no backup. No placement could do without an endpoint's only switch."""
+    uplinks = [view.beside(port.endpoint) for port in chain.service.ports]
+    only_uplinks = [switches for switches in uplinks if len(switches) == 1]
+    switches = sorted(failures.indispensable.difference(*only_uplinks))
     if switches and chain.service.copies > 1:
         message = f"Some of the traffic of {chain.name} has no backup that avoids {', '.join(switches)}."
         yield Reason("no_backup", message, subjects=tuple(switches))

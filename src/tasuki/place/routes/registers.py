@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import product
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import TICK_S, Export, Import, Register, Run
@@ -34,6 +35,8 @@ class Hosts:
 
 @dataclass(frozen=True, slots=True)
 class Stream:
+    """A path on which one switch sends the cells of some registers to another."""
+
     path: Path
     export: Export
     registers: tuple[Register, ...]
@@ -45,6 +48,10 @@ class Stream:
 def assign_hosts(
     view: View, chain: Chain, traffic: Traffic, hosts: Sequence[Sequence[str]], holders: Holders
 ) -> list[Hosts]:
+    """Picks each segment's active copies, and where it has registers, the owner and the standby.
+
+    The owner is the preferred copy if that is usable, and else the present holder of the cells.
+    """
     alive = [[host for host in copies if host not in view.absent] for copies in hosts]
     island = _best_island(view, traffic, alive) if any(s.registers for s in chain.segments) else None
     assigned = []
@@ -61,14 +68,15 @@ def assign_hosts(
 
 
 def _best_island(view: View, traffic: Traffic, hosts: Sequence[Sequence[str]]) -> int | None:
-    """In a fabric that has fallen apart, all owners must be in one part: that which serves the most."""
+    """Picks the part of a divided fabric that serves the most demand. All owners must be in one part."""
 
     def served(island: int) -> tuple[float, int]:
         ports = {p for p, name in traffic.endpoints.items() if island in map(view.island, view.beside(name))}
         return sum(traffic.mbps[a][b] for a, b in traffic.pairs() if a in ports and b in ports), len(ports)
 
     islands = [[view.island(host) for host in copies] for copies in hosts]
-    return max((i for i in islands[0] if all(i in row for row in islands)), key=served, default=None)
+    with_every_segment = [island for island in islands[0] if all(island in row for row in islands)]
+    return max(with_every_segment, key=served, default=None)
 
 
 def writes_mbps(segment: ChainSegment, traffic: Traffic) -> float:
@@ -89,7 +97,7 @@ def writes_mbps(segment: ChainSegment, traffic: Traffic) -> float:
 def replicate(
     finder: Pathfinder, ledger: Ledger, segment: ChainSegment, hosts: Hosts, mbps: float
 ) -> tuple[list[Stream], Loads]:
-    """The route of the owner's writes and the witness's route, as far apart as they can be."""
+    """Routes the owner's writes and the witness as far apart as can be. Returns them with their load."""
     load: Loads = {}
     if hosts.standby is None:
         return [], load
@@ -108,7 +116,7 @@ def replicate(
 
 
 def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
-    """A node keeps cells only while an entry names them, so each holder has a `Run`, reachable or not."""
+    """Gives each holder a `Run`, reachable or not: a node keeps cells only while an entry names them."""
     for index, segment in enumerate(chain.segments):
         for node in hosts[index].holders() if segment.registers else ():
             if not graph.runs(node, index):
@@ -118,7 +126,7 @@ def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
 def hand_overs(
     chain: Chain, hosts: Sequence[Hosts], holders: Holders
 ) -> dict[tuple[str, str], list[Register]]:
-    """The registers that must go from an earlier holder to a new one.
+    """Lists the registers that must go from an earlier holder to a new one.
 
     A new standby gets them too, so that they survive if the new owner dies in the middle of the flip.
     """
@@ -126,17 +134,19 @@ def hand_overs(
     for segment, new in zip(chain.segments, hosts, strict=True):
         for register in segment.registers:
             earlier = holders.get(register.id, ())
-            if new.active and earlier and new.active[0] != earlier[0]:
-                receivers = [node for node in new.holders() if node != new.standby or node not in earlier]
-                for pair in ((a, b) for a in earlier for b in receivers if a != b):
-                    moves[pair].append(register)
+            if not new.active or not earlier or new.active[0] == earlier[0]:
+                continue
+            receivers = [node for node in new.holders() if node != new.standby or node not in earlier]
+            for holder, receiver in product(earlier, receivers):
+                if holder != receiver:
+                    moves[holder, receiver].append(register)
     return moves
 
 
 def route_hand_overs(
     finder: Pathfinder, draining: frozenset[str], moves: Mapping[tuple[str, str], list[Register]]
 ) -> Iterator[Stream | Reason]:
-    """`finder` must see the draining nodes."""
+    """Yields a stream for each hand-over, or why it has none. `finder` must see the draining nodes."""
     for (holder, receiver), moved in moves.items():
         registers = tuple(moved)
         if path := finder.find_round(holder, receiver, draining, slack_hops=_SLACK_HOPS):

@@ -58,6 +58,7 @@ class EcmpPath:
         return load
 
     def routes(self) -> Iterator[Route]:
+        """Yields the switches visited on the way to each port that it has a tail to."""
         visits = tuple(switch for leg in self.legs for switch in leg[1:])
         runs = tuple(end - 1 for end in accumulate(len(leg) - 1 for leg in self.legs))
         for to_port, tail in self.tails.items():
@@ -65,7 +66,7 @@ class EcmpPath:
 
 
 def ecmp_paths_of(routes: Iterable[Route], traffic: Traffic) -> list[EcmpPath]:
-    """The inverse of `EcmpPath.routes`."""
+    """Groups routes back into the ECMP paths from which `EcmpPath.routes` made them."""
     seen: Counter[tuple[int, int]] = Counter()
     groups: dict[tuple[int, int], list[Route]] = defaultdict(list)
     for route in routes:
@@ -83,6 +84,7 @@ def ecmp_paths_of(routes: Iterable[Route], traffic: Traffic) -> list[EcmpPath]:
 
 
 def loads_by_port(ecmp_paths: Iterable[EcmpPath], traffic: Traffic) -> dict[int, Loads]:
+    """Adds up the load of each port's ECMP paths."""
     loads: dict[int, Loads] = {}
     for ecmp_path in ecmp_paths:
         load = loads.setdefault(ecmp_path.port, {})
