@@ -63,6 +63,13 @@ def test_nothing_is_parked_in_bytes_that_the_parser_hashes_as_payload():
     assert_equivalent(replace(whole, ingress=samples.pipeline(guard, *whole.ingress.nodes.values())))
 
 
+def test_nothing_is_parked_in_a_field_that_leaves_only_as_the_parsers_copy():
+    whole = program(parsing=(p4.SetValid("extra"), Assign(Y, B)))
+    for seed in range(12):
+        split = compile_at_random(whole, Random(seed), ALL_PASSES - {"repeat"})
+        assert not differences(whole, split, p4.Entries(), [(1, frame(a=3, b=4))])
+
+
 def test_the_validity_bit_of_metadata_is_0_as_on_simple_switch():
     assert_equivalent(program(Assign(OUT, op("+", p4.valid("m"), 6))))
 

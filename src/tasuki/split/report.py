@@ -11,6 +11,7 @@ from tasuki.fabric.cost import members
 from tasuki.split.carry import Abstraction, Part
 from tasuki.split.dataflow import REMEMBERED, Term, Unit
 from tasuki.split.emit import received_fields
+from tasuki.split.parsing import PREFIX
 from tasuki.split.plain import PlainSplitter
 from tasuki.split.result import MOST_NAMED_TABLES, CarriedValue, Limits, source_name
 
@@ -69,6 +70,8 @@ def over_budget(cut: WorstCut, limits: Limits) -> Reason:
 
     def where(name: str) -> str:
         source = tables[name].source if name in tables else ""
+        if source and name.startswith(PREFIX):
+            return f"the statement at {source}"
         return f"{name[-_LONGEST_NAME:]} ({source})" if source else name[-_LONGEST_NAME:]
 
     for value, saved_bits in sorted(cut.savings, key=lambda saving: -saving[1])[:_MOST_SUBJECTS]:

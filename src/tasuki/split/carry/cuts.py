@@ -30,7 +30,7 @@ class _Cutter:
         self._abstraction, self._flow, self._segments = abstraction, abstraction.flow, segments
         self._first_segment = {node: k for k, nodes in reversed(list(enumerate(segments))) for node in nodes}
         self._frame = abstraction.points.frame
-        self._still_read = Demand(self._frame.kept())
+        self._still_read = Demand(field for use in self._frame.kept() for field in self._frame.occupied(use))
 
     def parts(self) -> list[Part]:
         parts: list[Part] = []

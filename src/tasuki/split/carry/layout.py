@@ -20,6 +20,7 @@ from tasuki.split.result import Pass
 
 _WIDEST_DECIDER_BITS = 6
 _LEAST_DECIDED_BITS = 8
+_FLAGS_PER_CASE = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -101,25 +102,25 @@ class Planner:
         self, values: Sequence[Coding], flags: Mapping[Term, Coding], matched: Matched | None
     ) -> Layout:
         """The shortest layout that is found, and of equals the simplest."""
-        layout = self._measured(self._arranged(values, [], matched))
+        layout = finest = self._measured(self._arranged(values, [], matched))
         if layout.bytes > 1 and "overlay" in self._passes and (deciders := self._deciders(values, flags)):
-            layout = _shorter(layout, self._measured(self._arranged(values, deciders, matched)))
+            finest = self._measured(self._arranged(values, deciders, matched))
+            layout = _shorter(layout, finest)
         if layout.matched and layout.bits % 8 == 1:
             layout = _shorter(self._measured(replace(layout, matched=None)), layout)
         if layout.excess_bits and "grow" in self._passes and self._flow.departure.growth:
-            layout = _shorter(layout, self._with_overflow(layout))
+            layout = _shorter(layout, self._with_overflow(finest))
         bare = replace(layout, rooms=(), matched=None, overflow_headers=0, excess_bits=layout.string_bits)
         return _shorter(bare, layout)
 
     def _deciders(self, values: Sequence[Coding], flags: Mapping[Term, Coding]) -> list[Coding]:
         """The narrow values, and the further flags, on which enough bits depend to be worth their place."""
         narrow = {value.term: value for value in values if _can_decide(value)}
-        cases = [care | value.term.support for value in values for care in value.cases]
+        cases = [care | value.term.support for value in values for care in value.cases if value.bits > 2]
         cases += (care for parsed in self._still_read.uses for care in self._still_read.cases(parsed))
         for facts in dict.fromkeys(cases):
-            wanted = facts & flags.keys()
-            implied = {lesser for fact in wanted for lesser in fact.support - {fact}}
-            for flag in (flags[fact] for fact in in_order(wanted - implied)):
+            # The latest facts about headers say most, and those before them are seldom worth a bit.
+            for flag in (flags[fact] for fact in in_order(facts & flags.keys())[-_FLAGS_PER_CASE:]):
                 if not (flag.term.kind == "among" and flag.term.operands[0] in narrow):
                     narrow.setdefault(flag.term, flag)
         decided_bits: Counter[Term] = Counter()
@@ -161,11 +162,13 @@ class Planner:
             present = conditions.may_hold(frozenset({flow.parsed[p4.valid(field.header)]}))
             read_bits = self._still_read.bits(parsed)
             if unread_bits := parsed.ones & ~read_bits:
-                free[present].append(Slot(field, unread_bits))
+                free[present].append(Slot(self._frame.on_the_wire(field), unread_bits))
             if read_bits:
                 cases = [care - parsed.support for care in self._still_read.cases(parsed)]
                 unwanted = conditions.negation(conditions.one_may_hold(cases))
-                free[conditions.all_of([present, unwanted])].append(Slot(field, read_bits))
+                free[conditions.all_of([present, unwanted])].append(
+                    Slot(self._frame.on_the_wire(field), read_bits)
+                )
         return free
 
     def _measured(self, layout: Layout) -> Layout:

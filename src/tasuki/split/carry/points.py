@@ -21,7 +21,7 @@ _LEAST_GAIN = 1.125
 
 
 class _Bits(NamedTuple):
-    """Of the points and overwritable fields that a term is made of: all their bits, and its share of them."""
+    """Of the points and overwritable fields that a term is made of: their bits, and its share of them."""
 
     whole: int
     share: float
@@ -54,8 +54,11 @@ def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
     for term in in_order(demand.uses):
         operands = [operand for operand in dict.fromkeys(term.operands) if operand in demand.uses]
         inputs[term] = frozenset().union(*(inputs[operand] for operand in operands))
+        is_wide_choice = term.kind == "?" and term.ones != 1
         made_of[term] = _Bits(
-            sum(made_of[operand].whole for operand in operands),
+            sum(
+                made_of[each].whole for each in operands if not (is_wide_choice and each is term.operands[0])
+            ),
             sum(made_of[operand].share / users[operand] for operand in operands),
         )
         if term.has_params or demand.bits(term) < 0 or (term in interim and "recompute" in passes):

@@ -6,7 +6,7 @@ which it came with, and which tables added or removed one. Any other fact is tak
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from random import Random
 
 import numpy as np
@@ -16,9 +16,11 @@ from tasuki import p4
 from tasuki.split.dataflow import EXITED, Dataflow, Facts, Term, in_order, validity_facts
 
 _SHAPES = 128
-_SAMPLES_OF_EACH = 32
+_SAMPLES_OF_EACH = 16
 _SHARES_THAT_DO_NOTHING = (0.1, 0.3, 0.6, 0.9)
 """In some samples nearly every table does something, and in others few do, so that they get far."""
+_GENERATIONS = 4
+_MUTATION = 0.12
 _LOW_BITS = 0xFFFFFFFF
 
 _Column = NDArray[np.int64]
@@ -33,10 +35,15 @@ class Samples:
         repeats = _SAMPLES_OF_EACH * _SHAPES // len(shapes) if flow.validities else 1
         self._shapes, self._size = shapes, len(shapes) * repeats
         self._idleness = self._random.choice(_SHARES_THAT_DO_NOTHING, self._size)
+        self._shape_of = np.arange(self._size) % len(shapes)
 
         facts = facts_about_headers(flow)
         self._columns: dict[Term, _Column] = {}
-        self._evaluate(facts)
+        self._draws: dict[Term, _Column] = {}
+        cone, tested = _cone_of(facts)
+        self._evaluate(cone, tested, parents=None)
+        for _ in range(_GENERATIONS if flow.validities else 0):
+            self._evaluate(cone, tested, parents=self._rarest(facts))
         rows = np.packbits(
             np.array([self._columns[fact] != 0 for fact in facts]).T.reshape(self._size, -1), axis=1
         )
@@ -63,22 +70,41 @@ class Samples:
             total += amount * (fact.value if fact.kind == "const" else self._truth[fact])
         return total
 
-    def _evaluate(self, facts: Iterable[Term]) -> None:
-        cone: set[Term] = set()
-        tested: dict[Term, set[int]] = defaultdict(set)
-        pending = list(facts)
-        while pending:
-            if (term := pending.pop()) not in cone:
-                cone.add(term)
-                pending += term.operands if _is_followed(term) else validity_facts(term.support)
-                if term.kind == "among":
-                    tested[term.operands[0]] |= term.values
-        # A leaf can depend on a header's validity that became a term only after it.
-        for term in sorted(in_order(cone), key=lambda term: not validity_facts(frozenset({term}))):
+    def _rarest(self, facts: Sequence[Term]) -> _Column:
+        """Gives each sample a parent: for half of them itself, and else one that shows much that is rare."""
+        truth = np.array([self._columns[fact] != 0 for fact in facts])
+        rarity = np.einsum("f,fs->s", 1 / np.sqrt(1.0 + truth.sum(axis=1)), truth)
+        ranking = np.argsort(-rarity, kind="stable")
+        parents = np.arange(self._size)
+        replaced = ranking[self._size // 8 :][::2]
+        parents[replaced] = self._random.choice(ranking[: self._size // 8], len(replaced))
+        return parents
+
+    def _evaluate(
+        self, cone: Sequence[Term], tested: Mapping[Term, set[int]], parents: _Column | None
+    ) -> None:
+        """A sample that has another for its parent draws only a few things anew, and so gets farther."""
+        if parents is not None:
+            self._shape_of = self._shape_of[parents]
+        for term in cone:
             if _is_followed(term):
                 self._columns[term] = self._computed(term)
+            elif term.kind == "const" or term.label == str(
+                EXITED
+            ):  # an exit only ends a packet's changes early
+                self._columns[term] = np.full(self._size, term.value & _LOW_BITS)
+            elif (header := _header_of(term)) in self._flow.parser_facts.contexts:
+                self._columns[term] = np.array([int(header in shape) for shape in self._shapes])[
+                    self._shape_of
+                ]
             else:
-                self._columns[term] = self._drawn(term, tested[term])
+                drawn = self._drawn(term, tested[term])
+                if parents is not None:
+                    mutates = (parents != np.arange(self._size)) & (
+                        self._random.random(self._size) < _MUTATION
+                    )
+                    drawn = np.where(mutates, drawn, self._draws[term][parents])
+                self._draws[term], self._columns[term] = drawn, drawn * self._possible(term)
 
     def _computed(self, term: Term) -> _Column:
         operands = [self._columns[operand] for operand in term.operands]
@@ -95,21 +121,36 @@ class Samples:
                 return operands[0] | operands[1]
 
     def _drawn(self, term: Term, tested: set[int]) -> _Column:
-        """An exit only ends a packet's changes early, so no sample takes one."""
-        if term.kind == "const" or term.label == str(EXITED):
-            return np.full(self._size, term.value & _LOW_BITS)
-        if (
-            term.source
-            and term.source.name == p4.VALID
-            and term.source.header in self._flow.parser_facts.contexts
-        ):
-            return np.resize([int(term.source.header in shape) for shape in self._shapes], self._size)
-        values = [value & term.ones & _LOW_BITS for value in sorted(term.choices or {1, 2, *tested})]
+        values = [value & term.ones & _LOW_BITS for value in sorted(term.choices or tested - {0} or {1, 2})]
         column: _Column = self._random.choice(values, self._size)
-        column *= self._random.random(self._size) >= (self._idleness if term.kind == "result" else 0.5)
-        for valid in validity_facts(term.support - {term}):
-            column *= self._columns.get(valid, 1)
+        column *= self._random.random(self._size) >= (self._idleness if term.kind == "result" else 0.3)
         return column
+
+    def _possible(self, term: Term) -> _Column:
+        """Where the packet has the headers without which the term is 0."""
+        possible = np.ones(self._size, np.int64)
+        for valid in validity_facts(term.support - {term}):
+            possible &= self._columns.get(valid, 1)
+        return possible
+
+
+def _cone_of(facts: Iterable[Term]) -> tuple[list[Term], dict[Term, set[int]]]:
+    """What the facts are made of, headers' validities first, and the values that each is tested for."""
+    cone: set[Term] = set()
+    tested: dict[Term, set[int]] = defaultdict(set)
+    pending = list(facts)
+    while pending:
+        if (term := pending.pop()) not in cone:
+            cone.add(term)
+            pending += term.operands if _is_followed(term) else validity_facts(term.support)
+            if term.kind == "among":
+                tested[term.operands[0]] |= term.values
+    return sorted(in_order(cone), key=lambda term: not _header_of(term)), tested
+
+
+def _header_of(term: Term) -> str | None:
+    """The header whose validity on arrival the term is, if it is that."""
+    return term.source.header if term.source and term.source.name == p4.VALID else None
 
 
 def _is_followed(term: Term) -> bool:

@@ -5,7 +5,7 @@ parser, unless its bits are known and put back first. And nothing may need the f
 table, nothing that the parser makes of it, and not the packet that leaves.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from tasuki import p4
@@ -38,11 +38,10 @@ class Frame:
         self._flow = flow
         self.overwritable = _overwritable_fields(flow) if in_place else []
         self._is_overwritable = set(self.overwritable)
-        self._by_name = {str(field): field for field in self.overwritable}
 
-    def named(self, label: str) -> p4.Field | None:
-        """The overwritable field that a term is labelled with, if it is one."""
-        return self._by_name.get(label)
+    def on_the_wire(self, field: p4.Field) -> p4.Field:
+        """The field of the frame that an overwritable one is parsed from."""
+        return p4.Field(self._flow.wire.homes[field.header], field.name)
 
     def is_stable(self, parsed: Term) -> bool:
         """Whether every segment reads the same in this field, whatever has been put in slots."""
@@ -67,9 +66,8 @@ class Frame:
                 yield Use(parsed, parsed.ones, use.care)
 
     def kept(self) -> list[Use]:
-        """The overwritable fields that leave as they came in the packets that keep their header."""
-        kept: Mapping[p4.Field, Use] = self._flow.departure.kept
-        return [kept[field] for field in self.overwritable if field in kept]
+        """The fields that leave as the parser gave them, and that need an overwritable one for it."""
+        return [use for use in self._flow.departure.kept.values() if any(self.occupied(use))]
 
 
 def best_matched(flow: Dataflow, values: Iterable[Coding]) -> Matched | None:
@@ -91,11 +89,12 @@ def free_bits(slots: Iterable[Slot]) -> int:
 
 
 def _overwritable_fields(flow: Dataflow) -> list[p4.Field]:
-    departure, fields = flow.departure, []
-    for name in flow.wire.order:
-        for field in flow.program.headers[name].all_fields() if name in flow.program.headers else ():
+    departure, facts, fields = flow.departure, flow.parser_facts, []
+    for name, home in flow.wire.homes.items():
+        for field in flow.program.headers[name].all_fields():
             always_leaves = field in departure.kept and name not in departure.valid
-            if _is_plain(field, flow) and field not in flow.parser_facts.steering and not always_leaves:
+            is_looked_at = field in facts.steering or p4.Field(home, field.name) in facts.peeked
+            if _is_plain(field, flow) and not is_looked_at and not always_leaves:
                 fields.append(field)
     return fields
 

@@ -73,6 +73,7 @@ class Fields:
     ) -> None:
         self.program, self.terms, self.facts = program, terms, facts
         self._parsed, self._written = parsed, written
+        self.assumed_valid: dict[str, bool] = {}
 
     def before(self, of: p4.Field) -> Term:
         """For any packet."""
@@ -88,7 +89,8 @@ class Fields:
         """What an expression finds in the field, whether or not its header is valid."""
         if of not in self._parsed.remembered:
             return self.read(of)
-        valid = self.is_valid(of.header)
+        given = self.assumed_valid.get(of.header)
+        valid = self.is_valid(of.header) if given is None else self.terms.const(given)
         value = self.terms.select(valid, self.read(of), self.read(self._parsed.remembered[of]))
         return assuming(value, self.facts)
 
@@ -153,7 +155,7 @@ class ActionRun(Fields):
                 case p4.Assign(target, p4.Field() as source) if self.program.type_of(target).varbit:
                     self.changes[target] = self.read(source)
                 case p4.Assign(target, value):
-                    self.write(target, self._settle(target, self._stored(target, self._value(value))))
+                    self._assign(target, value)
                 case p4.Drop():
                     self.changes[p4.EGRESS_SPEC] = self.terms.const(p4.DROP_PORT)
                     if group := self.program.intrinsic(p4.MCAST_GRP):
@@ -173,14 +175,38 @@ class ActionRun(Fields):
                 case _:
                     self._edit_headers(statement)
 
-    def write(self, target: p4.Field, value: Term) -> None:
+    def _assign(self, target: p4.Field, expression: p4.Expression) -> None:
+        """A field that is worked out from its own header's is worked out twice, for a valid header and for an
+        invalid one. Mostly nobody reads the second, and then what the header remembers need not cross.
+        """
+
+        def value(given: bool | None) -> Term:
+            self.assumed_valid = {} if given is None else {target.header: given}
+            stored = self._stored(target, self._value(expression))
+            self.assumed_valid = {}
+            return self._settle(target, stored)
+
+        valid = self.is_valid(target.header)
+        if target in self._parsed.shown and valid.kind != "const" and valid not in self.facts:
+            self.write(target, value(True), value(False) if target in self._parsed.remembered else None)
+        else:
+            self.write(target, value(None))
+
+    def write(self, target: p4.Field, value: Term, if_invalid: Term | None = None) -> None:
         if target not in self._parsed.shown:
             self.changes[target] = value
             return
         terms, valid = self.terms, self.is_valid(target.header)
         self.changes[target] = assuming(terms.select(valid, value, terms.false), self.facts)
         if remembered := self._parsed.remembered.get(target):
-            self.changes[remembered] = assuming(terms.select(valid, self.read(remembered), value), self.facts)
+            self.changes[remembered] = assuming(
+                terms.select(valid, self.read(remembered), if_invalid or value), self.facts
+            )
+        if mark := self._parsed.marks.get(target):
+            is_valid = valid in self.facts
+            self.changes[mark] = (
+                self.read(mark) if is_valid else terms.either(terms.negate(valid), self.read(mark))
+            )
 
     def _value(self, expression: p4.Expression) -> Term:
         return self.evaluate(expression, self._arguments)
@@ -342,9 +368,12 @@ class ActionRun(Fields):
 
     def _remember(self, header: str, *, where: Term) -> None:
         """The header is about to become invalid where that fact holds, and its fields keep their values."""
+        terms = self.terms
         for of in self.program.headers[header].all_fields():
             if remembered := self._parsed.remembered.get(of):
-                self.changes[remembered] = self.terms.select(where, self.seen(of), self.terms.false)
+                self.changes[remembered] = terms.select(where, self.seen(of), terms.false)
+            if mark := self._parsed.marks.get(of):
+                self.changes[mark] = terms.both(where, terms.either(self.is_valid(header), self.read(mark)))
 
     def _copy(self, target: str, source: str) -> None:
         terms, valid = self.terms, self.is_valid(source)
@@ -361,9 +390,11 @@ class ActionRun(Fields):
         for near, far in zip(elements, elements[count:], strict=False):
             for a, b in zip(*(self.program.headers[name].all_fields() for name in (near, far)), strict=True):
                 self.changes[a], self.changes[b] = self.read(b), self.read(a)
-                if a in self._parsed.remembered:
-                    x, y = self._parsed.remembered[a], self._parsed.remembered[b]
-                    self.changes[x], self.changes[y] = self.read(y), self.read(x)
+                for pseudo in (each for each in (self._parsed.remembered, self._parsed.marks) if a in each):
+                    self.changes[pseudo[a]], self.changes[pseudo[b]] = (
+                        self.read(pseudo[b]),
+                        self.read(pseudo[a]),
+                    )
         for vacated in elements[::-1][:count]:
             self._remember(vacated, where=self.terms.true)
             self.changes[p4.valid(vacated)] = self.terms.false

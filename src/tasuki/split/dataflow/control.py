@@ -135,6 +135,11 @@ class _Walk:
                     written[field] = terms.select(valid, at.before(field), terms.false)
                 if remembered := parsed.remembered.get(field):
                     written[remembered] = terms.select(valid, terms.false, at.before(remembered))
+                if (mark := parsed.marks.get(field)) and (marked := at.before(mark)).kind != "const":
+                    self._lowering.validities[marked] = None
+                    written[parsed.remembered[field]] = terms.select(
+                        marked, written[parsed.remembered[field]], terms.false
+                    )
 
     def _region(self, start: int, goal: int) -> list[int]:
         """The nodes whose branches decide whether and how a packet gets from start to goal, last first."""

@@ -11,6 +11,7 @@ from tasuki.split.dataflow.model import Dataflow, Departure, Growth, Step, Unit,
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.pruning import prune
 from tasuki.split.dataflow.terms import NO_FACTS, Term, Terms, all_bits, assuming
+from tasuki.split.naming import with_stable_names
 from tasuki.split.parsing import (
     PARSED_BYTES,
     PREFIX,
@@ -25,6 +26,7 @@ from tasuki.split.parsing import (
 
 def lower(program: p4.Program) -> Dataflow:
     """Raises `UnsupportedError` for the few things that can run on one switch but not on several."""
+    program = with_stable_names(program)
     read_in_egress = _read_after_queueing(program)
     measures = p4.PACKET_LENGTH in read_in_egress
     program = noting_lengths(without_stacks(program)) if measures else without_stacks(program)

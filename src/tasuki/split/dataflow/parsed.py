@@ -2,9 +2,10 @@
 
 from tasuki import p4
 from tasuki.split.dataflow.terms import Term, Terms, all_bits, make_rivals
-from tasuki.split.parsing import ParserFacts, WireFormat, varbit_bits
+from tasuki.split.parsing import Context, ParserFacts, WireFormat, varbit_bits
 
-REMEMBERED = "$remembered"
+REMEMBERED, MARKED = "$remembered", "$marked"
+_LEAST_MARKED_BITS = 16
 
 
 class Parsed(dict[p4.Field, Term]):
@@ -16,6 +17,7 @@ class Parsed(dict[p4.Field, Term]):
     A field of a header that the controls add or remove is kept as two terms. The field's own, for the fields
     in `shown`, is right where the header is valid. Where it is not, an expression finds what the pseudo-field
     in `remembered` holds. So the two can cross a cut in different packets, and most never need the second.
+    For a wide field, the fact in `marks` holds wherever what it remembers may be other than 0.
     """
 
     def __init__(self, program: p4.Program, wire: WireFormat, facts: ParserFacts, terms: Terms) -> None:
@@ -29,14 +31,20 @@ class Parsed(dict[p4.Field, Term]):
         self.remembered = {
             f: p4.Field(REMEMBERED, str(f)) for f in self.shown & _read_by_expressions(program)
         }
+        wide = (field for field in self.remembered if program.bits(field) >= _LEAST_MARKED_BITS)
+        self.marks = {field: p4.Field(MARKED, str(field)) for field in wide}
         for header, context in facts.contexts.items():
             valid = self[p4.valid(header)]
-            valid.support |= {self[p4.valid(earlier)] for earlier in sorted(context.surely)}
-            if None not in context.latest:
-                valid.follows = tuple(self[p4.valid(name)] for name in sorted(filter(None, context.latest)))
+            self._tie(valid, context)
             for other, its in facts.contexts.items():
                 if other != header and other not in context.possibly and header not in its.possibly:
                     make_rivals(valid, self[p4.valid(other)])
+
+    def _tie(self, term: Term, context: Context) -> None:
+        """Notes which headers a packet has in which the term is not 0."""
+        term.support |= {self[p4.valid(earlier)] for earlier in sorted(context.surely)}
+        if None not in context.latest:
+            term.follows = tuple(self[p4.valid(name)] for name in sorted(filter(None, context.latest)))
 
     def initial(self, field: p4.Field) -> Term:
         if not self._program.type_of(field).varbit:
@@ -62,6 +70,8 @@ class Parsed(dict[p4.Field, Term]):
         term = self[field] = self._leaf(field)
         if term.kind != "const":
             term.source, term.label = field, str(field)
+            if context := self._facts.setters.get(field):
+                self._tie(term, context)
         return term
 
     def _leaf(self, field: p4.Field) -> Term:

@@ -33,7 +33,7 @@ class Term:
     ones: the bits that may be set, or `UNBOUNDED`. A term whose `ones` is 1 is a *fact* where it is 1.
     support: facts that hold whenever this term is not 0.
     rivals: facts that never hold together with this one.
-    follows: for a header's validity, those of the headers of which one comes right before it.
+    follows: for what the parser finds, the validities of which one holds whenever this term is not 0.
     choices: every value that it can take, where these are few.
     origins: the set of units whose results it is made of, as bits.
     glue: whether a table that takes no stage can compute it.

@@ -31,7 +31,11 @@ class _Writer:
         self._receiver = Receiver(part.incoming, flow.program, self._scratch)
         self._values = Values(flow, part, self._scratch, self._receiver.fields)
         self._sender = (
-            Sender(part.outgoing, flow.program, self._values, self._scratch) if part.outgoing else None
+            Sender(
+                part.outgoing, replace(flow.program, headers=flow.wire.headers), self._values, self._scratch
+            )
+            if part.outgoing
+            else None
         )
 
     def program(self) -> p4.Program:

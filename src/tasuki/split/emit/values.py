@@ -34,14 +34,14 @@ def balanced(operator: p4.Operator, operands: Sequence[p4.Expression]) -> p4.Exp
 
 
 class Scratch:
-    """The fields and headers that a segment adds, named in order of first use."""
+    """The fields and headers that a segment adds, named in order of first use, and without p4c's numbers."""
 
     def __init__(self) -> None:
         self.fields: dict[str, p4.FieldType] = {}
         self.headers: dict[str, p4.Header] = {}
 
     def field(self, label: str, bits: int) -> p4.Field:
-        name = f"{re.sub('[^0-9A-Za-z_]', '', label.rpartition('.')[2]) or 'value'}_{len(self.fields)}"
+        name = f"{re.sub('[^A-Za-z_]', '', label.rpartition('.')[2]) or 'value'}_{len(self.fields)}"
         self.fields[name] = p4.FieldType(bits)
         return p4.Field(LOCALS, name)
 

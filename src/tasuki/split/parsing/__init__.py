@@ -1,6 +1,6 @@
 """Makes a program's parser fit to be run by every segment, and says what it proves. Start at `wire.py`."""
 
-from tasuki.split.parsing.facts import ParserFacts, parser_facts
+from tasuki.split.parsing.facts import Context, ParserFacts, parser_facts
 from tasuki.split.parsing.lengths import PARSED_BYTES, noting_lengths, varbit_bits
 from tasuki.split.parsing.stacks import without_stacks
 from tasuki.split.parsing.steps import (
@@ -17,6 +17,7 @@ __all__ = [
     "PARSED_BYTES",
     "PREFIX",
     "SWITCH_HEADERS",
+    "Context",
     "ParserFacts",
     "WireFormat",
     "checksum_fields",

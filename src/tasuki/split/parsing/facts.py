@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki import p4
-from tasuki.split.parsing.steps import following, step_expressions, step_reads, step_writes
+from tasuki.split.parsing.steps import SWITCH_HEADERS, following, step_expressions, step_reads, step_writes
 from tasuki.split.parsing.wire import WireFormat
 
 _WHOLE_FRAME_BITS = 8 << 16
@@ -35,7 +35,10 @@ class Context:
 
 @dataclass(frozen=True, slots=True)
 class ParserFacts:
-    """`contexts` says what holds of a packet that has a header. `peeked` are the fields that a lookahead
+    """`contexts` says what holds of a packet that has a header, and `setters` what holds of one in which the
+    parser has set a field of metadata to something other than 0.
+
+    `peeked` are the fields that a lookahead
     or a hash of the payload may see before they are extracted.
 
     `steering` are the fields that decide which way the parser goes, however indirectly, and `sources` those
@@ -47,6 +50,7 @@ class ParserFacts:
     """
 
     contexts: Mapping[str, Context]
+    setters: Mapping[p4.Field, Context]
     read: frozenset[p4.Field]
     peeked: frozenset[p4.Field]
     written: frozenset[p4.Field]
@@ -77,7 +81,7 @@ def parser_facts(program: p4.Program, wire: WireFormat) -> ParserFacts:
     if error and any(checksum.verify for checksum in program.checksums):
         first_only.add(error)
     return ParserFacts(
-        _contexts(wire),
+        *_contexts(program, wire),
         frozenset(read),
         _peeked(wire),
         frozenset(sources),
@@ -130,9 +134,10 @@ def _reach_bits(expressions: Iterable[p4.Expression]) -> int:
     return max((part.offset_bits + part.bits for part in parts if isinstance(part, p4.Lookahead)), default=0)
 
 
-def _contexts(wire: WireFormat) -> dict[str, Context]:
+def _contexts(program: p4.Program, wire: WireFormat) -> tuple[dict[str, Context], dict[p4.Field, Context]]:
     entering: dict[str | None, Context] = {wire.parser.start: Context()}
     contexts: dict[str, Context] = {}
+    setters: dict[p4.Field, Context] = {}
     in_place, plain = set(wire.order), wire.extracted - wire.edited
     pending = [wire.parser.start]
     while pending:
@@ -144,6 +149,8 @@ def _contexts(wire: WireFormat) -> dict[str, Context]:
                 contexts[header] = context.join(contexts.get(header))
                 itself = frozenset({header})
                 context = Context(context.surely | itself, context.possibly | itself, context.matched, itself)
+            if not (isinstance(step, p4.Assign) and step.value == p4.Const(0)):
+                setters |= {field: context.join(setters.get(field)) for field in step_writes(step, program)}
         for case in (*state.cases, p4.Case((), state.default)):
             matched = {
                 (key, match)
@@ -154,4 +161,5 @@ def _contexts(wire: WireFormat) -> dict[str, Context]:
             if case.next and joined != entering.get(case.next) and case.next not in pending:
                 pending.append(case.next)
             entering[case.next] = joined
-    return contexts
+    is_own = (f for f in setters if program.headers[f.header].metadata and f.header not in SWITCH_HEADERS)
+    return contexts, {field: setters[field] for field in is_own if field not in program.aliases.values()}

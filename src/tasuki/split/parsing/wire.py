@@ -25,7 +25,8 @@ class WireFormat:
     """Emitting `order` undoes `parser`, once each of `logs` has been written out.
 
     `headers` are the source's, the shadows and the logs'. `edited` are the headers that the parser
-    writes by other means than extracting them.
+    writes by other means than extracting them. `homes` gives, for a header of the source, the one in `order`
+    that is on the wire exactly where it is valid. A header that has no such one is left out.
     """
 
     parser: p4.Parser
@@ -34,11 +35,13 @@ class WireFormat:
     logs: tuple[Log, ...]
     extracted: frozenset[str]
     edited: frozenset[str]
+    homes: Mapping[str, str]
 
 
 def wire_format(program: p4.Program) -> WireFormat:
     """The program's parser must be without stacks."""
-    states, headers = _in_reverse_postorder(program.parser), dict(program.headers)
+    parser, first_rounds = _with_loop_heads_peeled(program.parser)
+    states, headers = _in_reverse_postorder(parser), dict(program.headers)
     steps = [step for state in states.values() for step in state.steps]
     extracted = frozenset(_extracts(states.values()))
     edited = frozenset(field.header for step in steps for field in step_writes(step, program))
@@ -59,7 +62,35 @@ def wire_format(program: p4.Program) -> WireFormat:
             logs.append(log)
             rounds |= dict.fromkeys(shadows, (*(piece.name for piece in log.pieces), *shadows))
     order = _emitted(precedence, rounds)
-    return WireFormat(p4.Parser(program.parser.start, states), headers, order, tuple(logs), extracted, edited)
+    homes = {name: name for name in order if name in program.headers}
+    for state, names in first_rounds.items():
+        copies = (step for step in states[state].steps if isinstance(step, p4.CopyHeader))
+        homes |= {copy.target: copy.source for copy in copies if copy.target in names - edited}
+    return WireFormat(p4.Parser(parser.start, states), headers, order, tuple(logs), extracted, edited, homes)
+
+
+def _with_loop_heads_peeled(parser: p4.Parser) -> tuple[p4.Parser, dict[str, set[str]]]:
+    """Gives a loop that has one way in a copy of its first state, which only the first round takes.
+
+    What that extracts stays in a header of its own, and not in the log, so it can hold values. Also returns
+    each such state with the headers that no packet gets without passing it.
+    """
+    states, start, first_rounds = _in_reverse_postorder(parser), parser.start, {}
+    for loop in _cycles({name: following(state) for name, state in states.items()}):
+        outside = [state for name, state in states.items() if name not in loop]
+        entrances = loop & {start, *(later for state in outside for later in following(state))}
+        if len(entrances) != 1:
+            continue
+        (head,) = entrances
+        peeled = f"{PREFIX}first_{head}"
+        for state in outside:
+            cases = tuple(replace(case, next=peeled) if case.next == head else case for case in state.cases)
+            states[state.name] = replace(
+                state, cases=cases, default=peeled if state.default == head else state.default
+            )
+        states[peeled], start = replace(states[head], name=peeled), peeled if start == head else start
+        first_rounds[peeled] = set(_extracts([states[head]])) - set(_extracts(outside))
+    return p4.Parser(start, states), first_rounds
 
 
 def overran_skip(wire: WireFormat, program: p4.Program) -> p4.Expression | None:

@@ -20,7 +20,8 @@ class PlainSplitter:
     """Cuts are given by their places. Raises `UnsupportedError` for the few programs that it cannot cut."""
 
     def __init__(self, program: p4.Program, limits: Limits) -> None:
-        self.program, self._limits, self._outline = program, limits, outline_of(program)
+        self._limits, self._outline = limits, outline_of(program)
+        self.program = self._outline.program
         self._liveness = Liveness(self._outline)
         barred = set(self._barred_places())
         self.cuts = {place: cut for place, cut in self._liveness.cuts().items() if place not in barred}

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from tasuki import p4
 from tasuki.errors import UnsupportedError
+from tasuki.split.naming import with_stable_names
 from tasuki.split.parsing import PREFIX, noting_lengths, without_stacks
 
 NOTES = f"{PREFIX}notes"
@@ -59,7 +60,7 @@ def has_varbit(header: p4.Header) -> bool:
 
 def outline_of(source: p4.Program) -> Outline:
     """Raises `UnsupportedError` for a program in which the length of a header cannot be followed."""
-    program = without_stacks(source)
+    program = without_stacks(with_stable_names(source))
     if varying := {name for name, header in program.headers.items() if has_varbit(header)}:
         _check_lengths_stay(program, varying)
         program = noting_lengths(program)

@@ -7,12 +7,13 @@ exits would skip that glue, and so does the same itself.
 A segment that has the end of ingress lets the switch drop what ingress drops.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from itertools import count
 
 from tasuki import p4
 from tasuki.fabric import CARRIED_HEADER_PREFIX
+from tasuki.split.naming import redirected
 from tasuki.split.parsing import PREFIX, SWITCH_HEADERS, checksum_fields, step_reads, step_writes, varbit_bits
 from tasuki.split.plain.liveness import LENGTH, PORT, Cut, Liveness
 from tasuki.split.plain.outline import NOTES, Outline, exits, has_varbit
@@ -135,18 +136,9 @@ class _Writer:
                     entrances[place] = self._branch(condition, onward(true_next), onward(false_next))
                 case p4.Table() as table:
                     actions = tuple(_leaving_on_exit(action, leaving) for action in table.actions)
-                    table = replace(table, actions=actions, next=_redirected(table, onward))
-                    entrances[place] = self._table(table)
+                    self._nodes[table.name] = replace(table, actions=actions, next=redirected(table, onward))
+                    entrances[place] = table.name
         return entrances
-
-    def _table(self, table: p4.Table) -> str | None:
-        """p4c names bare statements by their line, which would make an edit above them change the segment."""
-        is_bare = not (table.keys or table.direct_counter or table.direct_meter or p4.arrays(table))
-        if is_bare and table.const_default and table.default and not table.default.arguments:
-            following = table.next_after(table.default.action, hit=False)
-            return self._glue(table.action(table.default.action).body, following, "step")
-        self._nodes[table.name] = table
-        return table.name
 
     def _resuming(self, entrances: dict[int, str | None]) -> str | None:
         start = entrances[self._incoming.resumes[0]]
@@ -245,19 +237,6 @@ class _Writer:
                 "*", carried_field(INCOMING, cut, field), 0 if header.metadata else header.fixed_bits // 8
             )
             yield p4.Assign(_LENGTH_OFFSET, p4.op("-", _LENGTH_OFFSET, size))
-
-
-def _redirected(
-    table: p4.Table, onward: Callable[[str | None], str | None]
-) -> str | p4.ByHit | p4.ByAction | None:
-    match table.next:
-        case p4.ByHit(hit, miss):
-            return p4.ByHit(onward(hit), onward(miss))
-        case p4.ByAction(targets, no_action):
-            fallback = None if table.default else onward(no_action)
-            return p4.ByAction(tuple((action, onward(name)) for action, name in targets), fallback)
-        case only:
-            return onward(only)
 
 
 def _leaving_on_exit(action: p4.Action, leaving: _Body) -> p4.Action:

@@ -270,6 +270,12 @@ static void join(Walk *w, int u, int target, int *queued) {
     w->queue[(*queued)++] = u;
 }
 
+static int can_follow(const Walk *w, int u, int target) {
+    if (w->unit[u].span || w->place[u].slot <= target) return 0;
+    EACH(earlier, w->predecessors, u, 1) if (w->place[*earlier].slot > target) return 0;
+    return 1;
+}
+
 static int shift(Walk *w, int seed, int target) {
     int source = w->place[seed].slot, direction = target > source ? 1 : -1, queued = 0;
     int reluctance = RELUCTANCE << draw(w, RELUCTANCE_LEVELS);
@@ -288,6 +294,8 @@ static int shift(Walk *w, int seed, int target) {
             if (on_the_way && !other->repeated && draw(w, reluctance) < link[1]) join(w, link[0], target, &queued);
         }
     }
+    if (direction < 0 && draw(w, 2)) for (int i = 0; i < queued; i++) EACH(later, w->successors, w->queue[i], 1)
+        if (can_follow(w, *later, target)) join(w, *later, target, &queued);
     for (int i = 0; i < queued; i++) mark_stale(w, w->queue[i]);
     refresh_runs(w);
     return 1;

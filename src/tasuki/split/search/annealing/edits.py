@@ -29,7 +29,10 @@ def mend(graph: Graph, start: Start) -> Mended:
     if not all(graph.fits(_with_repeats(graph, block, repeated)) for block in _blocks_using(graph, repeated)):
         repeated = set()
 
-    place_of = _places(graph, old_runs, 2 * len(start.segments))
+    # Where the last unit follows all others, it must not keep new tables from going behind the old ones.
+    has_grown = any(unit.staged and not runs for unit, runs in zip(graph.units, old_runs, strict=True))
+    is_free = has_grown and not graph.units[-1].staged
+    place_of = _places(graph, [*old_runs[:-1], 0] if is_free else old_runs, 2 * len(start.segments))
     was = _old_segments(graph, start, old_runs, repeated)
     slot_of = [0] * len(graph.units)
     kept: list[Kept] = []

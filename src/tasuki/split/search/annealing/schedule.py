@@ -28,9 +28,10 @@ _HOT, _WARM, _COLD = 14.0, 5.0, 1.0
 _FIRST_MOVES_PER_TABLE = 150
 _MOST_MOVES_PER_TABLE = 2400
 _GROWTH = 1.6
-_MOVES_PER_TABLE_IN_A_WINDOW = 80
+_MOVES_PER_TABLE_IN_A_WINDOW = 100
 _GLUE_PER_TABLE = 4
 _WINDOW_WIDTHS = (0, 1, 2, 3, 5)
+_FEW_CHANGES = 2
 _MOVES_PER_STRETCH = 6000
 _LEAST_STRETCHES = 6
 _PATIENCE_ROUNDS = 4
@@ -96,11 +97,22 @@ def _with_few_changes(graph: Graph, limits: Limits, effort: Effort, start: Start
         for kept in _windows(mended.kept, width):
             search.run(mended.assignment, _Run(_MOVES_PER_TABLE_IN_A_WINDOW * max(1, width), _WARM), kept)
         solution = search.measure_best()
-        if is_settled(solution) and (width or len(solution.segments) <= len(start.segments)):
+        is_as_short = width or len(solution.segments) <= len(start.segments)
+        is_small = width >= _FEW_CHANGES or _changes(start, solution.restart) <= _FEW_CHANGES
+        if is_settled(solution) and is_as_short and is_small:
             return solution
         if effort.clock() >= effort.deadline_s and within(limits, solution):
             return solution
     return search.run_until_stale(mended.kept)
+
+
+def _changes(before: Start, after: Start) -> int:
+    """How many segments have other units than before, or other values on either side."""
+
+    def outlines(split: Start) -> set[tuple[object, ...]]:
+        return set(zip(split.segments, (None, *split.carried), (*split.carried, None), strict=True))
+
+    return len(outlines(after) - outlines(before))
 
 
 def within(limits: Limits, solution: Solution) -> bool:

@@ -186,8 +186,20 @@ class _State:
                 if on_the_way and other not in self._repeated and dice.draw(reluctance) < weight:
                     group.append(other)
                     slot_of[other] = target
+        if direction < 0 and dice.draw(2):
+            self._pull_glue(group, target)
         self.runs = self._graph.runs(self.assignment())
         return True
+
+    def _pull_glue(self, group: list[int], target: int) -> None:
+        """Glue comes forward too if it now can, so that a header's edit moves with its table."""
+        adjacency, slot_of = self._adjacency, self._slot_of
+        for unit in group:
+            for later in adjacency.successors[unit]:
+                is_free = all(slot_of[earlier] <= target for earlier in adjacency.predecessors[later])
+                if is_free and not adjacency.span[later] and slot_of[later] > target:
+                    group.append(later)
+                    slot_of[later] = target
 
     def _toggle_with_inputs(self, unit: int, dice: _Dice) -> None:
         """Repeating a unit may only pay once what it reads is repeated too."""
