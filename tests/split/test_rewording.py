@@ -1,6 +1,6 @@
 """How a program is worded hardly changes what it carries."""
 
-import time
+from itertools import count
 from random import Random
 
 import pytest
@@ -15,6 +15,8 @@ from tests.support.programs.rewording import reordered, wrapped
 
 MOST_MOVED_BYTES = 2
 TABLES = 120
+SEARCH_TICKS = 18
+"""The clock goes by how often it is read, so the search does the same few rounds on any machine."""
 SERVICE = Service((Port(1, "pod0-rack0", 1), Port(2, "pod1-rack0", 2)), (Demand(1, 2, 1, 256),))
 
 REWORDINGS = {
@@ -29,7 +31,7 @@ def first_version(family):
 
 
 def carried_bytes(program):
-    result = split(program, Limits(RMT, 1000), time_limit_s=2, clock=time.process_time)
+    result = split(program, Limits(RMT, 1000), time_limit_s=SEARCH_TICKS, clock=count().__next__)
     assert len(result.segments) > 1
     return result.carried_bytes
 

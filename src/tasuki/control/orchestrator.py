@@ -32,7 +32,7 @@ def run_orchestrator(settings: OrchestratorSettings) -> None:
 
 async def _run(settings: OrchestratorSettings) -> None:
     network = Network(settings.fabric)
-    preload = [compile_version.__module__, settings.target_compiler.__module__]
+    preload = [compile_version.__module__, settings.target_compiler.__module__, "ortools.sat.python.cp_model"]
     workers = Workers(settings.fabric, preload=preload, splitters=settings.solver_processes)
     address = str(settings.directory.orchestrators[settings.name])
     try:

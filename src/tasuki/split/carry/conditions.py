@@ -65,7 +65,7 @@ class Conditions:
         implied = {lesser for fact in facts if self._is_parsed(fact) for lesser in fact.support - {fact}}
         weakened = [self._may_be(fact, _ZERO, among=False, depth=0) for fact in in_order(facts - implied)]
         kept, size = [], 0
-        for condition in sorted(weakened[::-1], key=lambda condition: condition.size):
+        for condition in sorted(weakened, key=lambda condition: (condition.size, -condition.number)):
             if condition is not ALWAYS and size + condition.size <= _MOST_GATES:
                 kept.append(condition)
                 size += condition.size

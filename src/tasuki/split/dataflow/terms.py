@@ -167,15 +167,14 @@ class Terms:
                 subject, known = (last, first) if first.kind == "const" else (first, last)
                 equal = self.among(subject, [known.value])
                 return equal if operator == "==" else self.negate(equal)
+            case "<" | "<=" | ">" | ">=" if (outcome := _by_ranges(operator, first, last)) is not None:
+                return self.const(outcome)
             case "&" if "const" in (first.kind, last.kind):
                 return self.mask(last, first.value) if first.kind == "const" else self.mask(first, last.value)
             case "+" | "|" | "^" if first is self.false:
                 return last
             case "+" | "-" | "|" | "^" | "<<" | ">>" if last is self.false:
                 return first
-            case "+" if first.kind == "+" and _only_first_has_params((*first.operands, last)):
-                # The part of a sum that needs no argument is a term, which may cross in place of its inputs.
-                return self.apply("+", first.operands[0], self.apply("+", first.operands[1], last))
         return self._make(operator, operands)
 
     def mask(self, term: Term, bits: int) -> Term:
@@ -296,8 +295,13 @@ def make_rivals(fact: Term, other: Term) -> None:
     other.rivals.add(fact)
 
 
-def _only_first_has_params(addends: tuple[Term, ...]) -> bool:
-    return addends[0].has_params and not any(addend.has_params for addend in addends[1:])
+def _by_ranges(comparison: p4.Operator, first: Term, last: Term) -> int | None:
+    """The outcome of a comparison, if the least and the most that its operands can be settle it."""
+    if UNBOUNDED in (first.ones, last.ones):
+        return None
+    least_first, least_last = (term.value if term.kind == "const" else 0 for term in (first, last))
+    at_one_end = p4.apply_operator(comparison, least_first, last.ones)
+    return at_one_end if at_one_end == p4.apply_operator(comparison, first.ones, least_last) else None
 
 
 def plain_shift(term_kind: Kind, operands: tuple[Term, ...]) -> int | None:
