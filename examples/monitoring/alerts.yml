@@ -1,5 +1,5 @@
-# One group for each promise. `critical` means that it is broken or in danger, and `warning` that it was
-# kept at a price. The fabric's series move to another instance with each new leader, so `instance` is
+# One group for each promise, and one for the parts. `critical` means that a promise is broken or in danger,
+# and `warning` that it was kept at a price. The fabric's series move to another instance with each new leader, so `instance` is
 # aggregated away before anything is compared over time.
 groups:
   - name: tasuki-recordings
@@ -16,12 +16,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The switches have seen a later state than the store holds, so nothing may change.
+          action: Bring back the store's latest disks, or restore a backup and restart every machine.
       - alert: TasukiHasNoLeader
         expr: absent(tasuki_leader == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: No orchestrator leads. Packets still flow, but nothing is acknowledged or repaired.
+          action: Check that two store members and one orchestrator run, and read logs/orchestrator-*.log.
 
   - name: one-version-for-each-packet
     rules:
@@ -30,6 +32,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Packets met a switch that no longer had their version, and were dropped, not mixed.
+          action: Look in `tasuki audit --all` for a switch that restarted or was cut off at that time.
 
   - name: limits-and-budget-hold
     rules:
@@ -38,6 +41,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A switch holds more {{ $labels.resource }} than its model has.
+          action: This is a bug. Save `tasuki switches -o json` and the logs, and report it.
       - alert: TasukiMetadataIsOverBudget
         expr: >-
           max by (deployment, tenant) (tasuki_deployment_metadata_bytes) > scalar(max(tasuki_metadata_budget_bytes))
@@ -45,19 +49,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.deployment }} adds more to its packets than the budget allows."
+          action: This is a bug. Save `tasuki explain` of that deployment and the logs, and report it.
 
   - name: refused-or-applied-in-full
     rules:
       - alert: TasukiRolloutIsStuck
         expr: >-
           max by (deployment, tenant) (
-            (time() - tasuki_deployment_acknowledged_timestamp_seconds > 300)
+            (time() - tasuki_deployment_acknowledged_timestamp_seconds > 60)
             and (tasuki_deployment_live_version < tasuki_deployment_version)
             and (tasuki_deployment_paused == 0)
           )
         labels: {severity: warning}
         annotations:
-          summary: "`tasuki rollout status {{ $labels.deployment }}` says what it has waited 5 minutes for."
+          summary: An edit of {{ $labels.deployment }} was acknowledged a minute ago, and is not live.
+          action: "`tasuki rollout status {{ $labels.deployment }}` says what it is waiting for."
 
   - name: drops-only-without-a-path
     rules:
@@ -68,19 +74,81 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Some flows of {{ $labels.deployment }} have no path left. Their drops are counted.
+          action: "`tasuki status {{ $labels.deployment }}` names the ports. Bring back or undrain a switch there."
       - alert: TasukiPacketsWereLost
         expr: increase(deployment_reason:tasuki_packets_dropped:max{reason=~"switch_failure|link_overload"}[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.deployment }} lost packets to {{ $labels.reason }}."
+          action: See which part failed in `tasuki audit --all`, or raise the deployment's `demand`.
       - alert: TasukiRegisterWritesWereLost
         expr: increase(deployment:tasuki_register_losses:max[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: A failure may have cost {{ $labels.deployment }} its latest register writes.
+          action: Tell the tenant, whose controller may have to write its state again.
       - alert: TasukiMaintenanceIsBlocked
         expr: max by (maintenance) (tasuki_maintenance_blocked_switches) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Some switches of {{ $labels.maintenance }} cannot be drained without dropping traffic.
+          action: "`tasuki drain --dry-run` on them says why. Make room, or drain with --allow-drops."
+
+  - name: every-part-runs
+    rules:
+      - alert: TasukiStoreMemberIsDown
+        expr: max by (name) (tasuki_part_down{role="store"}) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.name }} is down. Without one more member, nothing can be acknowledged."
+          action: "Read its log, and run `tasuki node start {{ $labels.name }}` on its machine. Add --wipe if its disk is bad."
+      - alert: TasukiOrchestratorIsDown
+        expr: max by (name) (tasuki_part_down{role="orchestrator"}) > 0
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.name }} is down. It cannot take over if the leader fails."
+          action: "Read its log, and run `tasuki node start {{ $labels.name }}` on its machine."
+      - alert: TasukiControllerIsDown
+        expr: max by (name) (tasuki_part_down{role="controller"}) > 0
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.name }} is down. The other controllers have its switches."
+          action: "Read its log, and run `tasuki node start {{ $labels.name }}` on its machine."
+      - alert: TasukiSwitchIsDown
+        expr: max by (name) (tasuki_part_down{role="switch"}) > 0
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.name }} is down. Traffic goes around it."
+          action: "Start it again, or `tasuki drain {{ $labels.name }}` if it will be away for long."
+      - alert: TasukiEndpointIsDown
+        expr: max by (name) (tasuki_part_down{role="endpoint"}) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.name }} is down. Its hosts can neither send nor receive."
+          action: "Read its log, and run `tasuki node start {{ $labels.name }}` on its machine."
+      - alert: TasukiCopyIsLost
+        expr: max by (deployment, tenant) (tasuki_deployment_lost_copies) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.deployment }} has lacked a copy for a minute, so one more failure may stop it."
+          action: "`tasuki status {{ $labels.deployment }}` names the switch. Bring it back, or make room elsewhere."
+      - alert: TasukiLinkIsFull
+        expr: max by (from, to) (tasuki_link_reserved_ratio) > 0.9
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: Over 90% of the link from {{ $labels.from }} to {{ $labels.to }} is reserved.
+          action: Add capacity beside it with `tasuki fabric apply`, or drains and edits there will be refused.
+      - alert: TasukiCertificateEndsSoon
+        expr: tasuki_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: A certificate of {{ $labels.instance }} ends within 30 days. Its peers will then refuse it.
+          action: Rotate the certificates, as docs/operating.md describes.

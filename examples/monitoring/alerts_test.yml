@@ -17,7 +17,9 @@ tests:
         alertname: TasukiPacketsWereLost
         exp_alerts:
           - exp_labels: {deployment: fw, reason: switch_failure, severity: warning}
-            exp_annotations: {summary: fw lost packets to switch_failure.}
+            exp_annotations:
+              summary: fw lost packets to switch_failure.
+              action: See which part failed in `tasuki audit --all`, or raise the deployment's `demand`.
 
   - name: a rollout is stuck only if it is not paused
     interval: 1m
@@ -32,4 +34,29 @@ tests:
         alertname: TasukiRolloutIsStuck
         exp_alerts:
           - exp_labels: {deployment: fw, severity: warning}
-            exp_annotations: {summary: "`tasuki rollout status fw` says what it has waited 5 minutes for."}
+            exp_annotations:
+              summary: An edit of fw was acknowledged a minute ago, and is not live.
+              action: "`tasuki rollout status fw` says what it is waiting for."
+
+  - name: a copy that is soon replaced is no alarm, and a certificate near its end is
+    interval: 1m
+    input_series:
+      - {series: 'tasuki_deployment_lost_copies{deployment="fw"}', values: 0 1 0 1 1 1}
+      - {series: 'tasuki_certificate_expiry_timestamp_seconds{instance="a"}', values: 2592120x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TasukiCopyIsLost, exp_alerts: []}
+      - {eval_time: 1m, alertname: TasukiCertificateEndsSoon, exp_alerts: []}
+      - eval_time: 5m
+        alertname: TasukiCopyIsLost
+        exp_alerts:
+          - exp_labels: {deployment: fw, severity: critical}
+            exp_annotations:
+              summary: fw has lacked a copy for a minute, so one more failure may stop it.
+              action: "`tasuki status fw` names the switch. Bring it back, or make room elsewhere."
+      - eval_time: 5m
+        alertname: TasukiCertificateEndsSoon
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: A certificate of a ends within 30 days. Its peers will then refuse it.
+              action: Rotate the certificates, as docs/operating.md describes.

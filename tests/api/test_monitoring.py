@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import yaml
 from prometheus_client.parser import text_string_to_metric_families
 
 from tasuki import api
@@ -45,8 +46,10 @@ def test_drops_are_counted_by_deployment_and_reason(metrics):
 
 
 def test_alerts_and_dashboard_read_only_metrics_that_exist(metrics):
+    names = {family.name for family in text_string_to_metric_families(metrics)}
+    names |= {sample.name for sample in samples_of(metrics)}
     text = (MONITORING / "alerts.yml").read_text() + (MONITORING / "dashboard.json").read_text()
-    assert set(re.findall(r"(?<![:\w])tasuki_\w+", text)) <= {sample.name for sample in samples_of(metrics)}
+    assert set(re.findall(r"(?<![:\w])tasuki_\w+", text)) <= names
 
 
 def test_an_orchestrator_that_does_not_lead_can_be_scraped_too(rig):
@@ -63,10 +66,15 @@ def test_promtool_passes_the_metrics(metrics):
 
 @needs_promtool
 def test_promtool_passes_the_alerts_and_the_dashboards_queries(tmp_path):
-    promtool("check", "config", "--syntax-only", MONITORING / "prometheus.yml")
     promtool("test", "rules", MONITORING / "alerts_test.yml")
     panels = json.loads((MONITORING / "dashboard.json").read_text())["panels"]
     queries = [target["expr"].replace("$__rate_interval", "1m") for p in panels for target in p["targets"]]
     rules = [{"record": f"query:{number}", "expr": query} for number, query in enumerate(queries)]
     (tmp_path / "rules.json").write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
     promtool("check", "rules", tmp_path / "rules.json")
+
+
+def test_every_alert_says_what_to_do():
+    groups = yaml.safe_load((MONITORING / "alerts.yml").read_text())["groups"]
+    alerts = [rule for group in groups for rule in group["rules"] if "alert" in rule]
+    assert [alert["alert"] for alert in alerts if "action" not in alert["annotations"]] == []

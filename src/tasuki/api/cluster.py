@@ -1,7 +1,7 @@
 """The cluster as a whole: who leads, what has happened, and who may ask."""
 
 import ipaddress
-from typing import Annotated
+from typing import Annotated, Literal
 
 from pydantic import AfterValidator, Field
 
@@ -18,6 +18,17 @@ class Controller(Document):
     nodes: int
 
 
+Role = Literal["store", "orchestrator", "controller", "switch", "endpoint"]
+
+
+class Failure(Document):
+    """A part that does not answer. `since_s` is when this leader first saw that."""
+
+    role: Role
+    name: str
+    since_s: float
+
+
 class Cluster(Document):
     fabric: str
     budget_bytes: int
@@ -32,6 +43,8 @@ class Cluster(Document):
     """The operator has stopped it, so it carries no traffic."""
     switches: dict[SwitchState, int]
     endpoints_down: tuple[str, ...]
+    failures: tuple[Failure, ...] = ()
+    """Every part that is down, but for drained switches."""
 
 
 class Event(Document):

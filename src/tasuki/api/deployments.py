@@ -67,6 +67,8 @@ class Deployment(Document):
     tenant_mtu_bytes: int
     segments: int
     hosts: tuple[str, ...]
+    lost_copies: int = 0
+    """The copies of the serving version that are on a switch that is down, or has come back empty."""
     entered: int
     delivered: int
     drops: dict[str, int]

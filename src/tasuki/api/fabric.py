@@ -94,6 +94,15 @@ class BrokenLink(Document):
     b: str
 
 
+class LinkLoad(Document):
+    """What the routes in use reserve in one direction of a link, of its `mbps`."""
+
+    a: str
+    b: str
+    reserved_mbps: float
+    mbps: float
+
+
 class FabricStatus(Document):
     """What changes about the fabric, short enough to ask for every second. What is as usual is left out."""
 
@@ -105,6 +114,8 @@ class FabricStatus(Document):
     blocked: tuple[str, ...]
     """Switches that are wanted, and cannot be drained."""
     broken_links: tuple[BrokenLink, ...]
+    loads: tuple[LinkLoad, ...] = ()
+    """From `a` to `b`, for each direction that carries anything."""
     used: dict[str, dict[Resource, int]]
     """Of the switches that hold anything, summed over their stages."""
 

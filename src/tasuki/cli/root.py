@@ -6,7 +6,7 @@ import typer
 from typer.core import TyperGroup
 
 from tasuki import __version__
-from tasuki.cli import cluster, demo, generate, place, remote, store, traffic
+from tasuki.cli import cluster, demo, generate, monitoring, place, remote, store, traffic
 from tasuki.cli.exits import ExitCode
 from tasuki.errors import TasukiError
 
@@ -35,6 +35,7 @@ app.add_typer(remote.app)
 app.add_typer(place.app)
 app.add_typer(demo.app)
 app.add_typer(cluster.app)
+app.add_typer(monitoring.app)
 app.add_typer(traffic.app)
 app.add_typer(generate.app)
 app.add_typer(cluster.node_app, name="node", rich_help_panel=cluster.PANEL)

@@ -10,6 +10,7 @@ import uvloop
 
 from tasuki.control import ledger, schema
 from tasuki.control.builds import compile_version
+from tasuki.control.health import Health
 from tasuki.control.http import serve
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leader import Leader
@@ -73,6 +74,7 @@ async def _lead(server: ServerContext, term: Term, network: Network, workers: Wo
         # It answers once the nodes have reported, unless no controller is left.
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
-        server.leader = leader
+        server.leader, server.health = leader, Health(leader, server.store, server.settings)
+        tasks.create_task(server.health.run())
         await term.lost()
         raise DeposedError("Another orchestrator leads.")

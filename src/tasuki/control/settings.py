@@ -1,6 +1,8 @@
 """What an orchestrator is given when it starts."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
 
 from tasuki.control.builds import TargetCompiler
 from tasuki.fabric import Fabric
@@ -17,3 +19,6 @@ class OrchestratorSettings:
     target_compiler: TargetCompiler
     deliver_to_networks: tuple[str, ...] = ("127.0.0.0/8",)
     solver_processes: int | None = None
+    store_members: Mapping[str, str] = field(default_factory=dict)
+    """The names of the store's members, by their addresses."""
+    certificate_files: tuple[Path, ...] = ()

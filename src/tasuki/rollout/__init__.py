@@ -44,7 +44,13 @@ from tasuki.rollout.state import (
     Version,
     version_key,
 )
-from tasuki.rollout.status import MaintenanceProgress, hosts_of, maintenance_progress, waiting_for
+from tasuki.rollout.status import (
+    MaintenanceProgress,
+    hosts_of,
+    lost_copies,
+    maintenance_progress,
+    waiting_for,
+)
 
 __all__ = [
     "DEFAULT_POLICY",
@@ -87,6 +93,7 @@ __all__ = [
     "forecast",
     "hosts_of",
     "intent",
+    "lost_copies",
     "maintenance_progress",
     "occupancy",
     "owner_of",

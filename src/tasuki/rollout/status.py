@@ -46,6 +46,15 @@ def hosts_of(situation: Situation, deployment: Deployment) -> list[str]:
     return sorted(release.switches) if release else []
 
 
+def lost_copies(situation: Situation, deployment: Deployment) -> int:
+    """Count the serving copies that a failure has taken. One that is away by plan is not lost."""
+    serving, lost = situation.state.release(deployment.serving), 0
+    for segment, copy in serving.copies() if serving else ():
+        is_there = situation.up(copy.switch) and segment.id in situation.loaded(copy.switch)
+        lost += not is_there and situation.admin_state(copy.switch) is AdminState.IN_SERVICE
+    return lost
+
+
 def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: bool = True) -> str | None:
     """Say what a rollout is waiting for, and None once the latest version is live on all its copies.
 

@@ -75,21 +75,22 @@ def overview(shown: Overview) -> Lines:
     for each in shown.deployments:
         if each.waiting_for:
             yield plain(f"{each.name} is waiting for {each.waiting_for}.", "yellow")
+        if each.lost_copies:
+            yield plain(f"{each.name} has lost {counted(each.lost_copies, 'copy', 'copies')}.", "red")
         if each.stranded:
             yield plain(f"{each.name} has no path for {counted(len(each.stranded), 'pair')} of ports.", "red")
 
 
 def _cluster(cluster: api.Cluster, maintenance: Sequence[api.Maintenance]) -> Lines:
     alive = sum(controller.alive for controller in cluster.controllers)
+    answering = f"{alive} of {len(cluster.controllers)} controllers answer it"
+    down = [failure.name for failure in cluster.failures]
     states = (Text.assemble(f"{n:,} ", state(name)) for name, n in cluster.switches.items() if n)
     yield facts(
         ("fabric", f"{cluster.fabric}, with a budget of {cluster.budget_bytes} bytes"),
-        ("control", f"{cluster.leader} leads {alive} of {len(cluster.controllers)} controllers"),
+        ("control", f"{cluster.leader} is the leader, and {answering}"),
         ("switches", Text(", ").join(states)),
-        (
-            "endpoints",
-            (cluster.endpoints_down and plain(f"{few(cluster.endpoints_down)} down", "red")) or None,
-        ),
+        ("down", plain(few(down, 12), "red") if down else None),
         ("stopped", plain("by the operator: it carries no traffic", "red") if cluster.stopped else None),
         ("frozen", cluster.frozen and plain(cluster.frozen, "red")),
         *(

@@ -76,6 +76,10 @@ def _run_control(state: StateFolder, name: str) -> None:
             operator_token=blueprint.operator_token,
             target_compiler=Segment,
             deliver_to_networks=blueprint.deliver_to_networks,
+            store_members={str(blueprint.address(n, "client")): n for n in blueprint.names(Role.STORE)},
+            certificate_files=tuple(
+                file for file in state.tls_folder.glob("*.pem") if "key" not in file.name
+            ),
         )
         run_orchestrator(settings)
 

@@ -4,6 +4,7 @@ from collections import defaultdict, deque
 
 from tasuki import api
 from tasuki.control import views
+from tasuki.control.health import Health
 from tasuki.control.http.metrics import RequestMetrics
 from tasuki.control.http.queues import TenantQueues
 from tasuki.control.leader import Leader
@@ -21,6 +22,7 @@ class ServerContext:
         self.settings = settings
         self.store = store
         self.leader: Leader | None = None
+        self.health: Health | None = None
         self.packet_counts = views.PacketCounts()
         self.metrics = RequestMetrics()
         self._refusals: dict[str | None, deque[api.Refusal]] = defaultdict(

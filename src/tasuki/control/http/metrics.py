@@ -1,5 +1,7 @@
 """Prometheus metrics. Those of the fabric are made from the API's own documents, so the two agree."""
 
+import heapq
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -14,7 +16,8 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from tasuki import api
 
 _SECONDS_BUCKETS = (0.001, 0.005, 0.025, 0.1, 0.5, 1, 2.5, 5, 10, 30)
-_METHODS = ("GET", "PUT", "POST", "DELETE")
+_FULLEST_LINKS = 20
+_METHODS = ("GET", "PUT", "POST", "PATCH", "DELETE")
 
 _DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
     "version": ("The latest acknowledged version.", lambda d: d.version),
@@ -26,6 +29,7 @@ _DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
     "paused": ("Whether the rollout is paused.", lambda d: d.state == "paused"),
     "metadata_bytes": ("The most that is added to a packet, tag included.", lambda d: d.metadata_bytes),
     "segments": ("The parts into which the program is split.", lambda d: d.segments),
+    "lost_copies": ("Copies that a failure has taken.", lambda d: d.lost_copies),
     "stranded_pairs": ("Pairs of ports that have no path.", lambda d: len(d.stranded)),
 }
 _DEPLOYMENT_COUNTERS: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
@@ -94,7 +98,13 @@ def render(metrics: Iterable[Metric]) -> bytes:
     return prometheus_client.generate_latest(_Ready(metrics))
 
 
-def of_orchestrator(requests: RequestMetrics, *, leads: bool) -> Iterator[Metric]:
+def of_orchestrator(
+    requests: RequestMetrics, *, leads: bool, certificates_end_s: float | None
+) -> Iterator[Metric]:
+    meaning = "When the first of this machine's certificates ends."
+    yield GaugeMetricFamily(
+        "tasuki_certificate_expiry_timestamp_seconds", meaning, certificates_end_s or math.inf
+    )
     yield GaugeMetricFamily("tasuki_leader", "Whether this orchestrator leads.", leads)
     yield from requests.registry.collect()
 
@@ -137,6 +147,10 @@ def of_fabric(
     yield GaugeMetricFamily("tasuki_epoch", "Rises with each new leader.", cluster.epoch)
     yield GaugeMetricFamily("tasuki_frozen", "Whether the store is behind the nodes.", bool(cluster.frozen))
     yield GaugeMetricFamily("tasuki_endpoints_down", "Endpoints out of reach.", len(cluster.endpoints_down))
+    down = GaugeMetricFamily("tasuki_part_down", "Each part that does not answer.", labels=("role", "name"))
+    for failure in cluster.failures:
+        down.add_metric((failure.role, failure.name), 1)
+    yield down
     alive = [(controller.name, controller.alive) for controller in cluster.controllers]
     yield _gauges("tasuki_controller_up", "Whether a controller follows the leader.", "controller", alive)
     yield _gauges("tasuki_switches", "Switches, by state.", "state", cluster.switches.items())
@@ -158,6 +172,15 @@ def of_fabric(
     yield _gauges(
         "tasuki_maintenance_blocked_switches", "Switches that cannot be drained.", "maintenance", blocked
     )
+
+
+def of_links(loads: Sequence[api.LinkLoad]) -> Iterator[Metric]:
+    """Only the fullest have a series, since a large fabric has tens of thousands."""
+    meaning = f"Reserved over capacity, on the {_FULLEST_LINKS} fullest links."
+    metric = GaugeMetricFamily("tasuki_link_reserved_ratio", meaning, labels=("from", "to"))
+    for load in heapq.nlargest(_FULLEST_LINKS, loads, key=lambda each: each.reserved_mbps / each.mbps):
+        metric.add_metric((load.a, load.b), load.reserved_mbps / load.mbps)
+    yield metric
 
 
 def _gauges(name: str, meaning: str, label: str, values: Iterable[tuple[str, float]]) -> Metric:

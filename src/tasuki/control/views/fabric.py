@@ -32,7 +32,22 @@ def fabric_status(situation: Situation) -> api.FabricStatus:
         states={name: state for name, state in states.items() if state != "in_service"},
         blocked=tuple(name for name, node in situation.state.nodes.items() if node.blocked),
         broken_links=tuple(api.BrokenLink(a=min(ends), b=max(ends)) for ends in situation.outage().links),
+        loads=link_loads(situation),
         used={name: used for name in shown.switches if (used := _used(reports.get(name, _UNHEARD)))},
+    )
+
+
+def link_loads(situation: Situation) -> tuple[api.LinkLoad, ...]:
+    reserved: dict[tuple[str, str], float] = defaultdict(float)
+    for deployment in situation.state.deployments:
+        if current := situation.state.current(deployment):
+            for link, mbps in current.routing.load.items():
+                reserved[link] += mbps
+    capacity_mbps = situation.fabric.capacity_mbps
+    return tuple(
+        api.LinkLoad(a=a, b=b, reserved_mbps=round(mbps, 3), mbps=capacity_mbps[a, b])
+        for (a, b), mbps in reserved.items()
+        if mbps and (a, b) in capacity_mbps
     )
 
 

@@ -4,6 +4,7 @@ A call that etcd took just before its leader failed hangs for many seconds. So d
 a call moves on to the next member. That is safe because every call here can be repeated.
 """
 
+import asyncio
 from collections.abc import Sequence
 from typing import Any
 
@@ -22,6 +23,7 @@ _PAGE_ALLOWANCE_S = 1.0
 class EtcdStore:
     def __init__(self, addresses: Sequence[str], tls: TlsFiles | None) -> None:
         self._members = [EtcdConnection(address, tls) for address in addresses]
+        self._addresses = addresses
         self._preferred = 0
         self._deadline_s = _SHORTEST_DEADLINE_S
         self._revision_to_compact = 0
@@ -60,6 +62,12 @@ class EtcdStore:
             put.key, put.value = _encode(name), value
         reply = await self._call("KV/Txn", request, allowance_s=request.ByteSize() / _SLOWEST_BYTES_PER_S)
         return new if reply.succeeded else _only_value(reply.responses[0].response_range)
+
+    async def silent_members(self, timeout_s: float) -> list[str]:
+        request = messages.RangeRequest(key=_PREFIX)
+        calls = (member.call("KV/Range", request, timeout_s=timeout_s) for member in self._members)
+        answers = zip(self._addresses, await asyncio.gather(*calls, return_exceptions=True), strict=True)
+        return [address for address, answer in answers if isinstance(answer, Exception)]
 
     async def compact(self) -> None:
         """Forget the history from before the last call, unless a scan of ours may still be reading it."""

@@ -59,6 +59,9 @@ class Store(Protocol):
         and learns whether any of its attempts succeeded.
         """
 
+    async def silent_members(self, timeout_s: float) -> list[str]:
+        """Return the addresses of the members that do not answer, or that are cut off from a quorum."""
+
     async def compact(self) -> None:
         """Free the room that deleted and overwritten values take."""
 

@@ -51,6 +51,9 @@ class SqliteStore:
 
         return await self._run(transaction)
 
+    async def silent_members(self, timeout_s: float) -> list[str]:
+        return []
+
     async def compact(self) -> None:
         await self._run(lambda database: database.executescript("PRAGMA incremental_vacuum"))
 

@@ -14,6 +14,7 @@ import { ProgramsView } from "./views/programs.js";
 import { RefusalsView } from "./views/refusals.js";
 import { RolloutsView } from "./views/rollouts.js";
 
+const MOST_NAMED = 12;
 const POLL_MS = 1000;
 const LONGEST_POLL_MS = 5000;
 // A leader that answers slowly is busy, and is then left alone for this many times as long as it took.
@@ -120,11 +121,13 @@ function tabLink({ name, title }, index, current, { deployment }) {
   return h("a", { ...attributes, "aria-keyshortcuts": index + 1, title: `Key: ${index + 1}` }, title);
 }
 
-function troubles({ frozen, controllers }) {
-  const silent = controllers.filter(({ alive }) => !alive).map(({ name }) => name);
+function troubles({ frozen, stopped, failures }) {
+  const down = failures.slice(0, MOST_NAMED).map(({ name }) => name);
+  const more = failures.length > MOST_NAMED ? ` and ${failures.length - MOST_NAMED} more` : "";
   return [
     frozen && `Nothing may change. ${frozen}`,
-    silent.length > 0 && `Not answering: ${silent.join(", ")}.`,
+    stopped && "The operator has stopped the cluster, so it carries no traffic.",
+    down.length > 0 && `Not answering: ${down.join(", ")}${more}.`,
   ].filter(Boolean);
 }
 

@@ -11,6 +11,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric
 
 from tasuki import api
 from tasuki.control import views
+from tasuki.control.health import first_expiry_s
 from tasuki.control.http import access, metrics
 from tasuki.control.http.access import Context, GuardedRoute, OperatorRoute, RequestContext
 from tasuki.control.http.context import ServerContext
@@ -42,6 +43,7 @@ async def get_cluster(context: Context) -> api.Cluster:
         stopped=situation.state.is_stopped,
         switches={state: states[state] for state in get_args(api.SwitchState)},
         endpoints_down=tuple(name for name in fabric.endpoints if not situation.up(name)),
+        failures=tuple(context.server.health.failures.values()) if context.server.health else (),
     )
 
 
@@ -130,7 +132,7 @@ async def get_metrics(
     """Prometheus text. A tenant gets its own deployments' series, and no others."""
     server: ServerContext = request.app.state.server
     if local and server.leader is None and access.is_operator(request):
-        found = list(metrics.of_orchestrator(server.metrics, leads=False))
+        found = _own_metrics(server, leads=False)
     else:
         context = await access.admit(request)
         async with server.queues.turn(context.tenant, is_read=True):
@@ -144,9 +146,15 @@ async def _leaders_metrics(context: RequestContext) -> list[Metric]:
         metrics.of_deployments(await list_deployments(context), await list_drops(context), budget_bytes)
     )
     if context.tenant is None:
-        found += metrics.of_orchestrator(context.server.metrics, leads=True)
+        found += _own_metrics(context.server, leads=True)
+        found += metrics.of_links(views.link_loads(context.situation))
         found += context.leader.timings.collect()
         found += metrics.of_fabric(
             await get_cluster(context), await list_switches(context), await list_maintenance(context)
         )
     return found
+
+
+def _own_metrics(server: ServerContext, *, leads: bool) -> list[Metric]:
+    expiry_s = first_expiry_s(server.settings.certificate_files)
+    return list(metrics.of_orchestrator(server.metrics, leads=leads, certificates_end_s=expiry_s))

@@ -1,0 +1,47 @@
+"""`tasuki prometheus`: a configuration that scrapes this cluster, with the alerts."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from tasuki.cli.cluster import PANEL, State
+
+ALERTS = Path(__file__).with_name("alerts.yml")
+"""A link to examples/monitoring. A wheel holds a copy in its place."""
+
+app = typer.Typer()
+
+
+@app.command(rich_help_panel=PANEL)
+def prometheus(folder: Annotated[Path, typer.Argument(help="The folder to write.")], state: State) -> None:
+    """Write a Prometheus configuration that scrapes every orchestrator, with the alerts. It holds the token.
+
+    Example:
+      tasuki prometheus monitoring --state run
+    """
+    from urllib.parse import urlsplit
+
+    import yaml
+
+    from tasuki.cluster.state import StateFolder, replace_file
+
+    cluster = StateFolder(state).read_info()
+    job = {
+        "job_name": "tasuki",
+        "scheme": urlsplit(cluster.api[0]).scheme,
+        # Those that do not lead then answer for themselves, so the fabric's series come from one alone.
+        "params": {"local": ["true"]},
+        "authorization": {"credentials_file": "token"},
+        "static_configs": [{"targets": [urlsplit(url).netloc for url in cluster.api]}],
+    }
+    folder.mkdir(parents=True, exist_ok=True)
+    if cluster.authority:
+        job["tls_config"] = {"ca_file": "authority.pem"}
+        (folder / "authority.pem").write_bytes(Path(cluster.authority).read_bytes())
+    timing = {"scrape_interval": "5s", "evaluation_interval": "5s"}
+    configuration = {"global": timing, "rule_files": [ALERTS.name], "scrape_configs": [job]}
+    (folder / "prometheus.yml").write_text(yaml.safe_dump(configuration, sort_keys=False))
+    (folder / ALERTS.name).write_bytes(ALERTS.read_bytes())
+    replace_file(folder / "token", cluster.token.encode())
+    typer.echo(f"Wrote {folder}. Run `prometheus --config.file {folder / 'prometheus.yml'}`.")

@@ -1,0 +1,112 @@
+"""Watches every part of the cluster for the operator, and puts each failure and recovery on the timeline.
+
+Nothing is decided from this. The planner has its own, quicker view of the nodes.
+"""
+
+import asyncio
+import contextlib
+import ssl
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from functools import partial
+from pathlib import Path
+
+import httpx
+from cryptography import x509
+
+from tasuki import api
+from tasuki.control.leader import Leader
+from tasuki.control.settings import OrchestratorSettings
+from tasuki.errors import UnavailableError
+from tasuki.rollout import AdminState, Situation, State
+from tasuki.store import Store
+
+LOOK_EVERY_S = 1.0
+ANSWER_WITHIN_S = 3.0
+_MOST_NAMED = 4
+
+Parts = Mapping[str, api.Role]
+
+
+class Health:
+    """One leader's view. A part has failed once it was down at two looks in a row."""
+
+    def __init__(self, leader: Leader, store: Store, settings: OrchestratorSettings) -> None:
+        self.failures: dict[str, api.Failure] = {}
+        self._leader = leader
+        self._store = store
+        self._settings = settings
+
+    async def run(self) -> None:
+        earlier: Parts = {}
+        tls = self._settings.directory.tls
+        verify = ssl.create_default_context(cafile=tls.authority) if tls else False
+        async with httpx.AsyncClient(verify=verify, trust_env=False, timeout=ANSWER_WITHIN_S) as client:
+            while True:
+                await asyncio.sleep(LOOK_EVERY_S)
+                down = await self._look(client)
+                failed = {
+                    name: role for name, role in down.items() if name in earlier or name in self.failures
+                }
+                await self._note(failed)
+                earlier = down
+
+    async def _look(self, client: httpx.AsyncClient) -> Parts:
+        """Return the parts that do not answer now."""
+        others = [name for name in self._settings.directory.orchestrators if name != self._settings.name]
+        silent, answers = await asyncio.gather(
+            self._store.silent_members(ANSWER_WITHIN_S),
+            asyncio.gather(*(self._answers(client, name) for name in others)),
+        )
+        down: dict[str, api.Role] = {self._settings.store_members.get(each, each): "store" for each in silent}
+        down |= {name: "orchestrator" for name, is_up in zip(others, answers, strict=True) if not is_up}
+        down |= {each.name: "controller" for each in self._leader.fleet.controllers() if not each.alive}
+        situation = self._leader.situation()
+        for name in () if situation.state.is_stopped else situation.observed.down:
+            if situation.admin_state(name) is not AdminState.DRAINED:  # A drained switch may be off.
+                down[name] = "switch" if name in situation.fabric.switches else "endpoint"
+        return down
+
+    async def _answers(self, client: httpx.AsyncClient, orchestrator: str) -> bool:
+        directory = self._settings.directory
+        url = f"{'https' if directory.tls else 'http'}://{directory.orchestrators[orchestrator]}/healthz"
+        try:
+            return (await client.get(url)).is_success
+        except httpx.HTTPError:
+            return False
+
+    async def _note(self, failed: Parts) -> None:
+        new = {name: role for name, role in failed.items() if name not in self.failures}
+        back = {name: each.role for name, each in self.failures.items() if name not in failed}
+        for name in back:
+            del self.failures[name]
+        for name, role in new.items():
+            self.failures[name] = api.Failure(role=role, name=name, since_s=time.time() - LOOK_EVERY_S)
+        if new or back:
+            with contextlib.suppress(UnavailableError):  # While it is frozen, only `failures` says so.
+                await self._leader.change(partial(_record, new, back))
+
+
+def _record(new: Parts, back: Parts, given: Situation) -> State:
+    situation = given.draft()
+    for kind, parts, verdict in (("failed", new, "Down"), ("recovered", back, "No longer down")):
+        names_by_role = defaultdict(list)
+        for name in sorted(parts):
+            names_by_role[parts[name]].append(name)
+        for role, names in names_by_role.items():
+            more = f" and {len(names) - _MOST_NAMED} more" if len(names) > _MOST_NAMED else ""
+            switches = tuple(names) if role in ("switch", "endpoint") else ()
+            situation.record(
+                kind, f"{verdict}: {role} {', '.join(names[:_MOST_NAMED])}{more}.", switches=switches
+            )
+    return situation.state
+
+
+def first_expiry_s(certificate_files: Iterable[Path]) -> float | None:
+    """Return when the first of these files stops being valid. One lasts as long as its newest certificate."""
+    ends_s = []
+    for file in certificate_files:
+        certificates = x509.load_pem_x509_certificates(file.read_bytes())
+        ends_s.append(max(each.not_valid_after_utc.timestamp() for each in certificates))
+    return min(ends_s, default=None)
