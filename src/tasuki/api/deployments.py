@@ -40,6 +40,12 @@ class DeploymentRequest(Input):
     demand: list[Demand] = Field(default_factory=list)
     max_hops: int | None = Field(default=None, ge=1)
     copies: int = Field(default=2, ge=1)
+    cpu_port: int | None = Field(default=None, ge=0, lt=511)
+    """The port number by which the program reaches its controller."""
+    p4info: str | None = None
+    """The program's P4Info, as the text that p4c wrote. Without one, it is derived."""
+    cookie: int | None = Field(default=None, ge=0, lt=1 << 64)
+    """What P4Runtime gives as the pipeline's cookie."""
 
 
 class Acknowledgement(Document):

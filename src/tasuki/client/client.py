@@ -41,6 +41,7 @@ class Client:
         authority: Path | None = None,
         patience_s: float = PATIENCE_S,
     ) -> None:
+        self.urls, self.token, self.authority = tuple(urls), token.strip(), authority
         self._transport = Transport(urls, token, authority, patience_s)
 
     @classmethod

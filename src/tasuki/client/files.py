@@ -26,6 +26,8 @@ def read_deployment(path: Path, *, name: str | None = None) -> tuple[str, bytes]
     for key in ("program", "entries"):
         if isinstance(pointer := keys.get(key), str):
             keys[key] = read_part(path.parent / pointer)
+    if isinstance(p4info := keys.get("p4info"), str) and "{" not in p4info:  # No P4Info lacks a brace.
+        keys["p4info"] = _read(path.parent / p4info).decode(errors="replace")
     keys["name"] = name = name or str(keys.get("name", path.stem))
     return name, msgspec.json.encode(keys)
 
@@ -47,8 +49,12 @@ def _not_a_deployment(path: Path, what: str, advice: str) -> InputError:
 
 
 def _read_object(path: Path) -> Mapping[str, Any]:
+    return parse_document(_read(path), str(path))
+
+
+def _read(path: Path) -> bytes:
     try:
-        return parse_document(path.read_bytes(), str(path))
+        return path.read_bytes()
     except OSError as error:
         raise InputError(f"{path} cannot be read: {error.strerror}.") from None
 

@@ -13,6 +13,7 @@ from tasuki.errors import UnsupportedError
 from tasuki.fabric import TAG_BYTES, Reason, Refusal
 from tasuki.forwarding import Register
 from tasuki.p4 import Program, fit_together, load_entries, load_profiles, load_program
+from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build, Compiled, CompileJob
 from tasuki.split import RegisterShape, Segment, Split, segment_entries, split
@@ -50,6 +51,8 @@ def compile_version(
         entries = load_entries(request.entries, program)
         if kept and kept.catalog:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
+        if request.p4info is not None:
+            load_pipeline(program, Schema.of(program, load_profiles(request.program)), request.p4info)
         result = _split(job, program, digest(request.program), blobs, target_compiler)
     except UnsupportedError as error:
         return Refusal((Reason("unsupported", str(error), proven=True),))

@@ -1,4 +1,4 @@
-"""An orchestrator: it always serves HTTP, and leads whenever it wins the election."""
+"""An orchestrator: it always serves HTTP and P4Runtime, and leads whenever it wins the election."""
 
 import asyncio
 import contextlib
@@ -14,6 +14,7 @@ from tasuki.control.health import Health
 from tasuki.control.http import serve
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leader import Leader
+from tasuki.control.p4runtime import P4RuntimeServer
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
 from tasuki.errors import DeposedError
@@ -42,7 +43,7 @@ async def _run(settings: OrchestratorSettings) -> None:
             asyncio.TaskGroup() as tasks,
         ):
             server = ServerContext(settings, store)
-            tasks.create_task(serve(server))
+            tasks.create_task(serve(server, P4RuntimeServer(server).new_connection))
             while True:
                 term = await campaign(store, settings.name, address)
                 log.info("leading", epoch=term.epoch)

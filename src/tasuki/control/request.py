@@ -38,6 +38,8 @@ class Request:
     entries: bytes
     digest: str
     keep_entries: bool = False
+    p4info: str | None = None
+    cookie: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,6 +62,7 @@ def read_request(name: str, body: bytes) -> Request:
     try:
         keys = _decode_keys(body)
         program, entries = bytes(keys.pop("program", b"")), bytes(keys.pop("entries", b"null"))
+        p4info, cookie = keys.pop("p4info", b"null"), keys.pop("cookie", b"null")
         rest = _decode_service_keys(keys)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"The deployment is not a JSON object: {error}.") from None
@@ -72,7 +75,20 @@ def read_request(name: str, body: bytes) -> Request:
     keep_entries = rest.get("keep_entries", False)
     if not isinstance(keep_entries, bool):
         raise InputError("The deployment's `keep_entries` must be true or false.")
-    return Request(name, read_service(rest), program, entries, digest(body), keep_entries)
+    return Request(
+        name, read_service(rest), program, entries, digest(body), keep_entries, *_read_config(p4info, cookie)
+    )
+
+
+def _read_config(p4info: bytes | msgspec.Raw, cookie: bytes | msgspec.Raw) -> tuple[str | None, int | None]:
+    try:
+        text = msgspec.json.decode(p4info, type=str | None)
+        number = msgspec.json.decode(cookie, type=int | None)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        raise InputError("The deployment's `p4info` must be text, and its `cookie` a number.") from None
+    if number is not None and not 0 <= number < 1 << 64:
+        raise InputError("The deployment's `cookie` has 64 bits.")
+    return text, number
 
 
 def _decode_service_keys(keys: dict[str, msgspec.Raw]) -> dict[str, Any]:

@@ -10,11 +10,12 @@ import yaml
 
 from tasuki.addresses import host_and_port
 from tasuki.errors import InputError
-from tasuki.fabric.service import Demand, Port, Service
+from tasuki.fabric.service import NO_VNI, Demand, Port, Service
 from tasuki.fabric.topology import Endpoint, Fabric, Link, Switch, SwitchModel
 
 _DROP_PORT = 511
 _MOST = 1 << 31
+_PASSED_OVER = ("name", "program", "entries", "keep_entries", "p4info", "cookie")
 
 _Name = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9_][A-Za-z0-9_.:-]*\Z", max_length=100)]
 _Count = Annotated[int, msgspec.Meta(ge=0, lt=_MOST)]
@@ -78,6 +79,7 @@ class _Service(msgspec.Struct):
     demand: list[_Demand] = []
     max_hops: _Positive | None = None
     copies: _Positive = 2
+    cpu_port: _PortNumber | None = None
 
 
 _NESTED: Mapping[str, type[msgspec.Struct]] = {
@@ -162,9 +164,7 @@ def check_endpoints(service: Service, fabric: Fabric) -> None:
 
 def read_service(document: Mapping[str, Any]) -> Service:
     """Reads a deployment's keys, passing over its name and those about its program and entries."""
-    read = _convert(
-        document, _Service, "deployment", passed_over=("name", "program", "entries", "keep_entries")
-    )
+    read = _convert(document, _Service, "deployment", passed_over=_PASSED_OVER)
     _reject_repeats((port.port for port in read.ports), "deployment.ports: port")
     _reject_repeats((port.vni for port in read.ports), "deployment.ports: VNI")
     for index, port in enumerate(read.ports):
@@ -174,8 +174,13 @@ def read_service(document: Mapping[str, Any]) -> Service:
     for index, demand in enumerate(read.demand):
         for number in {demand.from_port, demand.to_port} - numbers:
             raise InputError(f"deployment.demand[{index}]: port {number} is not among the ports.")
+    ports = [Port(p.port, p.endpoint, p.vni, p.deliver_to) for p in read.ports]
+    if read.cpu_port in numbers:
+        raise InputError(f"deployment.cpu_port: port {read.cpu_port} is among the ports, which are hosts'.")
+    if read.cpu_port is not None:
+        ports.append(Port(read.cpu_port, ports[0].endpoint, NO_VNI))
     return Service(
-        tuple(Port(p.port, p.endpoint, p.vni, p.deliver_to) for p in read.ports),
+        tuple(ports),
         tuple(Demand(d.from_port, d.to_port, d.pps, d.packet_bytes) for d in read.demand),
         read.max_hops,
         read.copies,
@@ -184,9 +189,10 @@ def read_service(document: Mapping[str, Any]) -> Service:
 
 def dump_service(service: Service) -> dict[str, Any]:
     """The keys that `load_service` reads back to an equal service."""
-    ports = [_Port(p.port, p.endpoint, p.vni, p.deliver_to) for p in service.ports]
+    ports = [_Port(p.port, p.endpoint, p.vni, p.deliver_to) for p in service.host_ports]
     demand = [_Demand(d.from_port, d.to_port, d.pps, d.packet_bytes) for d in service.demand]
-    keys = msgspec.to_builtins(_Service(ports, demand, service.max_hops, service.copies))
+    cpu_port = service.cpu_port.port if service.cpu_port else None
+    keys = msgspec.to_builtins(_Service(ports, demand, service.max_hops, service.copies, cpu_port))
     return {key: value for key, value in keys.items() if value is not None}
 
 

@@ -80,7 +80,7 @@ def read_workload(folder: Path) -> Workload:
 
 def _take_names(deployment: Deployment, users: dict[str, Path]) -> None:
     """Notes in `users` that the deployment has its name and its VNIs, which no other may have."""
-    vnis = [f"VNI {port.vni}" for port in deployment.service.ports]
+    vnis = [f"VNI {port.vni}" for port in deployment.service.host_ports]
     for key in (f"the name {deployment.name}", *vnis):
         user = users.setdefault(key, deployment.file)
         if user != deployment.file:

@@ -7,10 +7,20 @@ to its deployments' *totals*. A deployment's counts are the sum of both.
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
+from typing import NamedTuple
 
 from tasuki.forwarding import NO_DEPLOYMENT, Export, NodeReport, Phase
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Cells, Generation, State, Tally, Totals
+
+
+class CopyId(NamedTuple):
+    """A segment on a switch, with the boot and the pipeline that its counters have counted since."""
+
+    switch: str
+    segment: str
+    boot: str
+    pipeline: int
 
 
 def owner_of(segment: str) -> str:
@@ -99,6 +109,38 @@ def add_cells(arrays: Iterable[Cells]) -> Cells:
             before = total.get(index, (0, 0))
             total[index] = before[0] + packets, before[1] + size_bytes
     return total
+
+
+def set_counters(
+    given: Situation, deployment: str, wanted: Mapping[str, Cells], read: Mapping[CopyId, Mapping[str, Cells]]
+) -> State:
+    """Correct a deployment's totals, so that some cells add up to what is wanted. `read` is what copies held.
+
+    A correction may be negative. So what it cancels is saved in the tallies, lest a crash take that away.
+    """
+    state = given.draft().state
+    for copy, arrays in read.items():
+        tally = state.tallies.get(copy.switch)
+        if tally and (tally.boot, tally.pipeline) == (copy.boot, copy.pipeline):
+            saved = dict(tally.counters.get(copy.segment, {}))
+            for name in wanted.keys() & arrays.keys():
+                cells = saved[name] = dict(saved.get(name, {}))
+                for cell in wanted[name].keys() & arrays[name].keys():
+                    cells[cell] = max(cells.get(cell, (0, 0)), arrays[name][cell])
+            if saved:
+                state.tallies[copy.switch] = replace(tally, counters={**tally.counters, copy.segment: saved})
+
+    parts = [state.totals.get(deployment, Totals()).counters]
+    for tally in state.tallies.values():
+        parts += [arrays for segment, arrays in tally.counters.items() if owner_of(segment) == deployment]
+    corrections: dict[str, dict[int, tuple[int, int]]] = {name: {} for name in wanted}
+    for name, cells_wanted in wanted.items():
+        stored = add_cells(part.get(name, {}) for part in parts)
+        for cell, (packets, size_bytes) in cells_wanted.items():
+            stored_packets, stored_bytes = stored.get(cell, (0, 0))
+            corrections[name][cell] = packets - stored_packets, size_bytes - stored_bytes
+    add_to_totals(state, deployment, counters=corrections)
+    return state
 
 
 def packet_counts(

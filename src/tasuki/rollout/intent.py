@@ -81,7 +81,7 @@ def placed(release: Release | None) -> Placed | None:
 
 def check_vnis(state: State, deployment: str, service: Service) -> None:
     """Raise unless its VNIs are free. One is free once its last user's routes have closed."""
-    ports = {port.vni: port.port for port in service.ports}
+    ports = {port.vni: port.port for port in service.host_ports}
 
     def shared_with(serial: int | None) -> int | None:
         release = state.release(serial)

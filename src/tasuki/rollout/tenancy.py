@@ -35,7 +35,7 @@ def deployments_of(state: State, tenant: str | None) -> list[Deployment]:
 
 
 def check_rights(tenant: Tenant, service: Service) -> None:
-    for port in service.ports:
+    for port in service.host_ports:
         if tenant.endpoints is not None and port.endpoint not in tenant.endpoints:
             raise ForbiddenError(
                 f"Port {port.port} is at {port.endpoint}, which is not one of your endpoints."

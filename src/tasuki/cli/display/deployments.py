@@ -32,6 +32,8 @@ _MEANINGS = {
     "malformed": "not VXLAN, cut short, or from a host that is not among its tenant's senders",
     "endpoint_overload": "hosts sent faster than their endpoint could read",
     "too_late": "so long on its way that the entries it had begun with were gone",
+    "cpu_over_rate": "delivered to the CPU port, but beyond the rate of packet-ins",
+    "cpu_unread": "delivered to the CPU port, but no controller read it in time",
     "over_demand": "beyond its declared demand, with no capacity to spare",
     "fabric_overload": "shed where it entered, since a switch could not keep up",
 }

@@ -2,10 +2,11 @@
 
 import typer
 
-from tasuki.cli.remote import deployments, entries, fabric, programs, rollout, tenants
+from tasuki.cli.remote import connect, deployments, entries, fabric, programs, rollout, tenants
 
 app = typer.Typer()
 app.add_typer(deployments.app)
+app.add_typer(connect.app)
 app.add_typer(rollout.app, name="rollout", rich_help_panel=deployments.PANEL)
 app.add_typer(entries.app, name="entries", rich_help_panel=deployments.PANEL)
 app.add_typer(programs.app)

@@ -33,6 +33,7 @@ from tasuki.wire.watchdog import Watchdog
 _REDIAL_S = 0.2
 _START_GRACE_S = 1.0
 _ANSWER_TIMEOUT_S = 10.0
+_FETCH_WAIT_S = 0.5
 _STORM_S = 15.0
 _DEAD_INTERVAL_WHEN_DIALLING = 4
 
@@ -129,14 +130,29 @@ class Fleet:
             for name in self._directory.controllers
         ]
 
-    async def read_counters(self, node: str, segment: str) -> Counters:
-        answer = await self._ask(node, externs.CountersQuery(segment))
+    async def read_counters(
+        self, node: str, segment: str, only: Mapping[str, tuple[int, ...] | None] | None = None
+    ) -> Counters:
+        answer = await self._ask(node, externs.CountersQuery(segment, only))
         return msgspec.json.decode(answer, type=dict[str, dict[int, tuple[int, int]]])
 
     async def read_register(self, node: str, register_id: str) -> dict[int, int]:
         """The nonzero cells, by index."""
         answer = await self._ask(node, externs.RegisterQuery(register_id))
         return externs.decode_cells(answer)
+
+    async def ask_owner(self, node: str, query: externs.OwnerQuery | externs.FillOrder) -> dict[int, int]:
+        """Raises ConflictError if the node does not own that register at present."""
+        answer = await self._ask(node, query)
+        return externs.decode_cells(answer) if answer else {}
+
+    async def send_packets_out(self, endpoint: str, deployment: str, frames: list[bytes]) -> None:
+        await self._ask(endpoint, externs.PacketOutOrder(deployment, frames))
+
+    async def fetch_packets_in(self, endpoint: str, deployment: str) -> list[bytes]:
+        """Waits a while for some, and may give none."""
+        answer = await self._ask(endpoint, externs.PacketInOrder(deployment, _FETCH_WAIT_S), _FETCH_WAIT_S)
+        return msgspec.json.decode(answer, type=list[bytes])
 
     async def capture(
         self, node: str, neighbour: str, *, seconds: float, most_packets: int

@@ -88,36 +88,44 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
     """
     server: ServerContext = request.app.state.server
     arrived_s = request.scope.setdefault("arrived_s", time.time())
-    operator = is_operator(request)
-    if not (operator or _token(request).startswith(_TENANT_TOKEN_PREFIX)):
+    token = bearer_token(request.headers.get("Authorization", ""))
+    if not may_be_known(server, token):
         raise _unknown_token()
     leader = (None if confirm else server.leader) or await confirmed_leader(request)
     situation = leader.situation()
-    try:
-        caller = Caller(tenancy.OPERATOR) if operator else _tenant(situation.state, _token(request))
-    except HTTPException:
+    if (caller := caller_with(server, situation.state, token)) is None:
         if not confirm:
             await leader.term.confirm()  # A later leader may have made the token.
-        raise
+        raise _unknown_token()
     return RequestContext(caller, server, leader, situation, arrived_s)
 
 
 def is_operator(request: Request) -> bool:
-    expected: str = request.app.state.server.settings.operator_token
-    return hmac.compare_digest(_token(request).encode(), expected.encode())
+    return _is_operators(request.app.state.server, bearer_token(request.headers.get("Authorization", "")))
 
 
-def _token(request: Request) -> str:
-    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+def bearer_token(authorization: str) -> str:
+    scheme, _, token = authorization.partition(" ")
     return token.strip() if scheme.lower() == "bearer" else ""
 
 
-def _tenant(state: State, token: str) -> Caller:
+def may_be_known(server: ServerContext, token: str) -> bool:
+    return _is_operators(server, token) or token.startswith(_TENANT_TOKEN_PREFIX)
+
+
+def caller_with(server: ServerContext, state: State, token: str) -> Caller | None:
+    """Return whoever has this token."""
+    if _is_operators(server, token):
+        return Caller(tenancy.OPERATOR)
     hashed = digest(token.encode())
     for name, tenant in state.tenants.items():
         if hmac.compare_digest(tenant.token_sha256, hashed):
             return Caller(name, name, tenant)
-    raise _unknown_token()
+    return None
+
+
+def _is_operators(server: ServerContext, token: str) -> bool:
+    return hmac.compare_digest(token.encode(), server.settings.operator_token.encode())
 
 
 def _unknown_token() -> HTTPException:

@@ -1,7 +1,12 @@
-"""Bounds on what anyone can make the server hold, with or without a token."""
+"""Bounds on what anyone can make the server hold, with or without a token.
+
+P4Runtime has the same port, and so the same addresses and certificates. Only gRPC comes here in HTTP/2.
+"""
 
 import asyncio
 import contextlib
+from collections.abc import Callable
+from typing import Any
 
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
@@ -13,6 +18,11 @@ from tasuki.wire.peers import Origin, origin_of
 LARGEST_HEAD_BYTES = 64 << 10
 HEAD_TIMEOUT_S = 15.0
 MOST_CONNECTIONS = 2048
+
+_HTTP2_BEGINS = b"PRI"
+
+NewGrpcConnection = Callable[[Callable[[], None], Callable[[], None]], asyncio.Protocol]
+"""Is given what to call once the peer has shown a token, and what to call when the connection ends."""
 
 # Descriptors belong to the process, whose store and controllers need some too.
 _connections = ConnectionLimit(MOST_CONNECTIONS)
@@ -27,6 +37,11 @@ class BoundedConnection(HttpToolsProtocol):
     _deadline: asyncio.TimerHandle | None = None
     _allowance_bytes = LARGEST_HEAD_BYTES
     _origin: Origin = ""
+    _first_bytes: bytes | None = b""
+
+    def __init__(self, *, new_grpc_connection: NewGrpcConnection, **others: Any) -> None:
+        super().__init__(**others)
+        self._new_grpc_connection = new_grpc_connection
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
@@ -41,6 +56,14 @@ class BoundedConnection(HttpToolsProtocol):
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
+        if self._first_bytes is not None:
+            data = self._first_bytes = self._first_bytes + data
+            if _HTTP2_BEGINS.startswith(data):
+                return
+            self._first_bytes = None
+            if data.startswith(_HTTP2_BEGINS):
+                self._hand_over_to_grpc(data)
+                return
         self._allowance_bytes -= len(data)
         super().data_received(data)
         if self._allowance_bytes < 0:
@@ -70,6 +93,13 @@ class BoundedConnection(HttpToolsProtocol):
         headers = b"".join(b"%s: %s\r\n" % header for header in answer.raw_headers)
         self.transport.write(b"HTTP/1.1 400 Bad Request\r\n%s\r\n%s" % (headers, answer.body))
         self.transport.close()
+
+    def _hand_over_to_grpc(self, data: bytes) -> None:
+        """The connection still counts against the limit, and still has a deadline until it shows a token."""
+        grpc = self._new_grpc_connection(self._cancel_deadline, lambda: self.connection_lost(None))
+        self.transport.set_protocol(grpc)
+        grpc.connection_made(self.transport)
+        grpc.data_received(data)
 
     def _drop(self) -> None:
         self.transport.abort()

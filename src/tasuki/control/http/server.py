@@ -9,7 +9,7 @@ from fastapi import FastAPI
 from starlette.types import ASGIApp
 
 from tasuki.control.http import openapi, problems
-from tasuki.control.http.connections import BoundedConnection
+from tasuki.control.http.connections import BoundedConnection, NewGrpcConnection
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.metrics import Timed
 from tasuki.control.http.routes import ROUTERS
@@ -39,14 +39,14 @@ class _Server(uvicorn.Server):
         yield
 
 
-async def serve(server: ServerContext) -> None:
+async def serve(server: ServerContext, new_grpc_connection: NewGrpcConnection) -> None:
     directory = server.settings.directory
     address, tls = directory.orchestrators[server.settings.name], directory.tls
     config = uvicorn.Config(
         create_app(server),
         host=address.host,
         port=address.port,
-        http=BoundedConnection,
+        http=functools.partial(BoundedConnection, new_grpc_connection=new_grpc_connection),  # type: ignore[arg-type]
         ws="none",
         lifespan="off",
         proxy_headers=False,
@@ -56,4 +56,7 @@ async def serve(server: ServerContext) -> None:
         ssl_certfile=tls.certificate if tls else None,
         ssl_keyfile=tls.key if tls else None,
     )
+    config.load()
+    if config.ssl:  # gRPC insists on h2. A browser offers both, and must get the first.
+        config.ssl.set_alpn_protocols(["http/1.1", "h2"])
     await _Server(config).serve()

@@ -1,44 +1,133 @@
-"""A program's counters and registers, by their names in its source."""
+"""A program's counters and registers, by their names in its source.
+
+A counter is the sum of what all copies of its segment have ever counted, and a write to one only adds a
+correction to that sum, so it needs no switch to be reachable. A register has one owner, which is asked.
+"""
 
 import asyncio
+import contextlib
+import time
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
 
 from tasuki import api
 from tasuki.control.leader import Leader
-from tasuki.errors import NotFoundError, UnavailableError
+from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding import Register
 from tasuki.rollout import AdminState, Deployment, Generation, Situation, State, Totals, add_cells, owner_of
+from tasuki.rollout.accounts import CopyId, set_counters
+from tasuki.rollout.routes import holders_of
+from tasuki.wire.p4runtime.externs import Fill, FillOrder, OwnerQuery
 
 MOST_ATTEMPTS = 20
+LONGEST_WAIT_FOR_AN_OWNER_S = 10.0
+_RETRY_AFTER_S = 0.02
+_FILLED_IN_ONE_ORDER = 1 << 16
+_COST_OF_A_FILL = 64
+"""In cells."""
 
 Arrays = Mapping[str, Mapping[int, tuple[int, int]]]
 
 
+@dataclass(frozen=True, slots=True)
+class CounterWrite:
+    """Sets the packets and the bytes of some cells. With no `cells`, the whole array is cleared."""
+
+    name: str
+    cells: Sequence[int] | None
+    count: tuple[int, int] = (0, 0)
+
+
+@dataclass(frozen=True, slots=True)
+class RegisterWrite:
+    """Gives some cells a value. With no `cells`, the whole array is cleared."""
+
+    name: str
+    cells: range | None
+    value: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class Counts:
+    """`arrays` has the sums, and `live` what each copy that could be reached held."""
+
+    arrays: Arrays
+    live: Mapping[CopyId, Arrays]
+    unreachable: tuple[str, ...]
+
+
+# Counters
+
+
 async def read_counters(leader: Leader, deployment: Deployment) -> api.Counters:
-    """The totals of pipelines that are gone, plus what each copy holds now or last reported.
+    counts, arrays = await read_counts(leader, deployment), {}
+    for name, cells in sorted(counts.arrays.items()):
+        arrays[name] = tuple(
+            api.CounterCell.model_validate({"index": index, "packets": packets, "bytes": size_bytes})
+            for index, (packets, size_bytes) in sorted(cells.items())
+            if packets or size_bytes
+        )
+    return api.Counters(
+        arrays={n: cells for n, cells in arrays.items() if cells}, unreachable=counts.unreachable
+    )
+
+
+async def read_counts(
+    leader: Leader, deployment: Deployment, *, of: Sequence[CounterWrite] | None = None
+) -> Counts:
+    """Add the totals of pipelines that are gone to what each copy holds now, or last reported.
 
     A reprogramming moves a copy's counts into the totals, so a reading that one overtook is made again.
+    With `of`, only the cells that those would write are up to date.
     """
+    only = None if of is None else _cells_of(of)
     for _ in range(MOST_ATTEMPTS):
         before = leader.situation()
         copies = _copies(before.state, deployment)
-        read = await asyncio.gather(*(_read_copy(leader, before, *copy[:2]) for copy in copies))
+        read = await asyncio.gather(*(_read_copy(leader, before, copy, only) for copy in copies))
         if _copies(leader.state, deployment) == copies:
             break
     else:
         raise UnavailableError(f"The switches of {deployment.name} keep changing.")
+    live = {copy: arrays for copy, arrays in zip(copies, read, strict=True) if arrays is not None}
+    latest = dict(_reported(before.state, deployment))
+    latest.update(((copy.switch, copy.segment), arrays) for copy, arrays in live.items())
     totals = before.state.totals.get(deployment.id, Totals()).counters
-    live = {copy[:2]: arrays for copy, arrays in zip(copies, read, strict=True) if arrays is not None}
-    unreachable = {switch for switch, segment, *_ in copies if (switch, segment) not in live}
-    parts = [totals, *(dict(_reported(before.state, deployment)) | live).values()]
-    return api.Counters(arrays=_summed(parts), unreachable=tuple(sorted(unreachable)))
+    unreachable = {copy.switch for copy in copies if copy not in live}
+    return Counts(_summed([totals, *latest.values()]), live, tuple(sorted(unreachable)))
 
 
-def _copies(state: State, deployment: Deployment) -> list[tuple[str, str, str, int]]:
-    """Each switch and segment, with the boot and the pipeline that the switch's tally is of."""
+async def write_counters(
+    leader: Leader, deployment: Deployment, counts: Counts, writes: Sequence[CounterWrite]
+) -> None:
+    """Durably set some cells, as of when `counts` were read."""
+    wanted: dict[str, dict[int, tuple[int, int]]] = defaultdict(dict)
+    for write in writes:
+        cells = (
+            [*counts.arrays.get(write.name, ()), *wanted[write.name]] if write.cells is None else write.cells
+        )
+        wanted[write.name].update(dict.fromkeys(cells, write.count))
+    changes = {}
+    for name, cells_wanted in wanted.items():
+        present = counts.arrays.get(name, {})
+        if changed := {cell: new for cell, new in cells_wanted.items() if present.get(cell, (0, 0)) != new}:
+            changes[name] = changed
+    if changes:
+        await leader.change(lambda now: set_counters(now, deployment.id, changes, counts.live))
+
+
+def _cells_of(writes: Sequence[CounterWrite]) -> dict[str, tuple[int, ...] | None]:
+    listed: dict[str, set[int]] = defaultdict(set)
+    for write in writes:
+        listed[write.name].update(write.cells or ())
+    whole = {write.name for write in writes if write.cells is None}
+    return {name: None if name in whole else tuple(cells) for name, cells in listed.items()}
+
+
+def _copies(state: State, deployment: Deployment) -> list[CopyId]:
     return [
-        (switch, segment.id, tally.boot, tally.pipeline)
+        CopyId(switch, segment.id, tally.boot, tally.pipeline)
         for switch, node in state.nodes.items()
         for segment in node.pipeline.segments
         if owner_of(segment.id) == deployment.id and (tally := state.tallies.get(switch))
@@ -52,29 +141,29 @@ def _reported(state: State, deployment: Deployment) -> Iterator[tuple[tuple[str,
                 yield (switch, segment), arrays
 
 
-async def _read_copy(leader: Leader, situation: Situation, switch: str, segment: str) -> Arrays | None:
+async def _read_copy(
+    leader: Leader, situation: Situation, copy: CopyId, only: Mapping[str, tuple[int, ...] | None] | None
+) -> Arrays | None:
+    switch, segment = copy.switch, copy.segment
     if not situation.up(switch) or segment not in situation.loaded(switch):
         return None
     if situation.state.node(switch).admin_state is AdminState.REPROGRAMMING:
         return None  # Its tally is of the old pipeline, and it would answer for the new one.
     try:
-        return await leader.fleet.read_counters(switch, segment)
+        return await leader.fleet.read_counters(switch, segment, only)
     except (NotFoundError, UnavailableError):
         return None
 
 
-def _summed(parts: list[Arrays]) -> dict[str, tuple[api.CounterCell, ...]]:
+def _summed(parts: list[Arrays]) -> Arrays:
     by_name = defaultdict(list)
     for arrays in parts:
         for name, cells in arrays.items():
             by_name[name].append(cells)
-    return {
-        name: tuple(
-            api.CounterCell.model_validate({"index": index, "packets": packets, "bytes": size_bytes})
-            for index, (packets, size_bytes) in sorted(add_cells(by_name[name]).items())
-        )
-        for name in sorted(by_name)
-    }
+    return {name: add_cells(cells) for name, cells in by_name.items()}
+
+
+# Registers
 
 
 async def read_registers(leader: Leader, situation: Situation, deployment: Deployment) -> list[api.Register]:
@@ -103,3 +192,73 @@ async def _read_register(
     return api.Register(
         name=register.name, width_bits=register.width_bits, size=register.size, owner=owner, cells=cells
     )
+
+
+async def read_register(leader: Leader, deployment: Deployment, name: str, cells: range) -> dict[int, int]:
+    """Return those of some cells that are not 0."""
+
+    def query(register: Register, generation: int) -> OwnerQuery:
+        return OwnerQuery(register.id, generation, cells.start, cells.stop)
+
+    try:
+        return await _ask_owner(leader, deployment, name, query)
+    except NotFoundError:
+        return {}
+
+
+async def write_register(
+    leader: Leader, deployment: Deployment, name: str, writes: Sequence[RegisterWrite]
+) -> None:
+    """Write at the owner, as a packet would. Raises NotFoundError if no switch holds the register.
+
+    Packets wait while a switch writes, so long work is given to it in pieces.
+    """
+    piece: list[RegisterWrite] = []
+
+    def order(register: Register, generation: int) -> FillOrder:
+        spans = [(write.cells or range(register.size), write.value) for write in piece]
+        fills = tuple(Fill(cells.start, cells.stop, f"{value:x}") for cells, value in spans)
+        return FillOrder(register.id, generation, fills)
+
+    filled = 0
+    for number, write in enumerate(writes, 1):
+        piece.append(write)
+        filled += _FILLED_IN_ONE_ORDER if write.cells is None else len(write.cells) + _COST_OF_A_FILL
+        if filled >= _FILLED_IN_ONE_ORDER or number == len(writes):
+            await _ask_owner(leader, deployment, name, order)
+            piece, filled = [], 0
+
+
+async def clear_arrays(leader: Leader, deployment: Deployment) -> None:
+    """Set every counter and register to 0. Both would otherwise last through an edit."""
+    counts = await read_counts(leader, deployment)
+    await write_counters(leader, deployment, counts, [CounterWrite(name, None) for name in counts.arrays])
+    for name in _registers_of(leader.state, deployment):
+        await write_register(leader, deployment, name, [RegisterWrite(name, None)])
+
+
+def _registers_of(state: State, deployment: Deployment) -> dict[str, Register]:
+    """Return the latest version's registers, by name."""
+    segments = state.target(state.deployments.get(deployment.id, deployment)).chain.segments
+    return {register.name: register for segment in segments for register in segment.registers}
+
+
+async def _ask_owner(
+    leader: Leader,
+    deployment: Deployment,
+    name: str,
+    query: Callable[[Register, int], OwnerQuery | FillOrder],
+) -> dict[int, int]:
+    """Wait while the register has no owner: it is being handed over, repaired or rolled out."""
+    deadline_s = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S
+    while time.monotonic() < deadline_s:
+        situation = leader.situation()
+        register = _registers_of(situation.state, deployment).get(name)
+        if register is None:
+            raise NotFoundError(f"No packet can touch register {name!r}, so no switch holds it.")
+        current = situation.state.current(deployment.id)
+        if current and (holders := holders_of(situation, current).get(register.id)):
+            with contextlib.suppress(ConflictError):
+                return await leader.fleet.ask_owner(holders[0], query(register, current.number))
+        await asyncio.sleep(_RETRY_AFTER_S)
+    raise UnavailableError(f"Register {name!r} has no owner at present.")

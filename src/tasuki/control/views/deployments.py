@@ -110,7 +110,7 @@ def routes(state: State, shown: Deployment) -> api.Routes:
     current = state.current(shown.id)
     release = state.release(current.release) if current else None
     service = (release or state.target(shown)).chain.service
-    ports = tuple(map(api.Port.model_validate, service.ports))
+    ports = tuple(map(api.Port.model_validate, service.host_ports))
     if current is None or release is None:
         return api.Routes(version=None, generation=None, detoured=False, ports=ports, routes=())
     now, home = ({r.path for r in each.routes if r.share} for each in (current.routing, release.placement))

@@ -1,4 +1,4 @@
-"""Answers to P4Runtime reads. None of them changes anything."""
+"""Answers to P4Runtime reads. Only an `Order` changes anything."""
 
 import asyncio
 import contextlib
@@ -49,8 +49,9 @@ async def answer(device: Device, query: Query) -> bytes:
     match query:
         case externs.InventoryQuery():
             return msgspec.json.encode(await device.inventory())
-        case externs.CountersQuery(segment):
-            return msgspec.json.encode(device.tables.segment(segment).engine.counters())
+        case externs.CountersQuery(segment, only):
+            counters = device.tables.segment(segment).engine.counters()
+            return msgspec.json.encode(counters if only is None else _narrowed(counters, only))
         case externs.RegisterQuery(register_id):
             cells = device.node.cells(register_id)
             if cells is None:
@@ -58,6 +59,38 @@ async def answer(device: Device, query: Query) -> bytes:
             return externs.encode_cells(cells.nonzero())
         case externs.CaptureQuery():
             return msgspec.json.encode(await _capture(device, query))
+        case externs.OwnerQuery(register_id, generation, start, stop):
+            with device.node.owned_cells(register_id, generation) as cells:
+                found = {start: cells[start]} if stop == start + 1 else cells.nonzero()
+            return externs.encode_cells(
+                {i: value for i, value in found.items() if start <= i < stop and value}
+            )
+        case externs.FillOrder():
+            _fill(device, query)
+            return b""
+        case externs.PacketOutOrder(deployment, frames):
+            device.node.enter_by_cpu_port(deployment, frames)
+            return b""
+        case externs.PacketInOrder(deployment, wait_s):
+            return msgspec.json.encode(await device.node.cpu_ports.fetch(deployment, wait_s))
+
+
+def _narrowed(counters: Counters, only: Mapping[str, tuple[int, ...] | None]) -> Counters:
+    narrowed = {}
+    for name, wanted in only.items():
+        cells = counters.get(name, {})
+        narrowed[name] = cells if wanted is None else {cell: cells[cell] for cell in wanted if cell in cells}
+    return narrowed
+
+
+def _fill(device: Device, order: externs.FillOrder) -> None:
+    """To clear a whole array touches only the cells that hold something."""
+    with device.node.owned_cells(order.register_id, order.generation) as cells:
+        for start, stop, written in order.fills:
+            value = int(written, 16)
+            is_clearing = not value and stop - start == cells.size
+            records = cells.records_for(cells.nonzero() if is_clearing else range(start, stop), value)
+            device.node.write_cells(order.register_id, order.generation, records)
 
 
 async def _capture(device: Device, query: externs.CaptureQuery) -> list[CapturedPacket]:

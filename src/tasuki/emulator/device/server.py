@@ -179,6 +179,11 @@ class P4RuntimeServer:
             if wanted.extern_entry.extern_type_id == Extern.QUERY:
                 self._require_secret(call)
                 query: Query = externs.unpack(wanted.extern_entry.entry.value, Query)
+                primary = self._arbiter.primary
+                if isinstance(query, externs.Order) and not (
+                    primary and primary.connection == call.peer.addr()
+                ):
+                    raise ConflictError("Only the primary controller may give this node an order.")
                 found = iter([Extern.QUERY.entity(await reads.answer(self._device, query))])
             else:
                 found = await reads.entities(self._device, wanted)

@@ -3,7 +3,7 @@
 import contextlib
 import mmap
 from array import array
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from tasuki.emulator.engine import _native
 from tasuki.errors import InputError
@@ -97,6 +97,11 @@ class Cells:
         for index, value in values.items():
             records += index.to_bytes(_INDEX_BYTES, "little") + value.ljust(self._value_bytes, b"\0")
         self.apply(bytes(records))
+
+    def records_for(self, indexes: Iterable[int], value: int) -> bytes:
+        """Returns the records that give these cells one value."""
+        written = value.to_bytes(self._value_bytes, "little")
+        return b"".join([index.to_bytes(_INDEX_BYTES, "little") + written for index in indexes])
 
     def snapshot(self) -> bytes:
         """Returns records of every cell that was ever written."""

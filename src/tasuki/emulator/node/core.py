@@ -15,12 +15,13 @@ from typing import cast
 from tasuki.emulator.datapath import NewDatapath, Upcall, native_datapath
 from tasuki.emulator.engine import Cells
 from tasuki.emulator.node.capacity import CATCH_UP_S
+from tasuki.emulator.node.cpu_ports import CpuPorts
 from tasuki.emulator.node.hosts import Hosts
 from tasuki.emulator.node.link import FENCE_S
 from tasuki.emulator.node.links import Links
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.overload import NoticeListener, heaviest, send_notices
-from tasuki.errors import NotFoundError
+from tasuki.errors import ConflictError, NotFoundError
 from tasuki.fabric import TAG_BYTES, Fabric
 from tasuki.forwarding import (
     NOT_DROPS,
@@ -33,6 +34,7 @@ from tasuki.forwarding import (
     Progress,
     SenderRule,
 )
+from tasuki.forwarding.cpu_port import PacketsIn
 from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, split_records
 from tasuki.wire.directory import Directory
 
@@ -70,6 +72,7 @@ class Node:
             name, fabric, segments=segments, new_cells=Cells, new_loop=lambda _: packet_loop
         )
         self._load = MachineLoad(time.monotonic())
+        self.cpu_ports = CpuPorts(self._count_unfetched)
         self._hosts: Hosts | None = None
         self._has_lock = self._has_announced_traffic = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
@@ -106,6 +109,7 @@ class Node:
                 pending.cancel()
         with self._locked():
             self._links.close()
+            self.cpu_ports.close()
             if self._hosts:
                 self._hosts.close()
 
@@ -163,6 +167,30 @@ class Node:
 
     def bring_up(self) -> None:
         self._links.in_service = True
+
+    # From tenants' controllers
+
+    def enter_by_cpu_port(self, deployment: str, frames: list[bytes]) -> None:
+        with self.exclusive():
+            if not self._machine.enter_by_cpu_port(deployment, frames):
+                raise ConflictError(f"The CPU port is not at {self.name} at present.")
+
+    @contextlib.contextmanager
+    def owned_cells(self, register_id: str, generation: int) -> Iterator[Cells]:
+        """Takes a turn with a register's cells. Raises ConflictError unless packets would use these now."""
+        with self.exclusive():
+            cells = self.cells(register_id)
+            if cells is None or not self._machine.owns(register_id, generation):
+                raise ConflictError(f"{self.name} does not own {register_id} at present.")
+            yield cells
+
+    def write_cells(self, register_id: str, generation: int, records: bytes) -> None:
+        with self.owned_cells(register_id, generation):
+            self._machine.write_cells(register_id, generation, records)
+
+    def _count_unfetched(self, deployment: str, reason: str, packets: int) -> None:
+        self._machine.count_outside(deployment, reason, packets)
+        self._on_traffic()
 
     # For reports
 
@@ -275,6 +303,8 @@ class Node:
                     self._loop.call_soon(self._on_change)
                 elif isinstance(notice, HangUp):
                     self._links.hang_up(notice.neighbour)
+                elif isinstance(notice, PacketsIn):
+                    self.cpu_ports.put(notice)
                 elif self._hosts:
                     self._hosts.send(notice)
             self._links.flush()

@@ -86,6 +86,8 @@ class Hosts:
         self._deliveries, self._delivery_sockets = dict(self._machine.deliveries), []
         self._datapath.clear_deliveries()
         for outlet, port in self._deliveries.items():
+            if port.is_cpu:
+                continue
             if port.deliver_to is None:
                 self._datapath.add_delivery(outlet, -1, port.vni)
                 continue

@@ -91,10 +91,14 @@ class Closing:
         """Takes in all that the loop has done: its output, its counts, and its writes to registers."""
         self._traffic.sort_output()
         for vertex in sorted(self._traffic.collect_counts(), key=lambda v: (v.generation.number, v.tag)):
-            generation, action = vertex.generation, vertex.entry.action
-            reported = len(generation.took_over) + len(generation.incomplete)
-            self._export(self._registers.note_use(vertex, standby=isinstance(action, Run) and action.standby))
-            self.changed |= len(generation.took_over) + len(generation.incomplete) > reported
+            self.note_use(vertex)
+
+    def note_use(self, run: Vertex) -> None:
+        """Stamps and exports what has been written to a `Run`'s registers."""
+        generation, action = run.generation, run.entry.action
+        reported = len(generation.took_over) + len(generation.incomplete)
+        self._export(self._registers.note_use(run, standby=isinstance(action, Run) and action.standby))
+        self.changed |= len(generation.took_over) + len(generation.incomplete) > reported
 
     def retire(self, vertex: Vertex) -> None:
         """Marks an entry closed, and wakes those that waited for it."""

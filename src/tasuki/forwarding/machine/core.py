@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from tasuki.fabric import TAG_BYTES, Fabric, Port
+from tasuki.forwarding.cpu_port import PacketsIn
 from tasuki.forwarding.entries import Run
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
@@ -49,7 +50,7 @@ class Changed:
     """Some generation's progress has changed in more than its counts."""
 
 
-Notice = Delivery | TooBig | HangUp | Changed
+Notice = Delivery | TooBig | PacketsIn | HangUp | Changed
 
 
 class NodeMachine:
@@ -165,6 +166,10 @@ class NodeMachine:
     def enter(self, datagrams: Records) -> None:
         self._traffic.loop.enter(datagrams)
         self.note_traffic(ran=False)
+
+    def enter_by_cpu_port(self, deployment: str, frames: list[bytes]) -> bool:
+        """Takes packets from a tenant's controller. Returns False if its CPU port is not here at present."""
+        return self._traffic.enter_by_cpu_port(deployment, frames)
 
     def note_traffic(self, *, ran: bool) -> None:
         """Packets have passed through the loop. `ran` says that they may have written to registers."""
@@ -334,7 +339,7 @@ class NodeMachine:
             port.vni: generation.routes
             for _, generation in sorted(self._generations.items())
             for port in generation.routes.ports
-            if port.endpoint == self._name
+            if port.endpoint == self._name and not port.is_cpu
         }
 
     def take_arrivals(self) -> list[tuple[NodeRoutes, int]]:
@@ -361,6 +366,17 @@ class NodeMachine:
 
     def cells(self, register_id: str) -> Cells | None:
         return self._registers.cells(register_id)
+
+    def owns(self, register_id: str, generation: int) -> bool:
+        """Says whether a packet of this generation would use these cells here, now."""
+        return self._registers.user_of(register_id, generation) is not None
+
+    def write_cells(self, register_id: str, generation: int, records: bytes) -> None:
+        """Writes as a packet would, if this node `owns` them. So the write is replicated and handed over."""
+        run, cells = self._registers.user_of(register_id, generation), self._registers.cells(register_id)
+        if run and cells:
+            cells.apply(records)
+            self._closing.note_use(run)
 
     # Generations
 

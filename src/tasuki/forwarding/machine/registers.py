@@ -72,6 +72,14 @@ class Registers:
         array = self._arrays.get(register_id)
         return array.cells if array else None
 
+    def user_of(self, register_id: str, generation: int) -> Vertex | None:
+        """A `Run` of this generation that would run a packet on these cells now, if there is one."""
+        for user in self._arrays[register_id].users if register_id in self._arrays else ():
+            is_running = user.is_open and not (user.holding or user.is_deposed)
+            if is_running and user.generation.number == generation and isinstance(user.entry.action, Run):
+                return user
+        return None
+
     def attach(self, vertex: Vertex) -> dict[str, Cells]:
         """Gives the cells that a new entry names, by the name of their array."""
         for register in vertex.registers:

@@ -5,6 +5,7 @@ from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
 from tasuki.fabric import Port
+from tasuki.forwarding.cpu_port import PacketsIn
 from tasuki.forwarding.entries import TO_STANDBY, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer, size_of
@@ -12,6 +13,7 @@ from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import Batch, Outbox, Packet
 from tasuki.forwarding.messages import Message
 from tasuki.forwarding.packets import (
+    EXCESS,
     ORIGIN_BYTES,
     TAGS,
     Event,
@@ -64,7 +66,7 @@ class Traffic:
         self.waiting: dict[str, Outbox] = {}
         self.vertices: dict[int, Vertex] = {}
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        self.for_hosts: list[Delivery | TooBig] = []
+        self.for_hosts: list[Delivery | TooBig | PacketsIn] = []
         self.deliveries: dict[int, Port] = {}
         self.buffer = PacketBuffer()
         # The segments whose standby here has been sent its first packets.
@@ -73,7 +75,8 @@ class Traffic:
         self.uncounted = self.unstamped = False
         self._most_bytes: dict[str, int] = {}
         self._neighbours: dict[int, str] = {}
-        self._entrances: dict[int, Vertex] = {}
+        # By VNI, or for a CPU port, which has none, by its deployment.
+        self._entrances: dict[int | str, Vertex] = {}
         self._held_bytes = 0
 
     def add_link(self, neighbour: str, most_bytes: int) -> None:
@@ -149,7 +152,7 @@ class Traffic:
         """Whether this is a superseded `Ingress`, and a later generation takes the same port's packets."""
         if not isinstance(ingress := vertex.entry.action, Ingress) or vertex.has_input:
             return False
-        entrance = self._entrances.get(_port(vertex, ingress.port).vni, vertex)
+        entrance = self._entrances.get(_entrance_key(vertex, ingress), vertex)
         deployment = vertex.generation.routes.deployment
         return entrance.has_input and entrance.generation.routes.deployment == deployment
 
@@ -158,10 +161,25 @@ class Traffic:
         vertex, frames = place.vertex, [packet.frame for packet in self._take_one_turn(place)]
         self._book(vertex, -len(frames))
         self.counts[vertex.generation.routes.deployment]["entered"] -= len(frames)
-        header = vxlan_header(_port(vertex, ingress.port).vni)
+        if isinstance(key := _entrance_key(vertex, ingress), str):
+            self.enter_by_cpu_port(key, frames)
+            return
+        header = vxlan_header(key)
         self.loop.enter(b"".join(record(0, header + frame) for frame in frames))
         self.uncounted = True
         self.sort_output()
+
+    def enter_by_cpu_port(self, deployment: str, frames: list[bytes]) -> bool:
+        """Takes a controller's packets, as excess, since no demand covers them. False if nothing here can."""
+        vertex = self._entrances.get(deployment)
+        if vertex is None or not vertex.has_input:
+            return False
+        self._book(vertex, len(frames))
+        self.counts[deployment]["entered"] += len(frames)
+        self._put_back(Batch.of([Packet(frame, 0) for frame in frames], vertex.tag, 0, vertex.tag | EXCESS))
+        self.uncounted = True
+        self.sort_output()
+        return True
 
     def _take_one_turn(self, place: NoRoute) -> list[Packet]:
         packets, turn_bytes = [], 0
@@ -176,9 +194,10 @@ class Traffic:
 
     def forget(self, vertex: Vertex) -> None:
         self.loop.set_rule(vertex.tag, None)
-        for vni in [vni for vni, entrance in self._entrances.items() if entrance is vertex]:
-            self.loop.set_ingress(vni, None)
-            del self._entrances[vni]
+        for key in [key for key, entrance in self._entrances.items() if entrance is vertex]:
+            if isinstance(key, int):
+                self.loop.set_ingress(key, None)
+            del self._entrances[key]
         self.deliveries.pop(_HOSTS + vertex.tag, None)
         self.buffer.forget(vertex)
         self._held_bytes -= sum(len(batch.records) for batch in vertex.held)
@@ -194,7 +213,7 @@ class Traffic:
                 self._reroute([Batch(records, origins)])
                 continue
             if outlet >= _HOSTS:
-                self.for_hosts.append(Delivery(self.deliveries[outlet], records))
+                self.for_hosts.append(self._delivery(outlet, records, len(origins) // ORIGIN_BYTES))
                 continue
             vertex, packets = self.vertices[outlet - _OWN], len(origins) // ORIGIN_BYTES
             action = vertex.entry.action
@@ -273,6 +292,11 @@ class Traffic:
             self._cross(vertex.tag, neighbour := self._neighbours[exit_.outlet], len(fitting))
             self.send(neighbour, Batch.of(fitting, vertex.tag, group, exit_.tag))
 
+    def _delivery(self, outlet: int, records: bytes, packets: int) -> Delivery | PacketsIn:
+        if (port := self.deliveries[outlet]).is_cpu:
+            return PacketsIn(self.vertices[outlet - _HOSTS].generation.routes.deployment, records, packets)
+        return Delivery(port, records)
+
     def _pass_to_standby(self, vertex: Vertex, packets: list[Packet]) -> None:
         if vertex.entry.groups.get(TO_STANDBY):
             self._resend(vertex, TO_STANDBY, packets)
@@ -322,10 +346,13 @@ class Traffic:
 
     def _set_entrance(self, vertex: Vertex, ingress: Ingress) -> None:
         """A superseded entry keeps its port until another takes it, so as to count its tenant's drops."""
-        vni = _port(vertex, ingress.port).vni
-        if not vertex.has_input and self._entrances.get(vni, vertex).has_input:
+        key = _entrance_key(vertex, ingress)
+        if not vertex.has_input and self._entrances.get(key, vertex).has_input:
             return
-        self._entrances[vni] = vertex
+        self._entrances[key] = vertex
+        if isinstance(key, str):
+            self.loop.set_rule(vertex.tag, Rule(frozenset([_RELEASED]), self._exits(vertex)))
+            return
         rule = IngressRule(
             vertex.tag,
             share_bounds(ingress.shares),
@@ -333,7 +360,12 @@ class Traffic:
             vertex.generation.routes.tenant_mtu_bytes,
             too_big=_OWN + vertex.tag,
         )
-        self.loop.set_ingress(vni, rule)
+        self.loop.set_ingress(key, rule)
+
+
+def _entrance_key(vertex: Vertex, ingress: Ingress) -> int | str:
+    port = _port(vertex, ingress.port)
+    return vertex.generation.routes.deployment if port.is_cpu else port.vni
 
 
 def _port(vertex: Vertex, number: int) -> Port:

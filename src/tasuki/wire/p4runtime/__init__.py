@@ -1,1 +1,1 @@
-"""P4Runtime as controllers and nodes speak it. See docs/southbound.md."""
+"""P4Runtime on the wire: to nodes (docs/southbound.md), and from tenants (docs/controllers.md)."""

@@ -98,9 +98,10 @@ class InventoryQuery(_Query, frozen=True):
 
 
 class CountersQuery(_Query, frozen=True):
-    """Answered with `Counters`."""
+    """Answered with `Counters`: all, or `only` some arrays, and of each the cells that are listed, if any."""
 
     segment: str
+    only: Mapping[str, tuple[int, ...] | None] | None = None
 
 
 class RegisterQuery(_Query, frozen=True):
@@ -117,7 +118,49 @@ class CaptureQuery(_Query, frozen=True):
     most_packets: int
 
 
-Query = InventoryQuery | CountersQuery | RegisterQuery | CaptureQuery
+class OwnerQuery(_Query, frozen=True):
+    """Answered with the nonzero cells from `start` up to `stop`, by a generation's owner of a register."""
+
+    register_id: str
+    generation: int
+    start: int
+    stop: int
+
+
+class Fill(NamedTuple):
+    """Gives the cells from `start` up to `stop` a value, which is in hex."""
+
+    start: int
+    stop: int
+    value: str
+
+
+class FillOrder(_Query, frozen=True):
+    """Has a generation's owner of a register write to it."""
+
+    register_id: str
+    generation: int
+    fills: tuple[Fill, ...]
+
+
+class PacketOutOrder(_Query, frozen=True):
+    """Has an endpoint send frames in by a deployment's CPU port."""
+
+    deployment: str
+    frames: list[bytes]
+
+
+class PacketInOrder(_Query, frozen=True):
+    """Takes the frames that have left by a deployment's CPU port, as soon as there are any."""
+
+    deployment: str
+    wait_s: float
+
+
+Order = FillOrder | PacketOutOrder | PacketInOrder
+"""These change something, though nothing that is stored. Only a node's primary controller may give one."""
+
+Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | Order
 
 Counters = Mapping[str, Mapping[int, tuple[int, int]]]
 """The nonzero (packets, bytes) cells of a segment, by array and index."""

@@ -30,10 +30,11 @@ class Method(NamedTuple):
     cardinality: Cardinality
     request: Any
     response: Any
+    service: str = "p4.v1.P4Runtime"
 
     @property
     def path(self) -> str:
-        return f"/p4.v1.P4Runtime/{self.name}"
+        return f"/{self.service}/{self.name}"
 
 
 WRITE = Method("Write", Cardinality.UNARY_UNARY, p4r.WriteRequest, p4r.WriteResponse)

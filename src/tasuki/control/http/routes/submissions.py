@@ -50,7 +50,9 @@ async def put_deployment(
 ) -> api.Acknowledgement:
     """Split and place a new version. A success is the acknowledgement: the version is durable."""
     body = await request.body()
-    acknowledgement = await _submit(context, name, body, idempotency_key, base_version, message=message)
+    acknowledgement = await submit_version(
+        context, name, body, idempotency_key, base_version, message=message
+    )
     response.status_code = 201 if acknowledgement.version == 1 else 200
     return acknowledgement
 
@@ -69,7 +71,7 @@ async def restore_version(
     if version is not None:
         body = await context.leader.blobs.get(version.document)
         message = f"Back to version {number}."
-        return await _submit(
+        return await submit_version(
             context, name, body, idempotency_key, base_version, message=message, restores=number
         )
     # To restore the oldest version that is kept pushes it out, and the request must still be safe to repeat.
@@ -87,6 +89,15 @@ async def plan_deployment(name: Name, request: Request, context: Context) -> api
     tried = await submit(context.leader, reconciler.DryRun, wanted, document)
     plan = await asyncio.to_thread(views.plan, context.situation, wanted.name, tried.outcome, context.tenant)
     return plan.model_copy(update={"discarded_writes": tried.discarded_writes})
+
+
+async def verify(context: RequestContext, name: str, body: bytes) -> None:
+    """Raise what submitting this would raise, and change nothing."""
+    wanted, document = await _read(context, name, body)
+    outcome = (await submit(context.leader, reconciler.DryRun, wanted, document)).outcome
+    if isinstance(outcome, Refusal):
+        reasons = views.reasons(outcome.reasons)
+        raise api.RefusedError(f"{wanted.name} would be refused. {reasons[0].message}", reasons)
 
 
 async def _read(context: RequestContext, name: str, body: bytes) -> tuple[Submission, Document]:
@@ -109,7 +120,7 @@ def _own_key(context: RequestContext, key: str | None) -> str | None:
     return f"{context.state.tenants[context.tenant].created_s}/{key}" if key and context.tenant else key
 
 
-async def _submit(
+async def submit_version(
     context: RequestContext,
     name: str,
     body: bytes,
@@ -119,6 +130,7 @@ async def _submit(
     message: str,
     restores: int | None = None,
 ) -> api.Acknowledgement:
+    """Return once the version is durable. A refusal is raised."""
     (wanted, document), caller = await _read(context, name, body), context.caller
     wanted = replace(
         wanted,

@@ -1,0 +1,41 @@
+"""`tasuki connect`: a deployment as one P4Runtime switch on a local port."""
+
+import sys
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from tasuki.cli.remote.deployments import PANEL
+from tasuki.cli.remote.options import Name, remote
+
+if TYPE_CHECKING:
+    from tasuki.cli.remote.session import Session
+
+app = typer.Typer()
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def connect(
+    session: "Session",
+    name: Name,
+    *,
+    listen: Annotated[str, typer.Option(metavar="HOST:PORT", help="Where to serve it.")] = "127.0.0.1:9559",
+    device_id: Annotated[int, typer.Option(min=0, max=2**64 - 1, help="The device id that it has.")] = 1,
+) -> None:
+    """Serve a deployment here as one P4Runtime switch, for your own controller.
+
+    It stays in the foreground. Whoever can reach the address acts with your token.
+    """
+    from tasuki.addresses import host_and_port
+    from tasuki.wire.directory import Address
+    from tasuki.wire.p4runtime.connect import Credentials, run_proxy
+
+    address, client = Address(*host_and_port(listen, "--listen:", may_be_zero=True)), session.client
+    deployment = client.deployment(name)
+    credentials = Credentials(client.urls, client.token, client.authority)
+
+    def announce(at: Address) -> None:
+        print(f"{deployment.name} is device {device_id} at {at}. Ctrl-C ends this.", file=sys.stderr)
+
+    run_proxy(address, credentials, deployment.name, device_id, on_listening=announce)

@@ -1,0 +1,142 @@
+"""Setting and getting the pipeline. To set one is to submit a version, with the same ports and demand.
+
+A config that is saved and not yet committed is a version that a pause holds back, so it is as durable as any.
+"""
+
+import asyncio
+from functools import partial
+from typing import Any
+
+import msgspec
+from finsy.proto import p4i, p4r
+from google.protobuf import text_format, unknown_fields
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.message import DecodeError
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki.control.http.routes import submissions
+from tasuki.control.inspection import arrays
+from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.request import read_request
+from tasuki.errors import InputError
+from tasuki.p4runtime.values import invalid
+from tasuki.rollout import intent
+from tasuki.wire.p4runtime import calls
+from tasuki.wire.p4runtime.calls import Call
+
+_Set = p4r.SetForwardingPipelineConfigRequest
+_Get = p4r.GetForwardingPipelineConfigRequest
+_TAKE_A_CONFIG = (_Set.VERIFY, _Set.VERIFY_AND_SAVE, _Set.VERIFY_AND_COMMIT, _Set.RECONCILE_AND_COMMIT)
+_REPLACED_KEYS = ("program", "entries", "keep_entries", "p4info", "cookie")
+_DEVICE_DATA_FIELD = 3
+_MESSAGE = "Set by a controller, over P4Runtime."
+_POLL_S = 0.01
+
+
+async def set_pipeline(switch: Switch, call: Call) -> None:
+    """A commit is answered once the version is live."""
+    request = calls.parse(_Set, await calls.receive_request(call))
+    switch.require_device(request.device_id)
+    switch.controllers.arbiter.require_primary(request)
+    if request.action not in (*_TAKE_A_CONFIG, _Set.COMMIT):
+        raise invalid("The request has no action.")
+    if request.HasField("config") != (request.action in _TAKE_A_CONFIG):
+        raise invalid("COMMIT takes no config, and every other action needs one.")
+    with switch.controllers.changing():
+        if request.action in _TAKE_A_CONFIG:
+            await _submit(switch, request, calls.header(call, calls.IDEMPOTENCY_KEY))
+        elif not switch.leader.state.is_held(switch.deployment):
+            raise GRPCError(Status.NOT_FOUND, "No config is saved.")
+        if request.action not in (_Set.VERIFY, _Set.VERIFY_AND_SAVE):
+            await _set_paused(switch, paused=False)
+    if request.action not in (_Set.VERIFY, _Set.VERIFY_AND_SAVE):
+        await _until_live(switch, switch.deployment.version)
+    if request.action == _Set.VERIFY_AND_COMMIT:
+        switch.controllers.arbiter.require_primary(request)
+        await arrays.clear_arrays(switch.leader, switch.deployment)
+    await calls.send(call, p4r.SetForwardingPipelineConfigResponse())
+
+
+async def _submit(switch: Switch, request: p4r.SetForwardingPipelineConfigRequest, key: str) -> None:
+    context, leader, before = switch.context, switch.leader, switch.deployment
+    rewrite = partial(
+        _with_config,
+        await leader.blobs.get(switch.document(before.version)),
+        request.config.SerializeToString(),
+        keep_entries=request.action == _Set.RECONCILE_AND_COMMIT,
+    )
+    body = await leader.workers.run(rewrite, context.tenant)
+    switch.require_access()
+    if request.action in (_Set.VERIFY, _Set.VERIFY_AND_SAVE):
+        await submissions.verify(context, before.name, body)
+    if request.action == _Set.VERIFY_AND_SAVE:
+        await _set_paused(switch, paused=True)
+    if request.action != _Set.VERIFY:
+        await submissions.submit_version(
+            context, before.name, body, key or None, before.version, message=_MESSAGE
+        )
+
+
+async def _set_paused(switch: Switch, *, paused: bool) -> None:
+    name, author = switch.deployment.name, switch.context.caller.name
+    if switch.deployment.paused != paused:
+        await switch.leader.change(lambda now: intent.pause(now, name, author, paused=paused))
+
+
+async def _until_live(switch: Switch, version: int) -> None:
+    while (switch.deployment.live_version or 0) < version:
+        await asyncio.sleep(_POLL_S)
+        switch.require_access()
+
+
+async def get_pipeline(switch: Switch, call: Call) -> None:
+    request = calls.parse(_Get, await calls.receive_request(call))
+    switch.require_device(request.device_id)
+    if request.response_type not in _Get.ResponseType.values():
+        raise invalid("The request's response_type is none that P4Runtime has.")
+    version, response = switch.deployment.version, p4r.GetForwardingPipelineConfigResponse()
+    config = await switch.config(version)
+    response.config.SetInParent()
+    if config.cookie is not None:
+        response.config.cookie.cookie = config.cookie
+    if request.response_type in (_Get.ALL, _Get.P4INFO_AND_COOKIE):
+        response.config.p4info.MergeFromString(config.pipeline.p4info)
+    if request.response_type in (_Get.ALL, _Get.DEVICE_CONFIG_AND_COOKIE):
+        body = await switch.leader.blobs.get(switch.document(version))
+        reading = partial(_program_in, switch.found.name, body)
+        response.config.p4_device_config = await switch.leader.workers.run(reading, switch.context.tenant)
+    await calls.send(call, response)
+
+
+# In a worker
+
+
+def _program_in(name: str, body: bytes) -> bytes:
+    return read_request(name, body).program
+
+
+def _with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> bytes:
+    """Return a deployment's document with another program and no entries. A repeat gives the same bytes."""
+    config = p4r.ForwardingPipelineConfig.FromString(encoded_config)
+    present = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+    keys: dict[str, object] = {key: raw for key, raw in present.items() if key not in _REPLACED_KEYS}
+    keys["program"] = _json_in(config.p4_device_config)
+    if config.p4info != p4i.P4Info():
+        keys["p4info"] = text_format.MessageToString(config.p4info, as_one_line=True)
+    if config.HasField("cookie"):
+        keys["cookie"] = config.cookie.cookie
+    if keep_entries:
+        keys["keep_entries"] = True
+    return msgspec.json.encode(keys)
+
+
+def _json_in(device_config: bytes) -> msgspec.Raw:
+    """Older controllers, the P4 tutorials' among them, wrap the program in a `P4DeviceConfig` message."""
+    try:
+        if not device_config.lstrip().startswith(b"{"):
+            fields: Any = unknown_fields.UnknownFieldSet(Empty.FromString(device_config))
+            device_config = next(f.data for f in fields if f.field_number == _DEVICE_DATA_FIELD)
+        return msgspec.json.decode(device_config, type=msgspec.Raw)
+    except (DecodeError, StopIteration, TypeError, ValueError, RecursionError):
+        raise InputError("The device config must be the JSON that p4c-bm2-ss wrote.") from None

@@ -1,0 +1,308 @@
+"""Each kind of entity: what an update of it is to do, and how it is read.
+
+To add a kind, write its two functions and name them in `KINDS`. An update is only planned here, and
+`batches.py` carries the plans out. Whatever packets must meet on all switches alike is an `Update`.
+"""
+
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, NamedTuple, TypeVar
+
+from finsy.proto import p4r
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki import p4
+from tasuki.control.inspection import arrays as cells
+from tasuki.control.p4runtime.switch import Switch
+from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
+from tasuki.errors import UnavailableError
+from tasuki.p4runtime import arrays, profiles, tables
+from tasuki.p4runtime.pipeline import Pipeline, Table, by_id, chosen
+from tasuki.p4runtime.values import invalid
+
+Found = TypeVar("Found")
+
+
+@dataclass(frozen=True, slots=True)
+class Plan:
+    """What one update is to do, in this order.
+
+    `before` and `after` look at the entries on either side of the batch's write, and raise to reject it.
+    """
+
+    before: Callable[[View], None] | None = None
+    update: Update | None = None
+    after: Callable[[View], None] | None = None
+    counter: cells.CounterWrite | None = None
+    register: cells.RegisterWrite | None = None
+
+
+class Reader:
+    """What the parts of one Read share."""
+
+    def __init__(self, switch: Switch, version: int, pipeline: Pipeline) -> None:
+        self.switch, self.pipeline = switch, pipeline
+        self._version = version
+        self._counts: cells.Arrays | None = None
+
+    async def pick(self, pick: Callable[[View], Found]) -> Found:
+        """Look at the entries."""
+        reading = await self.switch.leader.entries.read(self.switch.deployment.name, pick)
+        if reading.version != self._version:
+            raise UnavailableError("The program was replaced during the read.")
+        return reading.found
+
+    async def count(self, counter: str, cell: int) -> tuple[int, int]:
+        if self._counts is None:
+            self._counts = (await cells.read_counts(self.switch.leader, self.switch.deployment)).arrays
+        return self._counts.get(counter, {}).get(cell, (0, 0))
+
+
+# Table entries and their direct counters
+
+
+def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -> Plan:
+    table = by_id(pipeline.tables, message.table_id, "table")
+    sets_count = verb is not Verb.DELETE and message.HasField("counter_data")
+    is_const = table.signature.has_const_entries and not message.is_default_action
+    if is_const and sets_count and verb is Verb.MODIFY and not message.HasField("action"):
+        return _plan_count(table, message, message.counter_data)
+    row, before, counter = tables.read_row(pipeline, table, verb, message), None, None
+    if sets_count and (not table.counter or any(arrays.read_count(message.counter_data))):
+        _require_counter(table, message)  # A default entry counts nothing, so its count may be set to 0.
+    if isinstance(row, TableEntry):
+        if table.counter and (sets_count or verb is Verb.INSERT):  # An earlier entry may have had its cell.
+            counter = _counter_write(table.counter, row, message.counter_data)
+        if table.profile_id and row.calls:
+            profile = pipeline.profiles[table.profile_id]
+            before = partial(profiles.require_one_style, profile, is_one_shot=True)
+        elif table.signature.has_priorities and not row.priority:
+            before = partial(_require_row, table, row)
+    return Plan(before, Update(verb, row), counter=counter)
+
+
+async def _read_table_entries(reader: Reader, wanted: p4r.TableEntry) -> AsyncIterator[p4r.Entity]:
+    for table in _tables_to_read(reader.pipeline, wanted):
+        if wanted.HasField("time_since_last_hit") and not table.has_idle_timeout:
+            raise invalid(f"Table {table.name!r} has no idle time-out.")
+        for row in await _rows(reader, table, wanted):
+            message = tables.write_row(table, row)
+            if not tables.passes_filters(message, wanted):
+                continue
+            if table.counter and wanted.HasField("counter_data") and isinstance(row, TableEntry):
+                arrays.write_count(await reader.count(table.counter, _cell_of(row)), message.counter_data)
+            yield p4r.Entity(table_entry=message)
+
+
+def _plan_direct_counter(pipeline: Pipeline, verb: Verb, message: p4r.DirectCounterEntry) -> Plan:
+    _require_modify(verb, "counter")
+    table = by_id(pipeline.tables, message.table_entry.table_id, "table")
+    return _plan_count(table, message.table_entry, message.data if message.HasField("data") else None)
+
+
+async def _read_direct_counters(reader: Reader, wanted: p4r.DirectCounterEntry) -> AsyncIterator[p4r.Entity]:
+    entry = wanted.table_entry
+    if not wanted.HasField("table_entry"):
+        raise invalid("A direct counter is named by a table entry.")
+    for table in _tables_to_read(reader.pipeline, entry):
+        if not table.counter and not entry.table_id:
+            continue
+        counter, is_found = _require_counter(table, entry), False
+        for row in await _rows(reader, table, entry):
+            if isinstance(row, TableEntry) and entry.priority in (0, row.priority):
+                entity, is_found = p4r.Entity(), True
+                tables.write_key(table, row, entity.direct_counter_entry.table_entry)
+                arrays.write_count(
+                    await reader.count(counter, _cell_of(row)), entity.direct_counter_entry.data
+                )
+                yield entity
+        if entry.match and not is_found:
+            raise _no_such_entry(table.name)
+
+
+def _plan_count(table: Table, entry: p4r.TableEntry, data: p4r.CounterData | None) -> Plan:
+    counter = _require_counter(table, entry)
+    row = TableEntry(table.name, tables.read_match(table, entry), tables.read_priority(table, entry))
+    write = None if data is None else _counter_write(counter, row, data)
+    return Plan(after=partial(_require_row, table, row), counter=write)
+
+
+def _require_row(table: Table, row: TableEntry, view: View) -> None:
+    if view.find(row) is None:
+        tables.require_priority(table, row.priority)
+        raise _no_such_entry(table.name)
+
+
+def _tables_to_read(pipeline: Pipeline, wanted: p4r.TableEntry) -> list[Table]:
+    if wanted.match and (wanted.is_default_action or not wanted.table_id):
+        raise invalid("A read that has a match must name a table, and cannot be of its default entry.")
+    return chosen(pipeline.tables, wanted.table_id, "table")
+
+
+async def _rows(reader: Reader, table: Table, wanted: p4r.TableEntry) -> Iterable[tables.Row]:
+    """Find the rows that have the match which a read asks for, if it asks for one."""
+    match = tables.read_match(table, wanted) if wanted.match else None
+
+    def pick(view: View) -> Iterable[Entity | None]:
+        if wanted.is_default_action:
+            return [view.default_of(table.name)]
+        if match and (wanted.priority or not table.signature.has_priorities):
+            return [view.find(TableEntry(table.name, match, tables.read_priority(table, wanted)))]
+        return view.all_in(Space(Kind.ROW, table.name))
+
+    def is_wanted(row: tables.Row) -> bool:
+        return match is None or (isinstance(row, TableEntry) and row.match == match)
+
+    rows = (row for row in await reader.pick(pick) if isinstance(row, TableEntry | DefaultAction))
+    return filter(is_wanted, rows)
+
+
+def _require_counter(table: Table, entry: p4r.TableEntry) -> str:
+    if table.counter is None:
+        raise invalid(f"Table {table.name!r} has no direct counter.")
+    if entry.is_default_action:
+        raise GRPCError(Status.UNIMPLEMENTED, "A direct counter does not count misses.")
+    return table.counter
+
+
+def _counter_write(counter: str, row: TableEntry, data: p4r.CounterData) -> cells.CounterWrite:
+    return cells.CounterWrite(counter, [_cell_of(row)], arrays.read_count(data))
+
+
+def _cell_of(row: TableEntry) -> int:
+    return p4.row_id(row.match, row.priority)
+
+
+def _no_such_entry(table: str) -> GRPCError:
+    return GRPCError(Status.NOT_FOUND, f"Table {table!r} has no such entry.")
+
+
+# Action profiles
+
+
+def _plan_member(pipeline: Pipeline, verb: Verb, message: p4r.ActionProfileMember) -> Plan:
+    profile = by_id(pipeline.profiles, message.action_profile_id, "action profile")
+    before = partial(profiles.require_one_style, profile, is_one_shot=False) if verb is Verb.INSERT else None
+    return Plan(before, Update(verb, profiles.read_member(profile, verb, message)))
+
+
+async def _read_members(reader: Reader, wanted: p4r.ActionProfileMember) -> AsyncIterator[p4r.Entity]:
+    for profile in chosen(reader.pipeline.profiles, wanted.action_profile_id, "action profile"):
+        like = Member(profile.name, wanted.member_id)
+        for member in await reader.pick(partial(_one_or_all, Kind.MEMBER, like)):
+            if isinstance(member, Member):
+                yield p4r.Entity(action_profile_member=profiles.write_member(profile, member))
+
+
+def _plan_group(pipeline: Pipeline, verb: Verb, message: p4r.ActionProfileGroup) -> Plan:
+    profile = by_id(pipeline.profiles, message.action_profile_id, "action profile")
+    checks: Mapping[Verb, Callable[[View], None]] = {
+        Verb.INSERT: partial(profiles.require_one_style, profile, is_one_shot=False),
+        Verb.MODIFY: partial(profiles.require_same_max_size, profile, message),
+    }
+    return Plan(checks.get(verb), Update(verb, profiles.read_group(profile, verb, message)))
+
+
+async def _read_groups(reader: Reader, wanted: p4r.ActionProfileGroup) -> AsyncIterator[p4r.Entity]:
+    for profile in chosen(reader.pipeline.profiles, wanted.action_profile_id, "action profile"):
+        like = Group(profile.name, wanted.group_id)
+        for group in await reader.pick(partial(_one_or_all, Kind.GROUP, like)):
+            if isinstance(group, Group):
+                yield p4r.Entity(action_profile_group=profiles.write_group(profile, group))
+
+
+def _one_or_all(kind: Kind, like: Member | Group, view: View) -> Iterable[Entity | None]:
+    return [view.find(like)] if like.id else view.all_in(Space(kind, like.profile))
+
+
+# Counters and registers
+
+
+def _plan_counter(pipeline: Pipeline, verb: Verb, message: p4r.CounterEntry) -> Plan:
+    _require_modify(verb, "counter")
+    counter = by_id(pipeline.counters, message.counter_id, "counter")
+    index, count = arrays.read_index(counter, message), arrays.read_count(message.data)
+    if not message.HasField("data"):
+        return Plan()
+    indexes = arrays.cells_to_write(counter, index, is_zero=not any(count))
+    return Plan(counter=cells.CounterWrite(counter.name, indexes, count))
+
+
+async def _read_counters(reader: Reader, wanted: p4r.CounterEntry) -> AsyncIterator[p4r.Entity]:
+    for counter in chosen(reader.pipeline.counters, wanted.counter_id, "counter"):
+        for index in arrays.cells_to_read(counter, wanted):
+            message = p4r.CounterEntry(counter_id=counter.id, index=p4r.Index(index=index))
+            arrays.write_count(await reader.count(counter.name, index), message.data)
+            yield p4r.Entity(counter_entry=message)
+
+
+def _plan_register(pipeline: Pipeline, verb: Verb, message: p4r.RegisterEntry) -> Plan:
+    _require_modify(verb, "register")
+    register = by_id(pipeline.registers, message.register_id, "register")
+    index, value = arrays.read_index(register, message), arrays.read_value(register, message.data)
+    indexes = arrays.cells_to_write(register, index, is_zero=not value)
+    return Plan(register=cells.RegisterWrite(register.name, indexes, value))
+
+
+async def _read_registers(reader: Reader, wanted: p4r.RegisterEntry) -> AsyncIterator[p4r.Entity]:
+    switch = reader.switch
+    for register in chosen(reader.pipeline.registers, wanted.register_id, "register"):
+        indexes = arrays.cells_to_read(register, wanted)
+        values = await cells.read_register(switch.leader, switch.deployment, register.name, indexes)
+        for index in indexes:
+            data = arrays.write_value(register, values.get(index, 0))
+            message = p4r.RegisterEntry(register_id=register.id, index=p4r.Index(index=index), data=data)
+            yield p4r.Entity(register_entry=message)
+
+
+def _require_modify(verb: Verb, noun: str) -> None:
+    if verb is not Verb.MODIFY:
+        raise invalid(f"A {noun}'s cells always exist, and can only be modified.")
+
+
+# The table of kinds
+
+
+class EntityKind(NamedTuple):
+    plan: Callable[[Pipeline, Verb, Any], Plan]
+    read: Callable[[Reader, Any], AsyncIterator[p4r.Entity]]
+
+
+def _unsupported(things: str) -> EntityKind:
+    """None can be written, so a read finds none. Controllers read them all when they clear a switch."""
+
+    def plan(_pipeline: Pipeline, _verb: Verb, _message: object) -> Plan:
+        raise GRPCError(Status.UNIMPLEMENTED, f"{things} are not supported.")
+
+    async def read(_reader: Reader, _wanted: object) -> AsyncIterator[p4r.Entity]:
+        for entity in list[p4r.Entity]():
+            yield entity
+
+    return EntityKind(plan, read)
+
+
+KINDS: Mapping[str, EntityKind] = {
+    "table_entry": EntityKind(_plan_table_entry, _read_table_entries),
+    "direct_counter_entry": EntityKind(_plan_direct_counter, _read_direct_counters),
+    "action_profile_member": EntityKind(_plan_member, _read_members),
+    "action_profile_group": EntityKind(_plan_group, _read_groups),
+    "counter_entry": EntityKind(_plan_counter, _read_counters),
+    "register_entry": EntityKind(_plan_register, _read_registers),
+    "packet_replication_engine_entry": _unsupported("Multicast groups and clone sessions"),
+    "meter_entry": _unsupported("Meters' rates"),
+    "direct_meter_entry": _unsupported("Meters' rates"),
+    "digest_entry": _unsupported("Digests"),
+    "value_set_entry": _unsupported("Value sets"),
+    "extern_entry": _unsupported("Externs"),
+}
+"""By the name of the case of an `Entity`."""
+
+
+def kind_of(entity: p4r.Entity) -> tuple[EntityKind, Any]:
+    """Return an entity's kind, and the message inside it."""
+    name = entity.WhichOneof("entity")
+    if name is None:
+        raise invalid("The entity is empty.")
+    return KINDS[name], getattr(entity, name)

@@ -1,0 +1,158 @@
+"""Who may call, and which orchestrator answers. The leader does; any other passes the call on to it."""
+
+import contextlib
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+
+from fastapi import HTTPException
+from finsy.proto import p4r
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki import api, errors
+from tasuki.control.http import access
+from tasuki.control.http.context import ServerContext
+from tasuki.control.p4runtime import batches, configs, ports, streams
+from tasuki.control.p4runtime.switch import Controllers, Pipelines, Switch
+from tasuki.p4runtime.values import invalid
+from tasuki.wire.p4runtime import calls, service
+from tasuki.wire.p4runtime.calls import Call, GrpcConnection
+from tasuki.wire.p4runtime.relay import Relay
+from tasuki.wire.p4runtime.service import AUTHORIZATION, Method
+from tasuki.wire.security import client_context
+
+MOST_OPEN_CALLS = 256
+"""Of one tenant, streams included. The others take their turns with its requests over HTTP."""
+
+_PASSED_ON = (AUTHORIZATION, calls.DEPLOYMENT, calls.DEVICE_ID)
+_MOST_REASONS = 5
+_STATUSES: Mapping[type[Exception], Status] = {
+    api.RefusedError: Status.RESOURCE_EXHAUSTED,
+    errors.QuotaError: Status.RESOURCE_EXHAUSTED,
+    errors.InputError: Status.INVALID_ARGUMENT,
+    errors.NotFoundError: Status.NOT_FOUND,
+    errors.ForbiddenError: Status.PERMISSION_DENIED,
+    errors.ConflictError: Status.FAILED_PRECONDITION,
+    errors.UnavailableError: Status.UNAVAILABLE,
+}
+
+
+async def _capabilities(switch: Switch, call: Call) -> None:
+    request = calls.parse(p4r.CapabilitiesRequest, await calls.receive_request(call))
+    switch.require_device(request.device_id or switch.device_id)
+    await calls.send(call, p4r.CapabilitiesResponse(p4runtime_api_version=service.API_VERSION))
+
+
+_HANDLERS: Mapping[Method, Callable[[Switch, Call], Awaitable[None]]] = {
+    service.STREAM: streams.serve,
+    service.WRITE: batches.write,
+    service.READ: batches.read,
+    service.SET_PIPELINE: configs.set_pipeline,
+    service.GET_PIPELINE: configs.get_pipeline,
+    service.CAPABILITIES: _capabilities,
+    calls.GET_PORTS: ports.get,
+    calls.WATCH_PORTS: ports.subscribe,
+}
+# These take no turn: they last, or they tell a relay that the leader is alive.
+_NEVER_QUEUED = (service.STREAM, calls.WATCH_PORTS, service.CAPABILITIES)
+_CHANGES = (service.WRITE, service.SET_PIPELINE)
+
+
+class P4RuntimeServer:
+    """One orchestrator's. Nothing that it remembers is stored."""
+
+    def __init__(self, server: ServerContext) -> None:
+        self._server = server
+        self._pipelines = Pipelines()
+        # A deployment's controllers are forgotten with their last call, as a switch forgets when it restarts.
+        self._controllers: dict[tuple[int, str], Controllers] = {}
+        self._calls_to: Counter[tuple[int, str]] = Counter()
+        self._calls_by: Counter[str] = Counter()
+
+    def new_connection(self, on_admitted: Callable[[], None], on_end: Callable[[], None]) -> GrpcConnection:
+        """`on_admitted` is called whenever one of its calls has shown a good token."""
+        directory = self._server.settings.directory
+        relay = Relay(list(directory.orchestrators.values()), client_context(directory.tls))
+
+        async def serve(method: Method, call: Call) -> None:
+            try:
+                await self._serve(method, call, relay, on_admitted)
+            except HTTPException as full_queue:
+                raise GRPCError(Status.RESOURCE_EXHAUSTED, full_queue.detail) from None
+            except errors.TasukiError as error:
+                status = next(
+                    (s for kind, s in _STATUSES.items() if isinstance(error, kind)), Status.INTERNAL
+                )
+                raise GRPCError(status, _explanation(error)) from error
+
+        def end() -> None:
+            relay.close()
+            on_end()
+
+        return GrpcConnection(serve, end)
+
+    async def _serve(self, method: Method, call: Call, relay: Relay, on_admitted: Callable[[], None]) -> None:
+        token, leader = access.bearer_token(calls.header(call, AUTHORIZATION)), self._server.leader
+        if not access.may_be_known(self._server, token):
+            raise _unknown_token()
+        if leader is None:
+            if calls.header(call, calls.RELAYED):
+                raise errors.UnavailableError(f"{self._server.settings.name} does not lead.")
+            metadata = {name: value for name in _PASSED_ON if (value := calls.header(call, name))}
+            await relay.admit(metadata)
+            on_admitted()
+            await relay.forward(method, call, metadata)
+            return
+
+        arrived_s = time.time()
+        await leader.term.confirm()
+        situation = leader.situation()
+        if (caller := access.caller_with(self._server, situation.state, token)) is None:
+            raise _unknown_token()
+        on_admitted()
+        context = access.RequestContext(caller, self._server, leader, situation, arrived_s)
+        if not (name := calls.header(call, calls.DEPLOYMENT)):
+            raise invalid(f"Name a deployment in the call's metadata, as `{calls.DEPLOYMENT}`.")
+        deployment = context.find(name)
+        owner = context.tenant or deployment.id
+        async with self._counted(owner, (leader.term.epoch, deployment.id)) as controllers:
+            switch = Switch(context, token, deployment, _device_id(call), controllers, self._pipelines)
+            turn = self._server.queues.turn(context.tenant, is_read=method not in _CHANGES)
+            async with contextlib.nullcontext() if method in _NEVER_QUEUED else turn:
+                await _HANDLERS[method](switch, call)
+
+    @contextlib.asynccontextmanager
+    async def _counted(self, owner: str, switch: tuple[int, str]) -> AsyncIterator[Controllers]:
+        if self._calls_by[owner] >= MOST_OPEN_CALLS:
+            raise errors.QuotaError(f"A tenant may have {MOST_OPEN_CALLS} calls open at once.")
+        if switch not in self._controllers:
+            self._controllers[switch] = Controllers()
+        self._calls_by[owner] += 1
+        self._calls_to[switch] += 1
+        try:
+            yield self._controllers[switch]
+        finally:
+            self._calls_by[owner] -= 1
+            self._calls_to[switch] -= 1
+            if not self._calls_by[owner]:
+                del self._calls_by[owner]
+            if not self._calls_to[switch]:
+                del self._calls_to[switch], self._controllers[switch]
+
+
+def _explanation(error: errors.TasukiError) -> str:
+    """A refusal's message has only its first reason."""
+    others = error.reasons[1:_MOST_REASONS] if isinstance(error, api.RefusedError) else ()
+    return " ".join(map(calls.shortened, [str(error), *(reason.message for reason in others)]))
+
+
+def _device_id(call: Call) -> int:
+    written = calls.header(call, calls.DEVICE_ID) or str(calls.DEFAULT_DEVICE_ID)
+    if not written.isdecimal() or len(written) > 20 or int(written) >> 64:
+        raise invalid(f"`{calls.DEVICE_ID}` is a number of 64 bits.")
+    return int(written)
+
+
+def _unknown_token() -> GRPCError:
+    return GRPCError(Status.UNAUTHENTICATED, "Send a known token, as `authorization: Bearer TOKEN`.")

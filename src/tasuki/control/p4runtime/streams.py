@@ -1,0 +1,254 @@
+"""A controller's stream: arbitration, packet-in and packet-out.
+
+Packet-ins wait at the CPU port's endpoint, and are fetched only while a controller has room for them. So one
+that stops reading costs the leader a bounded queue, and what it misses is counted at the endpoint.
+
+To take a new kind of request, name its handler in `_REQUESTS`. To send a new kind of message, add a task to
+`_FEEDS` that calls `Controller.offer`.
+"""
+
+import asyncio
+import secrets
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping
+from typing import cast
+
+from finsy.proto import p4r
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki.control.p4runtime.switch import Switch
+from tasuki.errors import ConflictError, NotFoundError, UnavailableError
+from tasuki.forwarding.cpu_port import MOST_PPS
+from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
+from tasuki.p4runtime.values import invalid
+from tasuki.rollout import Release
+from tasuki.wire.p4runtime import calls
+from tasuki.wire.p4runtime.calls import Call
+
+MOST_QUEUED = 256
+"""Of the messages that wait for one controller, and of its packet-outs."""
+_RETRY_AFTER_S = 0.05
+
+
+class Controller:
+    """One open stream."""
+
+    def __init__(self, switch: Switch) -> None:
+        self.switch = switch
+        self.highest_known: int | None = None
+        self.has_bid = False
+        self.is_replaced = asyncio.Event()
+        self.packets_out: asyncio.Queue[bytes] = asyncio.Queue(MOST_QUEUED)
+        self.standing_changed = asyncio.Event()
+        self._is_owed_standing = False
+        self._responses: deque[p4r.StreamMessageResponse] = deque()
+        self._has_news = asyncio.Event()
+        self._is_idle = asyncio.Event()
+        self._is_idle.set()
+
+    @property
+    def has_room(self) -> bool:
+        return len(self._responses) < MOST_QUEUED
+
+    def offer(self, responses: Iterable[p4r.StreamMessageResponse]) -> None:
+        """Queue some messages, unless the controller is too far behind."""
+        if self.has_room:
+            self._responses.extend(responses)
+            self._wake()
+
+    def tell_standing(self) -> None:
+        """It is sent ahead of all that waits, and as it is by then."""
+        self._is_owed_standing = True
+        self.standing_changed.set()
+        self._wake()
+
+    async def flush(self) -> None:
+        await self._is_idle.wait()
+
+    async def speak(self, call: Call) -> None:
+        controllers = self.switch.controllers
+        while True:
+            if self._is_owed_standing:
+                self._is_owed_standing = False
+                if controllers.arbiter.is_primary(self):
+                    await controllers.finish_changes()
+                standing = controllers.arbiter.standing(self, self.switch.device_id)
+                await calls.send(call, p4r.StreamMessageResponse(arbitration=standing))
+            elif self._responses:
+                await calls.send(call, self._responses.popleft())
+            else:
+                self._is_idle.set()
+                self._has_news.clear()
+                await self._has_news.wait()
+
+    def _wake(self) -> None:
+        self._is_idle.clear()
+        self._has_news.set()
+
+
+async def serve(switch: Switch, call: Call) -> None:
+    controller, streams = Controller(switch), switch.controllers.streams
+    highest = calls.header(call, calls.HIGHEST_ELECTION_ID)
+    if highest.isdecimal() and len(highest) < 40:
+        controller.highest_known = int(highest) % (1 << 128)
+    key = calls.header(call, calls.IDEMPOTENCY_KEY) or secrets.token_hex(16)
+    if isinstance(earlier := streams.get(key), Controller):  # Its relay has given that connection up.
+        earlier.is_replaced.set()
+        _leave(earlier)
+    streams[key] = controller
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            work = [controller.speak(call), switch.watch_access(), *(feed(controller) for feed in _FEEDS)]
+            helpers = [tasks.create_task(each) for each in work]
+            await _hear(controller, call)
+            await controller.packets_out.join()
+            await controller.flush()
+            for helper in helpers:
+                helper.cancel()
+    except ExceptionGroup as errors:
+        raise calls.first_of(errors) from None
+    finally:
+        _leave(controller)
+        if streams.get(key) is controller:
+            del streams[key]
+
+
+async def _hear(controller: Controller, call: Call) -> None:
+    """A bad bid ends the stream. Any other bad request is answered with an error message."""
+    while (encoded := await calls.receive(call)) is not None:
+        request = calls.parse(p4r.StreamMessageRequest, encoded)
+        kind = request.WhichOneof("update")
+        try:
+            await _REQUESTS.get(kind, _unsupported)(controller, request)
+        except GRPCError as error:
+            if kind == "arbitration":
+                raise
+            controller.offer([_stream_error(request, error)])
+        await asyncio.sleep(0)
+
+
+def _stream_error(request: p4r.StreamMessageRequest, error: GRPCError) -> p4r.StreamMessageResponse:
+    message = p4r.StreamError(canonical_code=error.status.value, message=error.message or "")
+    if request.HasField("packet"):
+        message.packet_out.SetInParent()
+    elif request.HasField("digest_ack"):
+        message.digest_list_ack.SetInParent()
+    else:
+        message.other.SetInParent()
+    return p4r.StreamMessageResponse(error=message)
+
+
+async def _unsupported(_controller: Controller, request: p4r.StreamMessageRequest) -> None:
+    if (kind := request.WhichOneof("update")) is None:
+        raise invalid("The message is empty.")
+    raise GRPCError(Status.UNIMPLEMENTED, f"Messages of the kind `{kind}` are not supported.")
+
+
+# Arbitration
+
+
+async def _bid(controller: Controller, request: p4r.StreamMessageRequest) -> None:
+    switch, update = controller.switch, request.arbitration
+    if controller.has_bid and update.device_id != switch.device_id:
+        raise GRPCError(Status.FAILED_PRECONDITION, "A stream keeps its device id.")
+    switch.require_device(update.device_id)
+    if not controller.is_replaced.is_set():
+        _tell(switch.controllers.arbiter.bid(controller, update, highest_known=controller.highest_known))
+        controller.has_bid = True
+
+
+def _leave(controller: Controller) -> None:
+    _tell(controller.switch.controllers.arbiter.leave(controller))
+
+
+def _tell(controllers: Iterable[Hashable]) -> None:
+    for controller in controllers:
+        cast(Controller, controller).tell_standing()
+
+
+async def _end_when_replaced(controller: Controller) -> None:
+    await controller.is_replaced.wait()
+    raise GRPCError(Status.ABORTED, "A newer stream has the same idempotency key.")
+
+
+# Packets
+
+
+def _cpu_port_of(switch: Switch) -> tuple[Release, str] | None:
+    """Return the release that serves and the endpoint of its CPU port, if it has one."""
+    state = switch.leader.state
+    generation = state.current(switch.found.id)
+    release = state.release(generation.release) if generation else None
+    port = release.chain.service.cpu_port if release else None
+    return (release, port.endpoint) if release and port else None
+
+
+async def _take_packet_out(controller: Controller, request: p4r.StreamMessageRequest) -> None:
+    """It waits while the queue is full, and so HTTP/2 slows the controller down."""
+    switch = controller.switch
+    if not switch.controllers.arbiter.is_primary(controller):
+        raise GRPCError(Status.PERMISSION_DENIED, "Only a primary controller may send packets.")
+    if (cpu_port := _cpu_port_of(switch)) is None:
+        raise GRPCError(Status.FAILED_PRECONDITION, "No version with a `cpu_port` serves.")
+    release = cpu_port[0]
+    frame = (await switch.config(release.version)).pipeline.packet_out.to_frame(request.packet)
+    most_bytes = switch.leader.network.fabric.mtu_bytes - release.chain.metadata_bytes
+    if not ETHERNET_HEADER_BYTES <= len(frame) <= most_bytes:
+        raise invalid(f"With its metadata, a packet has from {ETHERNET_HEADER_BYTES} to {most_bytes} bytes.")
+    await controller.packets_out.put(frame)
+
+
+async def _send_packets_out(controller: Controller) -> None:
+    switch, queue = controller.switch, controller.packets_out
+    while True:
+        frames = [await queue.get()]
+        frames += [queue.get_nowait() for _ in range(queue.qsize())]
+        next_turn_s = time.monotonic() + len(frames) / MOST_PPS
+        try:
+            if (cpu_port := _cpu_port_of(switch)) is None:
+                raise NotFoundError("No version with a `cpu_port` serves.")
+            await switch.leader.fleet.send_packets_out(cpu_port[1], switch.found.id, frames)
+        except (ConflictError, NotFoundError, UnavailableError) as error:
+            lost = GRPCError(Status.UNAVAILABLE, f"{len(frames)} packets may not have been sent. {error}")
+            controller.offer([_stream_error(p4r.StreamMessageRequest(packet=p4r.PacketOut()), lost)])
+        for _ in frames:
+            queue.task_done()
+        await asyncio.sleep(next_turn_s - time.monotonic())
+
+
+async def _fetch_packets_in(controller: Controller) -> None:
+    """Each role's primary gets every packet. Whichever has the turn fetches for them all."""
+    switch, controllers = controller.switch, controller.switch.controllers
+    while True:
+        controller.standing_changed.clear()
+        if controller not in controllers.arbiter.receivers():
+            await controller.standing_changed.wait()
+        elif not controller.has_room or (cpu_port := _cpu_port_of(switch)) is None:
+            await asyncio.sleep(_RETRY_AFTER_S)
+        else:
+            async with controllers.packet_in_turn:
+                await _fetch_once(switch, *cpu_port)
+
+
+async def _fetch_once(switch: Switch, release: Release, endpoint: str) -> None:
+    try:
+        frames = await switch.leader.fleet.fetch_packets_in(endpoint, switch.found.id)
+    except (ConflictError, NotFoundError, UnavailableError):
+        await asyncio.sleep(_RETRY_AFTER_S)
+        return
+    # An edit may have gone live while this waited.
+    serving = _cpu_port_of(switch)
+    header = (await switch.config((serving[0] if serving else release).version)).pipeline.packet_in
+    responses = [p4r.StreamMessageResponse(packet=header.to_packet_in(frame)) for frame in frames]
+    for receiver in switch.controllers.arbiter.receivers():
+        cast(Controller, receiver).offer(responses)
+
+
+_REQUESTS: Mapping[str | None, Callable[[Controller, p4r.StreamMessageRequest], Awaitable[None]]] = {
+    "arbitration": _bid,
+    "packet": _take_packet_out,
+}
+_FEEDS = (_end_when_replaced, _send_packets_out, _fetch_packets_in)
+"""These run for as long as a stream does."""

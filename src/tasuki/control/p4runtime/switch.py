@@ -1,0 +1,132 @@
+"""What one call knows of the switch that a deployment appears to be."""
+
+import asyncio
+import contextlib
+from collections.abc import Hashable, Iterator
+from dataclasses import dataclass, field
+from functools import partial
+
+from cachetools import LRUCache
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki.control.http.access import RequestContext, caller_with
+from tasuki.control.leader import Leader
+from tasuki.control.request import read_request
+from tasuki.entries import Schema
+from tasuki.errors import DeposedError, NotFoundError
+from tasuki.p4 import load_profiles, load_program
+from tasuki.p4runtime.arbitration import Arbiter
+from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
+from tasuki.rollout import Deployment, version_key
+
+_CACHED_PIPELINES = 512
+
+
+@dataclass(frozen=True, slots=True)
+class Config:
+    """What a version's document says to a controller."""
+
+    pipeline: Pipeline
+    cookie: int | None
+
+
+class Pipelines:
+    """The configs that controllers have lately needed, by the digest of their document."""
+
+    def __init__(self) -> None:
+        self._configs: LRUCache[str, Config] = LRUCache(_CACHED_PIPELINES)
+
+    async def of(self, name: str, document: str, leader: Leader, tenant: str | None) -> Config:
+        if (config := self._configs.get(document)) is None:
+            body = await leader.blobs.get(document)
+            config = self._configs[document] = await leader.workers.run(
+                partial(_load_config, name, body), tenant
+            )
+        return config
+
+
+def _load_config(name: str, body: bytes) -> Config:
+    request = read_request(name, body)
+    program = load_program(request.program)
+    schema = Schema.of(program, load_profiles(request.program))
+    return Config(load_pipeline(program, schema, request.p4info), request.cookie)
+
+
+@dataclass(slots=True)
+class Controllers:
+    """What all the calls to one deployment share. `streams` are by their idempotency keys."""
+
+    arbiter: Arbiter = field(default_factory=Arbiter)
+    streams: dict[str, Hashable] = field(default_factory=dict)
+    packet_in_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    _changes: set[asyncio.Event] = field(default_factory=set)
+
+    @contextlib.contextmanager
+    def changing(self) -> Iterator[None]:
+        """Mark a primary's change as under way."""
+        has_ended = asyncio.Event()
+        self._changes.add(has_ended)
+        try:
+            yield
+        finally:
+            self._changes.discard(has_ended)
+            has_ended.set()
+
+    async def finish_changes(self) -> None:
+        """Wait for those that are under way now, so that a new primary reads all that the old one wrote."""
+        for has_ended in list(self._changes):
+            await has_ended.wait()
+
+
+@dataclass(frozen=True, slots=True)
+class Switch:
+    """`found` is the deployment as it was when the call came."""
+
+    context: RequestContext
+    token: str
+    found: Deployment
+    device_id: int
+    controllers: Controllers
+    pipelines: Pipelines
+
+    @property
+    def leader(self) -> Leader:
+        return self.context.leader
+
+    @property
+    def deployment(self) -> Deployment:
+        """The deployment now. A later one of the same name is another switch."""
+        deployment = self.leader.state.deployments.get(self.found.id)
+        if deployment is None or deployment.target is None:
+            raise NotFoundError(f"{self.found.name} is deleted.")
+        return deployment
+
+    def document(self, version: int) -> str:
+        """Return the digest of a version's document."""
+        return self.leader.state.versions[version_key(self.found.id, version)].document
+
+    async def config(self, version: int | None = None) -> Config:
+        """Return a version's config. The latest is the one that reads and writes refer to."""
+        document = self.document(version or self.deployment.version)
+        return await self.pipelines.of(self.found.name, document, self.leader, self.context.tenant)
+
+    def require_device(self, device_id: int) -> None:
+        if device_id != self.device_id:
+            raise GRPCError(Status.NOT_FOUND, f"This is device {self.device_id}, not {device_id}.")
+
+    def require_access(self) -> None:
+        """Raise if a call that has lasted may not go on: its leader, its token or its deployment has gone."""
+        if self.context.server.leader is not self.leader:
+            raise DeposedError("This orchestrator no longer leads.")
+        if caller_with(self.context.server, self.leader.state, self.token) is None:
+            raise GRPCError(Status.UNAUTHENTICATED, "The token is no longer valid.")
+        _ = self.deployment
+
+    async def watch_access(self) -> None:
+        """Never returns. It raises as `require_access` does, within half a second."""
+        while True:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self.leader.term.lost(), 0.5)
+                raise DeposedError("This orchestrator no longer leads.")
+            self.require_access()

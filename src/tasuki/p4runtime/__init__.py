@@ -1,0 +1,15 @@
+"""A program as a tenant's controller sees it: P4Runtime's messages, and what they mean. No I/O.
+
+```
+p4info        reads a P4Info, or derives one from the program
+pipeline      a P4Info tied to its program: what each id stands for
+tables        table entries, to and from the `entries` package's
+profiles      the same for members and groups
+arrays        which cells of a counter or a register a message is about
+packets       packet-in and packet-out, with their metadata
+arbitration   which controller is the primary
+values        byte strings, and the errors that the specification gives
+```
+
+What is wrong with a message is raised as a `GRPCError`, with the specification's code.
+"""

@@ -1,0 +1,135 @@
+"""Which of a deployment's controllers is the primary of each role.
+
+The primary is the controller that holds the highest election id that its role has had. So when it leaves,
+no backup takes over by default: one must bid at least as high.
+"""
+
+from collections.abc import Hashable
+from dataclasses import dataclass, field
+
+from finsy.proto import p4r, stratum
+from google.protobuf.message import DecodeError
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki.p4runtime.values import invalid
+
+DEFAULT_ROLE = ""
+MOST_ROLES = 64
+
+_Request = p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
+
+
+@dataclass(slots=True)
+class _Role:
+    """`bids` has each controller's election id. One that gave none is never the primary."""
+
+    described: p4r.Role | None = None
+    rights: stratum.P4RoleConfig | None = None
+    highest: int | None = None
+    bids: dict[Hashable, int | None] = field(default_factory=dict)
+
+    @property
+    def primary(self) -> Hashable | None:
+        holders = (controller for controller, bid in self.bids.items() if bid == self.highest)
+        return None if self.highest is None else next(holders, None)
+
+
+class Arbiter:
+    """A controller is any value that stands for one stream. Changes return those that must be told."""
+
+    def __init__(self) -> None:
+        self._roles: dict[str, _Role] = {DEFAULT_ROLE: _Role()}
+        self._role_of: dict[Hashable, _Role] = {}
+
+    def bid(
+        self, controller: Hashable, update: p4r.MasterArbitrationUpdate, *, highest_known: int | None = None
+    ) -> list[Hashable]:
+        """`highest_known` is what an earlier leader last told this controller, which must still hold."""
+        role, rights = self._role_for(controller, update.role), _read_rights(update.role)
+        bid = election_id_of(update)
+        if bid is not None and any(b == bid and c is not controller for c, b in role.bids.items()):
+            raise invalid("Another controller has that election id.")
+        before = role.primary, role.highest, role.rights
+        self._role_of[controller], role.bids[controller] = role, bid
+        role.highest = max((n for n in (role.highest, bid, highest_known) if n is not None), default=None)
+        if update.HasField("role") and (role.primary is controller or role.described is None):
+            role.described, role.rights = update.role, rights
+        return [controller] if before == (role.primary, role.highest, role.rights) else list(role.bids)
+
+    def leave(self, controller: Hashable) -> list[Hashable]:
+        role = self._role_of.pop(controller, None)
+        if role is None:
+            return []
+        was_primary = role.primary is controller
+        del role.bids[controller]
+        return list(role.bids) if was_primary else []
+
+    def standing(self, controller: Hashable, device_id: int) -> p4r.MasterArbitrationUpdate:
+        """Return what a controller that has bid is to be told now."""
+        role = self._role_of[controller]
+        update = p4r.MasterArbitrationUpdate(device_id=device_id, role=role.described)
+        if role.highest is not None:
+            update.election_id.SetInParent()
+            update.election_id.high, update.election_id.low = divmod(role.highest, 1 << 64)
+        if role.primary is controller:
+            status, update.status.message = Status.OK, "This controller is the primary."
+        elif role.primary is None:
+            status, update.status.message = Status.NOT_FOUND, "There is no primary."
+        else:
+            status, update.status.message = Status.ALREADY_EXISTS, "Another controller is the primary."
+        update.status.code = status.value
+        return update
+
+    def is_primary(self, controller: Hashable) -> bool:
+        return controller in self._role_of and self._role_of[controller].primary is controller
+
+    def receivers(self) -> list[Hashable]:
+        """List the primaries that get packet-ins."""
+        roles = [role for role in self._roles.values() if not role.rights or role.rights.receives_packet_ins]
+        return [role.primary for role in roles if role.primary is not None]
+
+    def require_primary(self, request: _Request) -> None:
+        """Raise unless the request has a primary's election id, and is one that its role may make."""
+        name = _role_name(request.role, request.role_id)
+        if name not in self._roles:
+            raise GRPCError(Status.NOT_FOUND, f"No controller has the role {name!r}.")
+        role = self._roles[name]
+        if role.primary is None or election_id_of(request) != role.highest:
+            raise GRPCError(Status.PERMISSION_DENIED, "Only the primary controller may change anything.")
+        sets_pipeline = isinstance(request, p4r.SetForwardingPipelineConfigRequest)
+        if sets_pipeline and role.rights and not role.rights.can_push_pipeline:
+            raise GRPCError(Status.PERMISSION_DENIED, f"The role {name!r} may not set the pipeline.")
+
+    def _role_for(self, controller: Hashable, described: p4r.Role) -> _Role:
+        name = _role_name(described.name, described.id)
+        if controller in self._role_of and self._role_of[controller] is not self._roles.get(name):
+            raise GRPCError(Status.FAILED_PRECONDITION, "A stream keeps its role. Open another.")
+        if name not in self._roles and len(self._roles) >= MOST_ROLES:
+            raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A deployment may have {MOST_ROLES} roles.")
+        return self._roles.setdefault(name, _Role())
+
+
+def election_id_of(message: p4r.MasterArbitrationUpdate | _Request) -> int | None:
+    if not message.HasField("election_id"):
+        return None
+    return message.election_id.high << 64 | message.election_id.low
+
+
+def _role_name(name: str, number: int) -> str:
+    """Before version 1.4 a role had a number, and no name."""
+    return name or (str(number) if number else DEFAULT_ROLE)
+
+
+def _read_rights(role: p4r.Role) -> stratum.P4RoleConfig | None:
+    """The specification leaves a role's config open. This reads Stratum's, as far as it can be honoured."""
+    if not role.HasField("config"):
+        return None
+    rights = stratum.P4RoleConfig()
+    try:
+        is_known = role.config.Unpack(rights)
+    except DecodeError:
+        is_known = False
+    if not is_known or rights.exclusive_p4_ids or rights.shared_p4_ids or rights.HasField("packet_in_filter"):
+        raise invalid("A role's config is a P4RoleConfig, with receives_packet_ins and can_push_pipeline.")
+    return rights

@@ -1,0 +1,69 @@
+"""Which cells of a counter or a register a message is about, and their values."""
+
+from finsy.proto import p4d, p4r
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki.p4runtime.pipeline import Array
+from tasuki.p4runtime.values import invalid, to_bytes
+
+MOST_FILLED_CELLS = 1 << 16
+"""A write with no index may clear any array. One that gives every cell another value may be no larger."""
+
+
+def read_index(array: Array, message: p4r.CounterEntry | p4r.RegisterEntry) -> int | None:
+    """Return None for a message about every cell."""
+    if not message.HasField("index"):
+        return None
+    index = message.index.index
+    if index < 0:
+        raise invalid("An index cannot be negative.")
+    if index >= array.size:
+        raise GRPCError(Status.OUT_OF_RANGE, f"{array.name!r} has {array.size} cells.")
+    return index
+
+
+def cells_to_read(array: Array, message: p4r.CounterEntry | p4r.RegisterEntry) -> range:
+    index = read_index(array, message)
+    return range(array.size) if index is None else range(index, index + 1)
+
+
+def cells_to_write(array: Array, index: int | None, *, is_zero: bool) -> range | None:
+    """Return None where the whole array is cleared, which needs no list of its cells."""
+    if index is not None:
+        return range(index, index + 1)
+    if not is_zero and array.size > MOST_FILLED_CELLS:
+        raise GRPCError(Status.RESOURCE_EXHAUSTED, f"One update may fill {MOST_FILLED_CELLS} cells.")
+    return None if is_zero else range(array.size)
+
+
+def read_count(data: p4r.CounterData) -> tuple[int, int]:
+    if data.packet_count < 0 or data.byte_count < 0:
+        raise invalid("A count cannot be negative.")
+    return data.packet_count, data.byte_count
+
+
+def write_count(count: tuple[int, int], into: p4r.CounterData) -> None:
+    """Counts wrap where P4Runtime's signed numbers end."""
+    into.SetInParent()
+    into.packet_count, into.byte_count = (number % (1 << 63) for number in count)
+
+
+def read_value(register: Array, data: p4d.P4Data) -> int:
+    """Return a cell's bits, as an unsigned number."""
+    if data.WhichOneof("data") != "bitstring":
+        raise invalid(f"A cell of {register.name!r} is a bitstring.")
+    number = int.from_bytes(data.bitstring, signed=register.is_signed)
+    lowest = -(1 << (register.bits - 1)) if register.is_signed else 0
+    if not data.bitstring or not lowest <= number < lowest + (1 << register.bits):
+        raise GRPCError(Status.OUT_OF_RANGE, f"A cell of {register.name!r} has {register.bits} bits.")
+    return number % (1 << register.bits)
+
+
+def write_value(register: Array, value: int) -> p4d.P4Data:
+    if not register.is_signed:
+        return p4d.P4Data(bitstring=to_bytes(value))
+    if value >> (register.bits - 1):
+        value -= 1 << register.bits
+    magnitude = ~value if value < 0 else value
+    return p4d.P4Data(bitstring=value.to_bytes(magnitude.bit_length() // 8 + 1, signed=True))

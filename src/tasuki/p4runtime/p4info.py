@@ -1,0 +1,146 @@
+"""Reads the P4Info that came with a program, or derives one.
+
+A derived one has the names and ids that p4c would have given, unless the source sets its own with `@id`.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from finsy.proto import p4i
+from google.protobuf import json_format, text_format
+
+from tasuki import p4
+from tasuki.entries import Schema
+from tasuki.errors import InputError
+
+PACKET_IN, PACKET_OUT = "packet_in", "packet_out"
+
+_MATCH_TYPES = {
+    "exact": p4i.MatchField.EXACT,
+    "lpm": p4i.MatchField.LPM,
+    "ternary": p4i.MatchField.TERNARY,
+    "range": p4i.MatchField.RANGE,
+}
+_PREFIX_SHIFT = 24
+_WORD = (1 << 32) - 1
+
+
+def read_p4info(text: str) -> p4i.P4Info:
+    """Parse either of the forms that p4c writes as text. Fields of later versions are passed over."""
+    try:
+        if text.lstrip().startswith("{"):
+            return json_format.Parse(text, p4i.P4Info(), ignore_unknown_fields=True)
+        return text_format.Parse(text, p4i.P4Info(), allow_unknown_field=True)
+    except (json_format.ParseError, text_format.ParseError, RecursionError) as error:
+        raise InputError(f"The deployment's `p4info` cannot be read: {str(error)[:300]}") from None
+
+
+def derive_p4info(program: p4.Program, schema: Schema) -> p4i.P4Info:
+    """Describe a program. Headers named `packet_in` and `packet_out` are taken to be the controller's."""
+    info = p4i.P4Info(pkg_info=p4i.PkgInfo(arch="v1model"))
+    tables = [table for table in program.tables().values() if not _is_compilers_own(table)]
+    actions = {action.name: action for table in tables for action in table.actions}
+    action_names = _preambles(p4i.P4Ids.ACTION, actions)
+    for name, action in actions.items():
+        parameters = info.actions.add(preamble=action_names[name]).params
+        for number, parameter in enumerate(action.parameters, 1):
+            parameters.add(id=number, name=parameter.name, bitwidth=parameter.bits)
+
+    table_names = _preambles(p4i.P4Ids.TABLE, (table.name for table in tables))
+    described = {}
+    for table in tables:
+        described[table.name] = info.tables.add(preamble=table_names[table.name])
+        _describe_table(described[table.name], table, schema.tables[table.name], action_names)
+    _add_profiles(info, schema, described)
+    _add_direct_counters(info, tables, described)
+    _add_arrays(info, program)
+    _add_controller_headers(info, program)
+    return info
+
+
+def _is_compilers_own(table: p4.Table) -> bool:
+    """p4c wraps the statements between two tables in a table, which no controller is shown."""
+    return not table.keys and table.const_default and table.name.startswith("tbl_")
+
+
+def _describe_table(
+    info: p4i.Table, table: p4.Table, signature: p4.TableSignature, actions: dict[str, p4i.Preamble]
+) -> None:
+    info.size = table.max_size
+    info.is_const_table = info.has_initial_entries = signature.has_const_entries
+    for number, key in enumerate(signature.keys, 1):
+        info.match_fields.add(id=number, name=key.name, bitwidth=key.bits, match_type=_MATCH_TYPES[key.kind])
+    for action in table.actions:
+        info.action_refs.add(id=actions[action.name].id)
+    if table.const_default and table.default:
+        info.const_default_action_id = actions[table.default.action].id
+
+
+def _add_profiles(info: p4i.P4Info, schema: Schema, tables: dict[str, p4i.Table]) -> None:
+    for name, preamble in _preambles(p4i.P4Ids.ACTION_PROFILE, schema.profiles).items():
+        profile = schema.profiles[name]
+        added = info.action_profiles.add(
+            preamble=preamble, with_selector=profile.has_selector, size=profile.max_size
+        )
+        for table in profile.tables:
+            added.table_ids.append(tables[table].preamble.id)
+            tables[table].implementation_id = preamble.id
+
+
+def _add_direct_counters(info: p4i.P4Info, tables: list[p4.Table], described: dict[str, p4i.Table]) -> None:
+    counted = {table.direct_counter: described[table.name] for table in tables if table.direct_counter}
+    for name, preamble in _preambles(p4i.P4Ids.DIRECT_COUNTER, counted).items():
+        spec = p4i.CounterSpec(unit=p4i.CounterSpec.BOTH)
+        info.direct_counters.add(preamble=preamble, spec=spec, direct_table_id=counted[name].preamble.id)
+        counted[name].direct_resource_ids.append(preamble.id)
+
+
+def _add_arrays(info: p4i.P4Info, program: p4.Program) -> None:
+    counters = [array.name for array in program.arrays.values() if array.kind == "counter"]
+    for name, preamble in _preambles(p4i.P4Ids.COUNTER, counters).items():
+        spec = p4i.CounterSpec(unit=p4i.CounterSpec.BOTH)
+        info.counters.add(preamble=preamble, spec=spec, size=program.arrays[name].size)
+    registers = [array.name for array in program.arrays.values() if array.kind == "register"]
+    for name, preamble in _preambles(p4i.P4Ids.REGISTER, registers).items():
+        register = info.registers.add(preamble=preamble, size=program.arrays[name].size)
+        register.type_spec.bitstring.bit.bitwidth = program.arrays[name].bits
+
+
+def _add_controller_headers(info: p4i.P4Info, program: p4.Program) -> None:
+    present = [name for name in (PACKET_IN, PACKET_OUT) if name in program.headers]
+    for name, preamble in _preambles(p4i.P4Ids.CONTROLLER_HEADER, present).items():
+        metadata = info.controller_packet_metadata.add(preamble=preamble).metadata
+        for number, (field, kind) in enumerate(program.headers[name].fields.items(), 1):
+            metadata.add(id=number, name=field, bitwidth=kind.bits)
+
+
+def _preambles(prefix: int, names: Iterable[str]) -> dict[str, p4i.Preamble]:
+    """Give each name an id from its hash, and as alias the shortest ending that no other name has."""
+    ordered = sorted(names)
+    endings = Counter(ending for name in ordered for ending in _endings(name))
+    preambles, taken = {}, set()
+    for name in ordered:
+        number = _one_at_a_time(name.encode()) % (1 << _PREFIX_SHIFT)
+        while number in taken:
+            number = (number + 1) % (1 << _PREFIX_SHIFT)
+        taken.add(number)
+        alias = next((ending for ending in _endings(name) if endings[ending] == 1), name)
+        preambles[name] = p4i.Preamble(id=prefix << _PREFIX_SHIFT | number, name=name, alias=alias)
+    return preambles
+
+
+def _endings(name: str) -> Iterator[str]:
+    parts = name.split(".")
+    for count in range(1, len(parts) + 1):
+        yield ".".join(parts[-count:])
+
+
+def _one_at_a_time(data: bytes) -> int:
+    """Bob Jenkins's hash of that name, from which p4c takes its ids."""
+    state = 0
+    for byte in data:
+        state = (state + byte) * 1025 & _WORD
+        state ^= state >> 6
+    state = state * 9 & _WORD
+    state ^= state >> 11
+    return state * 32769 & _WORD

@@ -1,0 +1,53 @@
+"""Packet-in and packet-out. To the program, their metadata is a header in front of the frame."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from finsy.proto import p4i, p4r
+
+from tasuki.errors import InputError
+from tasuki.p4runtime.values import invalid, to_bytes, to_number
+
+_MOST_HEADER_BITS = 8 * 4096
+
+
+@dataclass(frozen=True, slots=True)
+class ControllerHeader:
+    """`bits` has each field's width by its id, in wire order. A program may have no such header."""
+
+    bits: Mapping[int, int]
+
+    @classmethod
+    def of(cls, described: p4i.ControllerPacketMetadata | None) -> "ControllerHeader":
+        bits = {field.id: field.bitwidth for field in described.metadata} if described else {}
+        if min(bits.values(), default=0) < 0 or sum(bits.values()) > _MOST_HEADER_BITS:
+            raise InputError(f"a controller's header has from 0 to {_MOST_HEADER_BITS} bits")
+        return cls(bits)
+
+    @property
+    def size_bytes(self) -> int:
+        return (sum(self.bits.values()) + 7) // 8
+
+    def to_packet_in(self, frame: bytes) -> p4r.PacketIn:
+        """Take the header off a frame that left by the CPU port."""
+        size_bytes = self.size_bytes
+        packet = p4r.PacketIn(payload=frame[size_bytes:])
+        header, bits_left = int.from_bytes(frame[:size_bytes].ljust(size_bytes, b"\0")), 8 * size_bytes
+        for number, bits in self.bits.items():
+            bits_left -= bits
+            packet.metadata.add(metadata_id=number, value=to_bytes((header >> bits_left) % (1 << bits)))
+        return packet
+
+    def to_frame(self, packet: p4r.PacketOut) -> bytes:
+        """Put the header on a packet. A field that is left out is 0, since controllers leave out padding."""
+        values = {}
+        for given in packet.metadata:
+            number = given.metadata_id
+            if number not in self.bits:
+                raise invalid(f"The P4Info's packet_out has no metadata with id {number}.")
+            values[number] = to_number(given.value, self.bits[number], f"Metadata {number}")
+        header, bits_left = 0, 8 * self.size_bytes
+        for number, bits in self.bits.items():
+            bits_left -= bits
+            header |= values.get(number, 0) << bits_left
+        return header.to_bytes(self.size_bytes) + packet.payload

@@ -1,0 +1,208 @@
+"""A P4Info tied to its program. Things are matched by name, and their keys and parameters by position."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TypeVar
+
+from finsy.proto import p4i
+
+from tasuki import p4
+from tasuki.entries import Schema
+from tasuki.errors import InputError
+from tasuki.p4.faults import unknown
+from tasuki.p4runtime.p4info import PACKET_IN, PACKET_OUT, derive_p4info, read_p4info
+from tasuki.p4runtime.packets import ControllerHeader
+from tasuki.p4runtime.values import invalid
+
+Thing = TypeVar("Thing")
+
+# How a P4Info's match type is written in a message, and how the program matches it.
+_MATCH_TYPES = {
+    p4i.MatchField.EXACT: ("exact", "exact"),
+    p4i.MatchField.LPM: ("lpm", "lpm"),
+    p4i.MatchField.TERNARY: ("ternary", "ternary"),
+    p4i.MatchField.OPTIONAL: ("optional", "ternary"),
+    p4i.MatchField.RANGE: ("range", "range"),
+}
+
+
+@dataclass(frozen=True, slots=True)
+class MatchField:
+    """`kind` is the name of the case of a `FieldMatch` that it takes."""
+
+    id: int
+    name: str
+    kind: str
+    bits: int
+
+
+@dataclass(frozen=True, slots=True)
+class Action:
+    """`parameters` are by id, in the program's order. `scope` is the P4Info's, in one table."""
+
+    id: int
+    name: str
+    parameters: Mapping[int, p4.Parameter]
+    scope: int
+
+
+@dataclass(frozen=True)
+class Table:
+    """`counter` is the name of its direct counter."""
+
+    id: int
+    signature: p4.TableSignature
+    fields: tuple[MatchField, ...]
+    actions: Mapping[int, Action]
+    profile_id: int
+    counter: str | None
+    has_idle_timeout: bool
+
+    @property
+    def name(self) -> str:
+        return self.signature.name
+
+    @property
+    def has_const_default(self) -> bool:
+        """P4Runtime makes it so for every table that has an action profile."""
+        return self.signature.has_const_default or bool(self.profile_id)
+
+    @cached_property
+    def actions_by_name(self) -> Mapping[str, Action]:
+        return {action.name: action for action in self.actions.values()}
+
+
+@dataclass(frozen=True, slots=True)
+class Profile:
+    """`max_group_size` is 0 where the program sets none."""
+
+    id: int
+    name: str
+    tables: tuple[Table, ...]
+    has_selector: bool
+    max_group_size: int
+    counts_weights: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Array:
+    """A counter or a register."""
+
+    id: int
+    name: str
+    size: int
+    bits: int = 0
+    is_signed: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Pipeline:
+    """Everything is by id. `p4info` is encoded, so that a worker process can make all this and send it."""
+
+    p4info: bytes
+    tables: Mapping[int, Table]
+    profiles: Mapping[int, Profile]
+    counters: Mapping[int, Array]
+    registers: Mapping[int, Array]
+    packet_in: ControllerHeader
+    packet_out: ControllerHeader
+
+
+def by_id(things: Mapping[int, Thing], number: int, noun: str) -> Thing:
+    if number not in things:
+        raise invalid(f"The P4Info has no {noun} with id {number}.")
+    return things[number]
+
+
+def chosen(things: Mapping[int, Thing], number: int, noun: str) -> list[Thing]:
+    """Return the one with this id, or for 0, which is a read's wildcard, all of them."""
+    return [by_id(things, number, noun)] if number else list(things.values())
+
+
+def load_pipeline(program: p4.Program, schema: Schema, p4info: str | None) -> Pipeline:
+    """Raises `InputError` if the P4Info is another program's. With none, one is derived."""
+    info = derive_p4info(program, schema) if p4info is None else read_p4info(p4info)
+    try:
+        return _bind(info, program, schema)
+    except InputError as error:
+        raise InputError(f"The P4Info does not describe the program: {error}") from None
+
+
+def _bind(info: p4i.P4Info, program: p4.Program, schema: Schema) -> Pipeline:
+    actions, sources = {action.preamble.id: action for action in info.actions}, program.tables()
+    tables = {}
+    for table in info.tables:
+        signature = _named(schema.tables, table.preamble.name, "table")
+        tables[table.preamble.id] = Table(
+            id=table.preamble.id,
+            signature=signature,
+            fields=_bind_fields(table, signature),
+            actions={ref.id: _bind_action(ref, actions, signature) for ref in table.action_refs},
+            profile_id=table.implementation_id,
+            counter=sources[signature.name].direct_counter,
+            has_idle_timeout=table.idle_timeout_behavior == p4i.Table.NOTIFY_CONTROL,
+        )
+    profiles = {}
+    for profile in info.action_profiles:
+        if users := tuple(table for table in tables.values() if table.profile_id == profile.preamble.id):
+            profiles[profile.preamble.id] = _bind_profile(profile, users, schema)
+    for bound in tables.values():
+        if bound.profile_id and bound.profile_id not in profiles:
+            raise InputError(f"table {bound.name!r} names an action profile that is not there")
+    headers = {header.preamble.name: header for header in info.controller_packet_metadata}
+    return Pipeline(
+        p4info=info.SerializeToString(),
+        tables=tables,
+        profiles=profiles,
+        counters={each.preamble.id: _bind_array(each.preamble, program) for each in info.counters},
+        registers={
+            each.preamble.id: _bind_array(each.preamble, program, each.type_spec.bitstring.HasField("int"))
+            for each in info.registers
+        },
+        packet_in=ControllerHeader.of(headers.get(PACKET_IN)),
+        packet_out=ControllerHeader.of(headers.get(PACKET_OUT)),
+    )
+
+
+def _bind_fields(table: p4i.Table, signature: p4.TableSignature) -> tuple[MatchField, ...]:
+    if len(table.match_fields) != len(signature.keys):
+        raise InputError(f"table {signature.name!r} has {len(signature.keys)} keys")
+    fields = []
+    for field, key in zip(table.match_fields, signature.keys, strict=True):
+        written_as, matched_as = _MATCH_TYPES.get(field.match_type, ("", ""))
+        if matched_as != key.kind:
+            raise InputError(f"key {key.name!r} of table {signature.name!r} is matched as {key.kind}")
+        fields.append(MatchField(field.id, field.name, written_as, key.bits))
+    return tuple(fields)
+
+
+def _bind_action(ref: p4i.ActionRef, actions: Mapping[int, p4i.Action], table: p4.TableSignature) -> Action:
+    if ref.id not in actions:
+        raise InputError(f"table {table.name!r} names action {ref.id}, which is not there")
+    name, ids = actions[ref.id].preamble.name, [parameter.id for parameter in actions[ref.id].params]
+    parameters = _named(table.actions, name, "action")
+    if len(set(ids)) != len(ids) or len(ids) != len(parameters):
+        raise InputError(f"action {name!r} has {len(parameters)} parameters")
+    return Action(ref.id, name, dict(zip(ids, parameters, strict=True)), ref.scope)
+
+
+def _bind_profile(profile: p4i.ActionProfile, tables: tuple[Table, ...], schema: Schema) -> Profile:
+    source = schema.profile_by_table.get(tables[0].name)
+    if source is None:
+        raise InputError(f"table {tables[0].name!r} has no action profile")
+    counts_weights = not profile.HasField("sum_of_members")
+    return Profile(
+        profile.preamble.id, source.name, tables, source.has_selector, profile.max_group_size, counts_weights
+    )
+
+
+def _bind_array(preamble: p4i.Preamble, program: p4.Program, is_signed: bool = False) -> Array:
+    array = _named(program.arrays, preamble.name, "array")
+    return Array(preamble.id, array.name, array.size, array.bits, is_signed)
+
+
+def _named(things: Mapping[str, Thing], name: str, noun: str) -> Thing:
+    if name not in things:
+        raise unknown(noun, name, things)
+    return things[name]

@@ -1,0 +1,62 @@
+"""Members and groups of action profiles, to and from those of the `entries` package."""
+
+from finsy.proto import p4r
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki.entries import Group, Kind, Member, Space, Verb, View
+from tasuki.p4runtime.pipeline import Profile
+from tasuki.p4runtime.tables import group_size, read_call, write_call
+from tasuki.p4runtime.values import invalid
+
+
+def read_member(profile: Profile, verb: Verb, message: p4r.ActionProfileMember) -> Member:
+    if not message.member_id:
+        raise invalid("A member's id must be above 0.")
+    call = None if verb is Verb.DELETE else read_call(profile.tables[0], message.action)
+    return Member(profile.name, message.member_id, call)
+
+
+def write_member(profile: Profile, member: Member) -> p4r.ActionProfileMember:
+    message = p4r.ActionProfileMember(action_profile_id=profile.id, member_id=member.id)
+    if member.call:
+        write_call(profile.tables[0], member.call, message.action)
+    return message
+
+
+def read_group(profile: Profile, verb: Verb, message: p4r.ActionProfileGroup) -> Group:
+    """The group's `metadata` is the message itself, which also has its greatest size and its watch ports."""
+    if not message.group_id:
+        raise invalid("A group's id must be above 0.")
+    if verb is Verb.DELETE:
+        return Group(profile.name, message.group_id)
+    if message.max_size < 0 or 0 < profile.max_group_size < message.max_size:
+        raise invalid(f"A group of {profile.name!r} cannot have a max_size of {message.max_size}.")
+    members = tuple((member.member_id, member.weight) for member in message.members)
+    size, most = group_size(profile, [weight for _, weight in members]), message.max_size
+    if len(dict(members)) < len(members):
+        raise invalid("The group names a member twice. Give it a greater weight.")
+    if 0 < (most or profile.max_group_size) < size:
+        raise GRPCError(Status.RESOURCE_EXHAUSTED, "The members exceed the group's greatest size.")
+    return Group(profile.name, message.group_id, members, message.SerializeToString())
+
+
+def write_group(profile: Profile, group: Group) -> p4r.ActionProfileGroup:
+    message = p4r.ActionProfileGroup.FromString(group.metadata)
+    message.action_profile_id = profile.id
+    return message
+
+
+def require_same_max_size(profile: Profile, message: p4r.ActionProfileGroup, view: View) -> None:
+    present = view.find(Group(profile.name, message.group_id))
+    if isinstance(present, Group) and write_group(profile, present).max_size != message.max_size:
+        raise invalid("A group keeps the max_size with which it was inserted.")
+
+
+def require_one_style(profile: Profile, view: View, *, is_one_shot: bool) -> None:
+    """A selector is programmed either with members and groups or with one-shot groups, never with both."""
+    has_members = any(view.count(Space(kind, profile.name)) for kind in (Kind.MEMBER, Kind.GROUP))
+    has_rows = any(view.count(Space(Kind.ROW, table.name)) for table in profile.tables)
+    has_one_shots = has_rows and not has_members
+    if profile.has_selector and (has_members if is_one_shot else has_one_shots):
+        raise invalid(f"{profile.name!r} cannot have both one-shot groups, and members and groups.")

@@ -1,0 +1,173 @@
+"""gRPC as tenants' controllers reach it. Messages stay bytes here, so that a relay need not open them."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable
+from functools import partial
+from typing import Any, TypeVar
+
+from finsy.proto import gnmi, p4r, rpc_status
+from google.protobuf.message import DecodeError, Message
+from grpclib.config import Configuration
+from grpclib.const import Cardinality, Handler, Status
+from grpclib.encoding.base import CodecBase, StatusDetailsCodecBase
+from grpclib.exceptions import GRPCError
+from grpclib.server import Server, Stream
+
+from tasuki.wire.p4runtime import service
+from tasuki.wire.p4runtime.service import Method
+
+# A call's metadata, beside its `authorization`.
+DEPLOYMENT = "tasuki-deployment"
+DEVICE_ID = "tasuki-device-id"
+IDEMPOTENCY_KEY = "idempotency-key"
+"""The same on each attempt at one call. A stream that has an earlier one's key replaces it."""
+RELAYED = "tasuki-relayed"
+"""Set by a relay, which looks for the leader itself. An orchestrator does not pass such a call on."""
+HIGHEST_ELECTION_ID = "tasuki-highest-election-id"
+"""On a stream that is resumed: the highest election id that it had been told of."""
+
+DEFAULT_DEVICE_ID = 1
+LARGEST_MESSAGE_BYTES = 64 << 20
+
+GET_PORTS = Method("Get", Cardinality.UNARY_UNARY, gnmi.GetRequest, gnmi.GetResponse, "gnmi.gNMI")
+WATCH_PORTS = Method(
+    "Subscribe", Cardinality.STREAM_STREAM, gnmi.SubscribeRequest, gnmi.SubscribeResponse, "gnmi.gNMI"
+)
+METHODS = (
+    service.STREAM,
+    service.WRITE,
+    service.READ,
+    service.SET_PIPELINE,
+    service.GET_PIPELINE,
+    service.CAPABILITIES,
+    GET_PORTS,
+    WATCH_PORTS,
+)
+
+# A stream that nobody reads fills its own window, which must leave room in the connection's for the others.
+WINDOWS = Configuration(http2_stream_window_size=256 << 10, http2_connection_window_size=4 << 20)
+
+_FRAME_BYTES = 5
+_LONGEST_MESSAGE_IN_STATUS = 300
+_MOST_EXPLAINED_ERRORS = 10
+
+Call = Stream[bytes, bytes]
+Parsed = TypeVar("Parsed", bound=Message)
+
+
+class PlainBytes(CodecBase):
+    __content_subtype__ = "proto"
+
+    def encode(self, message: bytes, message_type: Any) -> bytes:
+        return message
+
+    def decode(self, data: bytes, message_type: Any) -> bytes:
+        return data
+
+
+class PlainDetails(StatusDetailsCodecBase):
+    """A `GRPCError`'s details are an encoded google.rpc.Status."""
+
+    def encode(self, status: Status, message: str | None, details: bytes) -> bytes:
+        return details
+
+    def decode(self, status: Status, message: str | None, data: bytes) -> bytes:
+        return data
+
+
+class GrpcConnection(asyncio.Protocol):
+    """One connection, all of whose calls go to `serve`. It calls `on_end` when it is lost."""
+
+    def __init__(self, serve: Callable[[Method, Call], Awaitable[None]], on_end: Callable[[], None]) -> None:
+        self._serve, self._on_end = serve, on_end
+        server = Server([self], codec=PlainBytes(), status_details_codec=PlainDetails(), config=WINDOWS)
+        self._http2 = server._protocol_factory()
+        self._transport: asyncio.BaseTransport | None = None
+
+    def __mapping__(self) -> dict[str, Handler]:
+        return {m.path: Handler(partial(self._serve, m), m.cardinality, bytes, bytes) for m in METHODS}
+
+    def close(self) -> None:
+        if self._transport:
+            self._transport.close()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = transport
+        self._http2.connection_made(transport)
+
+    def data_received(self, data: bytes) -> None:
+        self._http2.data_received(data)
+
+    def pause_writing(self) -> None:
+        self._http2.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._http2.resume_writing()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._http2.connection_lost(exc)
+        self._on_end()
+
+
+def header(call: Call, name: str) -> str:
+    """Return one of a call's metadata, or "" if it has none of that name."""
+    return str(call.metadata.get(name, "")) if call.metadata else ""
+
+
+async def receive(call: Call) -> bytes | None:
+    """Return the call's next message, or None after its last. grpclib would take one of any length."""
+    frame = await call._stream.recv_data(_FRAME_BYTES)
+    if not frame:
+        return None
+    is_compressed, size_bytes = frame[0], int.from_bytes(frame[1:])
+    if is_compressed:
+        raise GRPCError(Status.UNIMPLEMENTED, "Messages cannot be compressed.")
+    if size_bytes > LARGEST_MESSAGE_BYTES:
+        raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A message may have {LARGEST_MESSAGE_BYTES >> 20} MiB.")
+    return await call._stream.recv_data(size_bytes)
+
+
+async def receive_request(call: Call) -> bytes:
+    request = await receive(call)
+    if request is None:
+        raise GRPCError(Status.INVALID_ARGUMENT, "The call has no request.")
+    return request
+
+
+def parse(kind: type[Parsed], encoded: bytes) -> Parsed:
+    try:
+        return kind.FromString(encoded)
+    except DecodeError:
+        raise GRPCError(Status.INVALID_ARGUMENT, f"The message is not a {kind.__name__}.") from None
+
+
+async def send(call: Call, message: bytes | Message) -> None:
+    try:
+        await call.send_message(message if isinstance(message, bytes) else message.SerializeToString())
+    except RuntimeError:  # uvloop's word for a connection that has just closed. grpclib cancels the call.
+        await asyncio.sleep(0)
+
+
+def shortened(message: str | None) -> str:
+    """A status travels as metadata, of which clients take 8 KB."""
+    return (message or "")[:_LONGEST_MESSAGE_IN_STATUS].encode(errors="replace").decode()
+
+
+def batch_error(outcomes: Iterable[GRPCError | None]) -> GRPCError:
+    """Report on each part of a batch in which some failed. Only the first few say why, to save room."""
+    status, failures = rpc_status.Status(code=Status.UNKNOWN.value), []
+    for outcome in outcomes:
+        error = p4r.Error(canonical_code=outcome.status.value if outcome else Status.OK.value)
+        if outcome:
+            failures.append(outcome)
+            error.message = shortened(outcome.message) if len(failures) <= _MOST_EXPLAINED_ERRORS else ""
+        status.details.add().Pack(error)
+    first = shortened(failures[0].message)
+    status.message = f"{len(failures)} of {len(status.details)} failed. The first: {first}"
+    return GRPCError(Status.UNKNOWN, status.message, status.SerializeToString())
+
+
+def first_of(errors: BaseExceptionGroup[Any]) -> BaseException:
+    """Return the error that ended a task group, or several inside one another."""
+    first: BaseException = errors.exceptions[0]
+    return first_of(first) if isinstance(first, BaseExceptionGroup) else first

@@ -1,0 +1,93 @@
+"""Serves one deployment on a plain local port, and adds the caller's credentials to every call."""
+
+import asyncio
+import contextlib
+import signal
+import ssl
+from collections.abc import AsyncIterator, Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import uvloop
+
+from tasuki.wire.directory import Address
+from tasuki.wire.p4runtime import calls
+from tasuki.wire.p4runtime.calls import GrpcConnection
+from tasuki.wire.p4runtime.relay import Relay
+from tasuki.wire.p4runtime.service import AUTHORIZATION
+
+_DEFAULT_PORTS = {"http": 80, "https": 443}
+
+
+@dataclass(frozen=True, slots=True)
+class Credentials:
+    """`urls` are the orchestrators' APIs. For https, `authority` is whom to trust."""
+
+    urls: Sequence[str]
+    token: str
+    authority: Path | None = None
+
+    def addresses(self) -> list[Address]:
+        parts = map(urlsplit, self.urls)
+        return [Address(part.hostname or "", part.port or _DEFAULT_PORTS[part.scheme]) for part in parts]
+
+    def tls(self) -> ssl.SSLContext | None:
+        if not any(urlsplit(url).scheme == "https" for url in self.urls):
+            return None
+        context = ssl.create_default_context(cafile=self.authority)
+        context.set_alpn_protocols(["h2"])
+        return context
+
+
+@contextlib.asynccontextmanager
+async def proxy(
+    address: Address, credentials: Credentials, deployment: str, device_id: int = calls.DEFAULT_DEVICE_ID
+) -> AsyncIterator[Address]:
+    """Listen while the context lasts. It gives the address, with the port that was chosen if 0 was given."""
+    orchestrators, tls = credentials.addresses(), credentials.tls()
+    metadata = {
+        AUTHORIZATION: f"Bearer {credentials.token}",
+        calls.DEPLOYMENT: deployment,
+        calls.DEVICE_ID: str(device_id),
+    }
+    connections: dict[Relay, GrpcConnection] = {}
+
+    def new_connection() -> GrpcConnection:
+        relay = Relay(orchestrators, tls)
+
+        def end() -> None:
+            relay.close()
+            del connections[relay]
+
+        connections[relay] = GrpcConnection(lambda method, call: relay.forward(method, call, metadata), end)
+        return connections[relay]
+
+    server = await asyncio.get_running_loop().create_server(new_connection, address.host, address.port)
+    try:
+        yield Address(address.host, server.sockets[0].getsockname()[1])
+    finally:
+        server.close()
+        for connection in list(connections.values()):
+            connection.close()
+
+
+def run_proxy(
+    address: Address,
+    credentials: Credentials,
+    deployment: str,
+    device_id: int,
+    *,
+    on_listening: Callable[[Address], None],
+) -> None:
+    """Serve until SIGINT or SIGTERM."""
+
+    async def serve() -> None:
+        is_told_to_stop = asyncio.Event()
+        for number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(number, is_told_to_stop.set)
+        async with proxy(address, credentials, deployment, device_id) as listening:
+            on_listening(listening)
+            await is_told_to_stop.wait()
+
+    uvloop.run(serve())

@@ -1,0 +1,326 @@
+"""Passes one controller's calls on to whichever orchestrator leads, and hides a change of leader from it.
+
+A call whose outcome is unknown is made again under the same idempotency key, so it takes effect once. A
+stream is opened again with its last bid, and with the highest election id that it had been told of, so a
+backup that reaches the new leader first is still a backup. Calls wait until the streams are back, since a
+write from a controller that has not yet bid would be refused.
+"""
+
+import asyncio
+import contextlib
+import secrets
+import ssl
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+
+from finsy.proto import p4r
+from grpclib.client import Stream
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki.grpc_channel import CONNECTION_FAILURES, GrpcChannel
+from tasuki.p4runtime.arbitration import election_id_of
+from tasuki.wire.directory import Address
+from tasuki.wire.p4runtime import calls, service
+from tasuki.wire.p4runtime.calls import Call
+from tasuki.wire.p4runtime.service import Method
+
+PATIENCE_S = 30.0
+"""For how long to try again: longer than it takes to elect a new leader."""
+PROBE_EVERY_S = 1.0
+PROBE_TIMEOUT_S = 3.0
+_RETRY_AFTER_S = 0.1
+
+Metadata = Mapping[str, str]
+
+
+class _Orchestrator:
+    """A connection to one that may lead."""
+
+    def __init__(self, address: Address, tls: ssl.SSLContext | None) -> None:
+        self.lost = asyncio.Event()
+        self._channel = GrpcChannel(
+            address.host,
+            address.port,
+            tls,
+            codec=calls.PlainBytes(),
+            details_codec=calls.PlainDetails(),
+            config=calls.WINDOWS,
+        )
+
+    def close(self) -> None:
+        self.lost.set()
+        self._channel.close()
+
+    @contextlib.asynccontextmanager
+    async def call(self, method: Method, metadata: Metadata) -> AsyncIterator[Stream[bytes, bytes]]:
+        """A failure of the connection is raised as UNAVAILABLE."""
+        metadata = {**metadata, calls.RELAYED: "1"}
+        try:
+            if self.lost.is_set():
+                raise ConnectionResetError("It no longer leads.")
+            request = self._channel.request(method.path, method.cardinality, bytes, bytes, metadata=metadata)
+            async with request as stream:
+                yield stream
+        except CONNECTION_FAILURES as error:
+            raise _unavailable(f"The orchestrator did not answer: {error!r}.") from error
+
+    async def probe(self, metadata: Metadata) -> GRPCError | None:
+        """Return None if it leads and lets the caller in."""
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S), self.call(service.CAPABILITIES, metadata) as stream:
+                await stream.send_message(b"", end=True)
+                await stream.recv_message()
+        except TimeoutError:
+            return _unavailable("The orchestrator is silent.")
+        except GRPCError as error:
+            return error
+        return None
+
+
+@dataclass(eq=False, slots=True)
+class _Session:
+    """A controller's stream, which outlasts those to the leaders. None in a queue marks its end."""
+
+    bid: bytes | None = None
+    standing: p4r.MasterArbitrationUpdate | None = None
+    requests: asyncio.Queue[bytes | None] = field(default_factory=lambda: asyncio.Queue(1))
+    responses: asyncio.Queue[bytes] = field(default_factory=lambda: asyncio.Queue(1))
+    is_in_place: asyncio.Event = field(default_factory=asyncio.Event)
+    has_ended: bool = False
+
+
+class Relay:
+    """For one controller's connection. It has its own to the leader, so it can hold up no other."""
+
+    def __init__(self, orchestrators: Sequence[Address], tls: ssl.SSLContext | None) -> None:
+        self._addresses, self._tls = orchestrators, tls
+        self._leader: _Orchestrator | None = None
+        self._searching = asyncio.Lock()
+        self._watching: asyncio.Task[None] | None = None
+        self._sessions: set[_Session] = set()
+
+    def close(self) -> None:
+        if self._leader:
+            self._lose(self._leader)
+
+    async def admit(self, metadata: Metadata) -> None:
+        """Return once a leader has accepted these credentials."""
+        await _patiently(lambda: self._find_leader(metadata))
+
+    async def forward(self, method: Method, call: Call, metadata: Metadata) -> None:
+        await self.admit(metadata)  # A stranger's message is never read.
+        key = calls.header(call, calls.IDEMPOTENCY_KEY) or secrets.token_hex(16)
+        metadata = {**metadata, calls.IDEMPOTENCY_KEY: key}
+        if method is service.STREAM:
+            await self._forward_stream(call, metadata)
+        else:
+            await self._forward_request(method, call, metadata)
+
+    # Calls with one request
+
+    async def _forward_request(self, method: Method, call: Call, metadata: Metadata) -> None:
+        request, has_begun = await calls.receive_request(call), False
+
+        async def attempt() -> None:
+            nonlocal has_begun
+            last = None
+            async with self._at_leader(metadata) as leader:
+                for session in list(self._sessions):
+                    await session.is_in_place.wait()
+                async with leader.call(method, metadata) as upstream:
+                    await upstream.send_message(request, end=True)
+                    async for last in upstream:
+                        if method.cardinality.server_streaming:
+                            has_begun = True
+                            await calls.send(call, last)
+            if last is not None and not method.cardinality.server_streaming:
+                await calls.send(call, last)
+
+        # To repeat half a read would give some entries twice.
+        await _patiently(
+            attempt,
+            may_repeat=lambda: not (has_begun and method is service.READ),
+            lasts=method is calls.WATCH_PORTS,
+        )
+
+    # Streams
+
+    async def _forward_stream(self, call: Call, metadata: Metadata) -> None:
+        session = _Session()
+        session.is_in_place.set()
+        self._sessions.add(session)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                helpers = tasks.create_task(_hear(call, session)), tasks.create_task(_speak(call, session))
+                await _patiently(lambda: self._join(session, metadata), lasts=True)
+                await session.responses.join()
+                for helper in helpers:
+                    helper.cancel()
+        except ExceptionGroup as errors:
+            raise calls.first_of(errors) from None
+        finally:
+            self._sessions.discard(session)
+            session.is_in_place.set()
+
+    async def _join(self, session: _Session, metadata: Metadata) -> None:
+        """Carry a session's messages to and from the present leader, until either end stops."""
+        if session.has_ended:
+            return
+        if session.standing and (highest := election_id_of(session.standing)) is not None:
+            metadata = {**metadata, calls.HIGHEST_ELECTION_ID: str(highest)}
+        try:
+            async with self._at_leader(metadata) as leader, leader.call(service.STREAM, metadata) as upstream:
+                await upstream.send_request()
+                await _exchange(session, upstream, leader.lost)
+        finally:
+            if session.standing:
+                session.is_in_place.clear()
+
+    # The leader
+
+    @contextlib.asynccontextmanager
+    async def _at_leader(self, metadata: Metadata) -> AsyncIterator[_Orchestrator]:
+        """A leader may say UNAVAILABLE of a switch too, so it is given up only if it then fails a probe."""
+        leader = await self._find_leader(metadata)
+        try:
+            yield leader
+        except GRPCError as error:
+            if _is_unavailable(error) and _is_unavailable(await leader.probe(metadata)):
+                self._lose(leader)
+            raise
+
+    async def _find_leader(self, metadata: Metadata) -> _Orchestrator:
+        async with self._searching:
+            if self._leader is None:
+                self._leader = await _first_to_lead(self._addresses, self._tls, metadata)
+                self._watching = asyncio.create_task(self._watch(self._leader, metadata))
+            return self._leader
+
+    async def _watch(self, leader: _Orchestrator, metadata: Metadata) -> None:
+        """A leader that is frozen or cut off ends no call by itself."""
+        while True:
+            await asyncio.sleep(PROBE_EVERY_S)
+            if _is_unavailable(await leader.probe(metadata)):
+                return self._lose(leader)
+
+    def _lose(self, leader: _Orchestrator) -> None:
+        leader.close()
+        if leader is self._leader:
+            self._leader = None
+            if self._watching:
+                self._watching.cancel()
+            for session in self._sessions:
+                if session.standing:
+                    session.is_in_place.clear()
+
+
+async def _first_to_lead(
+    addresses: Sequence[Address], tls: ssl.SSLContext | None, metadata: Metadata
+) -> _Orchestrator:
+    """Ask all at once, so that a silent one costs no time."""
+    candidates = [_Orchestrator(address, tls) for address in addresses]
+
+    async def ask(candidate: _Orchestrator) -> _Orchestrator | GRPCError:
+        return await candidate.probe(metadata) or candidate
+
+    probes, answer = [asyncio.create_task(ask(candidate)) for candidate in candidates], None
+    troubles = []
+    try:
+        for next_answer in asyncio.as_completed(probes):
+            answer = await next_answer
+            if isinstance(answer, _Orchestrator):
+                return answer
+            if not _is_unavailable(answer):
+                raise answer
+            troubles.append(answer.message or "")
+        raise _unavailable(f"No orchestrator leads at present. {' '.join(troubles)}")
+    finally:
+        for probe, candidate in zip(probes, candidates, strict=True):
+            probe.cancel()
+            if candidate is not answer:
+                candidate.close()
+
+
+async def _patiently(
+    attempt: Callable[[], Awaitable[object]],
+    *,
+    may_repeat: Callable[[], bool] = lambda: True,
+    lasts: bool = False,
+) -> None:
+    """Repeat what ends in UNAVAILABLE, for `PATIENCE_S`.
+
+    For a call that `lasts`, as a stream does, that time begins anew after each long attempt.
+    """
+    failing_since_s = None
+    while True:
+        began_s = time.monotonic()
+        try:
+            await attempt()
+            return
+        except GRPCError as error:
+            now_s = time.monotonic()
+            if failing_since_s is None or (lasts and now_s - began_s > 3 * PROBE_TIMEOUT_S):
+                failing_since_s = now_s
+            if not _is_unavailable(error) or not may_repeat() or now_s > failing_since_s + PATIENCE_S:
+                raise
+        await asyncio.sleep(_RETRY_AFTER_S)
+
+
+async def _hear(call: Call, session: _Session) -> None:
+    while (request := await calls.receive(call)) is not None:
+        await session.requests.put(request)
+    await session.requests.put(None)
+
+
+async def _speak(call: Call, session: _Session) -> None:
+    while True:
+        await calls.send(call, await session.responses.get())
+        session.responses.task_done()
+
+
+async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asyncio.Event) -> None:
+    """The answer to a bid that is only repeated is passed on only if it is news."""
+    is_resuming = session.standing is not None
+
+    async def send_requests() -> None:
+        if session.bid is not None:
+            await upstream.send_message(session.bid)
+        while (request := await session.requests.get()) is not None:
+            if calls.parse(p4r.StreamMessageRequest, request).HasField("arbitration"):
+                session.bid = request
+            await upstream.send_message(request)
+        session.has_ended = True
+        await upstream.end()
+
+    async def fail_with_the_leader() -> None:
+        await lost.wait()
+        raise _unavailable("The leader is lost.")
+
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            helpers = tasks.create_task(send_requests()), tasks.create_task(fail_with_the_leader())
+            async for encoded in upstream:
+                response = p4r.StreamMessageResponse.FromString(encoded)
+                if response.HasField("arbitration"):
+                    is_news = not is_resuming or response.arbitration != session.standing
+                    session.standing, is_resuming = response.arbitration, False
+                    session.is_in_place.set()
+                    if not is_news:
+                        continue
+                await session.responses.put(encoded)
+            for helper in helpers:
+                helper.cancel()
+    except ExceptionGroup as errors:
+        raise calls.first_of(errors) from None
+    if not session.has_ended:
+        await upstream.end()
+
+
+def _unavailable(message: str) -> GRPCError:
+    return GRPCError(Status.UNAVAILABLE, message)
+
+
+def _is_unavailable(error: GRPCError | None) -> bool:
+    return error is not None and error.status is Status.UNAVAILABLE

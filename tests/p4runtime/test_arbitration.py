@@ -1,0 +1,84 @@
+"""Who is the primary, and who is told."""
+
+import pytest
+from finsy.proto import p4r, stratum
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki.p4runtime.arbitration import Arbiter
+
+OLD, NEW, THIRD = "old", "new", "third"
+
+
+def bid(low=None, role=None, **rights):
+    update = p4r.MasterArbitrationUpdate(election_id=None if low is None else {"low": low})
+    if role:
+        update.role.name = role
+    if rights:
+        update.role.config.Pack(stratum.P4RoleConfig(**rights))
+    return update
+
+
+def standing(arbiter, controller):
+    update = arbiter.standing(controller, 1)
+    return Status(update.status.code), update.election_id.low
+
+
+def refusal(call, *arguments):
+    with pytest.raises(GRPCError) as raised:
+        call(*arguments)
+    return raised.value.status
+
+
+def test_a_higher_bid_deposes_the_primary_and_both_are_told():
+    arbiter = Arbiter()
+    assert arbiter.bid(OLD, bid(5)) == [OLD]
+    assert arbiter.bid(THIRD, bid(2)) == [THIRD]
+    assert arbiter.bid(NEW, bid(6)) == [OLD, THIRD, NEW]
+    assert (standing(arbiter, OLD), standing(arbiter, NEW)) == ((Status.ALREADY_EXISTS, 6), (Status.OK, 6))
+    arbiter.require_primary(p4r.WriteRequest(election_id={"low": 6}))
+    for stale in (p4r.WriteRequest(election_id={"low": 5}), p4r.WriteRequest()):
+        assert refusal(arbiter.require_primary, stale) is Status.PERMISSION_DENIED
+
+
+def test_no_backup_takes_over_without_bidding_as_high():
+    arbiter = Arbiter()
+    arbiter.bid(NEW, bid(6))
+    arbiter.bid(OLD, bid(5))
+    assert arbiter.leave(NEW) == [OLD]
+    assert standing(arbiter, OLD) == (Status.NOT_FOUND, 6)
+    arbiter.bid(OLD, bid(6))
+    assert standing(arbiter, OLD) == (Status.OK, 6)
+
+
+def test_a_backup_that_is_first_to_reach_a_new_leader_stays_a_backup():
+    arbiter = Arbiter()
+    arbiter.bid(OLD, bid(5), highest_known=6)
+    assert not arbiter.is_primary(OLD)
+    arbiter.bid(NEW, bid(6), highest_known=6)
+    assert arbiter.is_primary(NEW)
+
+
+def test_a_bid_that_is_taken_or_absent_makes_no_primary():
+    arbiter = Arbiter()
+    arbiter.bid(THIRD, bid())
+    assert not arbiter.is_primary(THIRD)
+    arbiter.bid(OLD, bid(5))
+    assert refusal(arbiter.bid, NEW, bid(5)) is Status.INVALID_ARGUMENT
+
+
+def test_each_role_has_its_own_primary_and_only_the_rights_that_it_asked_for():
+    arbiter = Arbiter()
+    arbiter.bid(OLD, bid(5))
+    arbiter.bid(NEW, bid(5, "watcher", receives_packet_ins=True))
+    arbiter.bid(THIRD, bid(5, "loader", can_push_pipeline=True))
+    assert arbiter.receivers() == [OLD, NEW]
+
+    def setting(role):
+        return p4r.SetForwardingPipelineConfigRequest(role=role, election_id={"low": 5})
+
+    arbiter.require_primary(setting("loader"))
+    assert refusal(arbiter.require_primary, setting("watcher")) is Status.PERMISSION_DENIED
+    assert refusal(arbiter.require_primary, setting("nobody")) is Status.NOT_FOUND
+    assert refusal(arbiter.bid, OLD, bid(5, "watcher")) is Status.FAILED_PRECONDITION
+    assert refusal(arbiter.bid, "other", bid(9, "narrow", exclusive_p4_ids=[1])) is Status.INVALID_ARGUMENT

@@ -1,0 +1,70 @@
+"""A P4Info is tied to its program, or derived from it."""
+
+import pytest
+from finsy.proto import p4i, p4r
+from google.protobuf import json_format
+from grpclib.exceptions import GRPCError
+
+from tasuki import p4
+from tasuki.entries import Schema
+from tasuki.errors import InputError
+from tasuki.p4runtime import arrays
+from tasuki.p4runtime.packets import ControllerHeader
+from tasuki.p4runtime.pipeline import Array, load_pipeline
+from tests.support.p4runtime import P4INFO, P4INFO_TEXT, PROGRAM
+
+
+def pipeline(p4info):
+    program = p4.load_program(PROGRAM)
+    return load_pipeline(program, Schema.of(program, p4.load_profiles(PROGRAM)), p4info)
+
+
+def test_a_derived_p4info_has_the_names_aliases_and_ids_that_p4c_gives():
+    derived = p4i.P4Info.FromString(pipeline(None).p4info)
+    kinds = ("tables", "actions", "action_profiles", "counters", "direct_counters", "registers")
+    for kind in kinds:
+        ours, p4cs = (
+            {(each.preamble.id, each.preamble.name, each.preamble.alias) for each in getattr(info, kind)}
+            for info in (derived, P4INFO)
+        )
+        assert ours == p4cs, kind
+
+
+def test_a_p4info_may_be_json():
+    assert pipeline(json_format.MessageToJson(P4INFO)) == pipeline(P4INFO_TEXT)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "complaint"),
+    [
+        ('"ingress.hosts"', '"ingress.host"', "did you mean 'ingress.hosts'"),
+        ("match_type: LPM", "match_type: EXACT", "is matched as lpm"),
+        ('"ingress.add"', '"ingress.drop"', "has 0 parameters"),
+        ("tables {", "tables [", "cannot be read"),
+    ],
+)
+def test_another_programs_p4info_is_rejected(old, new, complaint):
+    with pytest.raises(InputError, match=complaint):
+        pipeline(P4INFO_TEXT.replace(old, new))
+
+
+def test_metadata_is_a_header_whose_fields_need_not_be_whole_bytes():
+    header = ControllerHeader({1: 9, 2: 3, 3: 12})
+    metadata = [{"metadata_id": 3, "value": b"\x0a\xbc"}, {"metadata_id": 1, "value": b"\x01\x01"}]
+    frame = header.to_frame(p4r.PacketOut(payload=b"frame", metadata=metadata))
+    assert frame == b"\x80\x8a\xbcframe"
+    packet = header.to_packet_in(frame)
+    assert (packet.payload, [each.value for each in packet.metadata]) == (
+        b"frame",
+        [b"\1\1", b"\0", b"\x0a\xbc"],
+    )
+    with pytest.raises(GRPCError, match="at most 3 bits"):
+        header.to_frame(p4r.PacketOut(metadata=[{"metadata_id": 2, "value": b"\x08"}]))
+
+
+@pytest.mark.parametrize("written", [b"\0", b"\x7f", b"\0\x80", b"\xff", b"\x80", b"\xff\x7f", b"\xf8\0"])
+def test_a_signed_cell_is_read_back_in_the_shortest_twos_complement(written):
+    register = Array(1, "signed", 1, bits=12, is_signed=True)
+    cell = arrays.read_value(register, p4r.RegisterEntry(data={"bitstring": written}).data)
+    assert 0 <= cell < 1 << 12
+    assert arrays.write_value(register, cell).bitstring == written

@@ -1,0 +1,109 @@
+"""Packet-in and packet-out, and what a tenant can and cannot do to others."""
+
+import time
+
+import grpc
+import pytest
+from finsy.proto import p4r
+
+from tasuki.forwarding.cpu_port import MOST_PPS, MOST_WAITING, OVER_RATE, UNREAD, ControllerQueue, PacketsIn
+from tasuki.forwarding.packets import record
+from tests.support.p4runtime import CPU_PORT, INSERT, action, exact, frame
+from tests.support.waiting import eventually
+
+TO_CONTROLLER = exact("hosts", 9, action("forward", CPU_PORT))
+
+
+def packet_out(port, payload):
+    return p4r.PacketOut(payload=payload, metadata=[{"metadata_id": 1, "value": bytes([port])}])
+
+
+def test_packets_pass_both_ways_with_their_metadata_and_are_in_the_accounts(switch):
+    controller = switch.primary()
+    controller.write((INSERT, TO_CONTROLLER))
+    for mark in range(5):
+        switch.send(frame(9, mark=mark))
+    packets = [controller.receive().packet for _ in range(5)]
+    assert [packet.payload for packet in packets] == [frame(9, mark=mark) for mark in range(5)]
+    assert [(each.metadata_id, each.value) for each in packets[0].metadata] == [(1, b"\1"), (2, b"\0")]
+
+    controller.send(packet=packet_out(2, frame(7)))
+    assert switch.delivered() == frame(7)
+    controller.send(packet=packet_out(CPU_PORT, frame(8)))
+    assert controller.receive().packet.metadata[0].value == bytes([CPU_PORT])
+
+    def accounts():
+        deployment = switch.rig.client.deployment(switch.name)
+        return deployment.entered, deployment.delivered, deployment.drops
+
+    eventually(lambda: accounts() == (7, 7, {}))
+
+
+def test_the_cpu_port_works_after_an_edit_and_beside_another_deployments(switch, new_switch):
+    controller, other = switch.primary(), new_switch("other").primary()
+    controller.set_pipeline()
+    for each, address in ((controller, 1), (other, 2)):
+        each.send(packet=packet_out(CPU_PORT, frame(address)))
+    assert (controller.receive().packet.payload, other.receive().packet.payload) == (frame(1), frame(2))
+
+
+def test_a_packet_out_that_cannot_be_sent_is_answered_with_an_error_and_the_stream_goes_on(switch):
+    primary, backup = switch.primary(), switch.controller()
+    backup.bid(1)
+    backup.send(packet=packet_out(2, frame(1)))
+    assert backup.receive().error.canonical_code == grpc.StatusCode.PERMISSION_DENIED.value[0]
+    for bad in (packet_out(2, bytes(2000)), p4r.PacketOut(payload=frame(1), metadata=[{"metadata_id": 7}])):
+        primary.send(packet=bad)
+        assert primary.receive().error.canonical_code == grpc.StatusCode.INVALID_ARGUMENT.value[0]
+    primary.send(packet=packet_out(2, frame(3)))
+    assert switch.delivered() == frame(3)
+
+
+def test_a_controller_that_stops_reading_loses_only_its_own_packets(switch, new_switch):
+    other = new_switch("other")
+    stalled, reading = switch.primary(), other.primary()
+    for controller in (stalled, reading):
+        controller.write((INSERT, TO_CONTROLLER))
+
+    def has_backed_up():
+        switch.send(frame(9) + bytes(1200), 50)
+        return switch.rig.client.deployment(switch.name).drops.get(UNREAD)
+
+    eventually(has_backed_up)
+    other.send(frame(9, mark=5))
+    assert reading.receive().packet.payload == frame(9, mark=5)
+    assert stalled.write((INSERT, exact("hosts", 1, action("forward", 2)))) == ["OK"]
+    assert other.rig.client.deployment(other.name).drops == {}
+
+
+def test_a_queue_admits_its_rate_and_counts_the_rest_by_why():
+    def arriving(count):
+        return PacketsIn("flood", record(0, b"frame") * count, count)
+
+    queue = ControllerQueue(now_s := time.monotonic())
+    assert queue.put(arriving(MOST_WAITING + 7), now_s) == {OVER_RATE: 7, UNREAD: 0}
+    assert len(queue.take(10)) == 10
+    assert queue.put(arriving(30), now_s + 20.5 / MOST_PPS) == {OVER_RATE: 10, UNREAD: 10}
+    assert (queue.expire(now_s + 1.001), len(queue)) == (MOST_WAITING - 10, 10)
+
+
+def test_a_tenant_reaches_only_its_own_and_only_while_its_token_lasts(rig, new_switch):
+    vni = rig.vni()
+    token, stranger = rig.add_tenant("acme", vni), rig.add_tenant("other", rig.vni())
+    switch = new_switch("acme.switch", vni)
+    for at in rig.cluster.api:
+        for wrong, status in (
+            (stranger, "NOT_FOUND"),
+            ("tenant-0", "UNAUTHENTICATED"),
+            ("0", "UNAUTHENTICATED"),
+        ):
+            with pytest.raises(grpc.RpcError) as raised:
+                switch.controller(at=at, token=wrong).get_pipeline()
+            assert raised.value.code().name == status
+    controller = switch.primary(at=next(url for url in rig.cluster.api if url != rig.leader), token=token)
+    controller.set_pipeline()
+    assert controller.write((INSERT, TO_CONTROLLER)) == ["OK"]
+    rig.client.rotate_token("acme")
+    with pytest.raises(grpc.RpcError) as raised:
+        controller.receive()
+    assert raised.value.code() is grpc.StatusCode.UNAUTHENTICATED
