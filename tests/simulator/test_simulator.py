@@ -35,10 +35,12 @@ def test_every_promise_holds_on_a_seed_that_once_broke_one(seed):
 @pytest.mark.parametrize(
     "seed",
     [
+        pytest.param(314, id="an edit needs the last switch of a rack whose flows are dropped anyway"),
         pytest.param(2073, id="two rollouts count on the same detour round a drained switch"),
         pytest.param(4808, id="late copies can be loaded in one order only"),
         pytest.param(5625, id="a drain ends, an edit counts on that, and the drain is asked for again"),
         pytest.param(5693, id="a paused edit's segments are loaded, and then reprogrammed away"),
+        pytest.param(13407, id="a failure drives two deployments onto each other's links"),
     ],
 )
 def test_everything_comes_to_rest_on_a_seed_where_it_once_did_not(seed):

@@ -285,9 +285,9 @@ class _Rehearsal:
 
         charges = dict(self._charges)
         for name, (release, hosts) in sorted(crossing.items()):
-            if self._has_backup(release, hosts, routes[name], switch) and self._has_room(
-                routes[name], moving
-            ):
+            if self._is_indispensable(switch, release, hosts):
+                return (Reason("no_path", "It has a segment's last copy, or is a rack's last switch."),)
+            if _has_backups(release, routes[name]) and self._has_room(routes[name], moving):
                 continue
             if reasons := self._route_around(switch, name, release, hosts, charges):
                 return reasons
@@ -323,15 +323,13 @@ class _Rehearsal:
             for link, mbps in load.items()
         )
 
-    def _has_backup(self, release: Release, hosts: _Hosts, routes: Placement | Routing, switch: str) -> bool:
-        """Say whether all of a deployment's flows have a way round a switch, whatever room is on it."""
-        if any(warning.code != "backup_capacity" for warning in routes.warnings):
-            return False
-        if release.chain.service.copies < 2 or (switch,) in hosts:
-            return False
+    def _is_indispensable(self, switch: str, release: Release, hosts: _Hosts) -> bool:
+        """Say whether the planner would keep a switch for a release, even one whose flows are stranded."""
         neighbours = self._situation.fabric.neighbours
-        ports = release.chain.service.ports
-        return all(set(neighbours.get(port.endpoint, ())) - self._absent != {switch} for port in ports)
+        uplinks = [
+            set(neighbours.get(port.endpoint, ())) - self._absent for port in release.chain.service.ports
+        ]
+        return (switch,) in hosts or {switch} in uplinks
 
     def _has_room(self, routes: Placement | Routing, moving: list[Placement | Routing]) -> bool:
         """Say whether a deployment's backups have ample room, beside those of all that must be `moving`."""
@@ -402,6 +400,14 @@ class _Rehearsal:
         with self._situation.containing_faults(job.deployment):
             return job.run(self._situation.network, charges)
         return NO_ROUTES
+
+
+def _has_backups(release: Release, routes: Placement | Routing) -> bool:
+    """Say whether all flows have a way round any one switch, whatever room is on it."""
+    if isinstance(routes, Routing) and routes.stranded:
+        return False
+    is_sound = all(warning.code == "backup_capacity" for warning in routes.warnings)
+    return is_sound and release.chain.service.copies > 1
 
 
 def _on(switch: str, copies: _Copies) -> _Copies:

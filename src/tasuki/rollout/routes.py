@@ -11,7 +11,7 @@ from dataclasses import replace
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase
 from tasuki.forwarding.packets import TAGS
-from tasuki.place import TOLERANCE_MBPS, Routing
+from tasuki.place import TOLERANCE_MBPS, Routing, is_overloaded
 from tasuki.rollout import buffering
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState, Cause
@@ -218,13 +218,32 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
             message = f"The switches that hold the register {register} are out of reach."
             reasons += (Reason("no_path", message, subjects=holders),)
     if not buffering.may_be_buffering(situation, current.deployment):
-        reasons += worsened_links(old, new)
+        reasons += _worsened_beyond_reservation(situation, current, proposal)
         # Reprogrammings alone can divide a small fabric, and the cells must then wait for a way across.
         # But stranded flows do not wait for cells to which no way is about to open, unless drops are allowed.
         may_open = situation.reprogramming() or situation.observed.down or situation.state.hold_downs
         if may_open or situation.state.may_drop() or not newly_stranded(new, old):
             reasons += _unrouted_hand_overs(new)
     return reasons if reasons and not buffering.is_dropping(situation, current) else ()
+
+
+def _worsened_beyond_reservation(
+    situation: Situation, current: Generation, proposal: Generation
+) -> tuple[Reason, ...]:
+    """List the links that a proposal worsens. Routes that overload others may return to their own room.
+
+    Two deployments that a failure has driven onto each other's links would otherwise wait for each other.
+    """
+    worsened = worsened_links(current.routing, proposal.routing)
+    release = situation.state.release(proposal.release)
+    if release is None or not is_overloaded(current.routing):
+        return worsened
+    beyond = []
+    for reason in worsened:
+        link = reason.subjects[0], reason.subjects[1]
+        if proposal.routing.load[link] > release.placement.load.get(link, 0.0) + TOLERANCE_MBPS:
+            beyond.append(reason)
+    return tuple(beyond)
 
 
 # Laying them

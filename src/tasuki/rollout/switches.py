@@ -285,11 +285,10 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
     """Claim all these switches at once, or else each half of them, down to single ones that are blocked."""
     if not switches:
         return situation
-    trial = situation.draft()
-    for switch in switches:
-        trial.transition(switch, Cause.CLAIMED)
-        trial.update_node(switch, blocked=())
-    reasons = yield from _route_around(trial, frozenset(switches), allow_drops=allow_drops)
+    trial, reasons, harmed = yield from _try_claiming(situation, switches, None, allow_drops=allow_drops)
+    if len(switches) == 1 and harmed and reasons[0].code == "link_capacity":
+        # Another's detour may have taken the only room that this one could use.
+        trial, reasons, _ = yield from _try_claiming(situation, switches, harmed, allow_drops=allow_drops)
     if not reasons and switches[0] in situation.state.under_maintenance():
         reasons = rehearsal.lasting_harm(trial, switches, allow_drops=allow_drops)
     if not reasons:
@@ -305,25 +304,32 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
     return (yield from _claim_or_halve(situation, switches[middle:], allow_drops=allow_drops))
 
 
-def _route_around(
-    trial: Situation, switches: frozenset[str], *, allow_drops: bool
-) -> Procedure[tuple[Reason, ...]]:
-    """Give each deployment that crosses these switches its next generation, or say who cannot do without."""
+def _try_claiming(
+    situation: Situation, switches: list[str], first: str | None, *, allow_drops: bool
+) -> Procedure[tuple[Situation, tuple[Reason, ...], str | None]]:
+    """Claim switches in a new draft, with routes around them for all that cross them, `first` before others.
+
+    Returns the draft, any reasons against it, and the deployment that they concern unless it went first.
+    """
+    trial = situation.draft()
+    for switch in switches:
+        trial.transition(switch, Cause.CLAIMED)
+        trial.update_node(switch, blocked=())
     state = trial.state
     crossing = []
     for newest in state.newest_generations().values():
         if state.current(newest.deployment) and not newest.routing.lasting.isdisjoint(switches):
             crossing.append(state.deployments[newest.deployment])
-    crossing.sort(key=lambda deployment: deployment.id)
+    crossing.sort(key=lambda deployment: (deployment.id != first, deployment.id))
     router = yield from Router.prepared(trial, crossing)
     for deployment in crossing:
         message = f"{deployment.name} cannot be routed, by a fault of the leader's. Its log has the details."
         reasons: tuple[Reason, ...] = (Reason("internal", message, subjects=(deployment.name,)),)
         with trial.containing_faults(deployment.id):
-            reasons = _detour(trial, router, deployment, switches, allow_drops=allow_drops)
+            reasons = _detour(trial, router, deployment, frozenset(switches), allow_drops=allow_drops)
         if reasons:
-            return reasons
-    return ()
+            return trial, reasons, None if deployment is crossing[0] else deployment.id
+    return trial, (), None
 
 
 def _detour(
