@@ -6,7 +6,7 @@
 #include <string.h>
 
 enum { MAX_SLOTS = 63, MAX_CLASSES = 32, MAX_STAGES = 64, MEMO_SIZE = 1 << 12, NO_CUT = -1 };
-enum { RELUCTANCE = 32, RELUCTANCE_LEVELS = 6, SIZE_LEVELS = 4, SMALLEST_GROUP = 8, GROUP_LEVELS = 4, EJECTIONS = 2, TOTAL_RANK_BITS = 20 };
+enum { RELUCTANCE = 32, RELUCTANCE_LEVELS = 6, SIZE_LEVELS = 4, SMALLEST_GROUP = 16, GROUP_LEVELS = 4, EJECTIONS = 2, TOTAL_RANK_BITS = 20 };
 typedef uint64_t Slots;
 /* Row i of a ragged table t is t[t[i]] up to t[t[i + 1]]. */
 typedef const int32_t *Ragged;

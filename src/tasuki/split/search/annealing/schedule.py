@@ -24,7 +24,7 @@ from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.orders import cut_source_order, fill_in_order
 from tasuki.split.search.problem import Solution, Start
 
-_HOT, _WARM, _COLD = 14.0, 5.0, 1.0
+_HOT, _WARM, _COLD = 18.0, 6.0, 1.0
 _FIRST_MOVES_PER_TABLE = 150
 _MOST_MOVES_PER_TABLE = 2400
 _GROWTH = 1.6

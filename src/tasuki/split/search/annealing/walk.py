@@ -23,7 +23,7 @@ from tasuki.split.search.graph import Assignment, values_on
 _RELUCTANCE = 32
 _RELUCTANCE_LEVELS = 6
 _SIZE_LEVELS = 4
-_SMALLEST_GROUP = 8
+_SMALLEST_GROUP = 16
 _GROUP_LEVELS = 4
 _EJECTIONS = 2
 
