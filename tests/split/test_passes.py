@@ -5,43 +5,14 @@ from dataclasses import replace
 import pytest
 
 from tasuki import p4
-from tasuki.p4 import Assign, Case, Const, Extract, Field, Masked, Param, ParserState, op, valid
+from tasuki.p4 import Assign, Const, Extract, Field, Param, ParserState, op, valid
 from tasuki.split import ALL_PASSES
 from tasuki.split.carry import abstract, parts_of
 from tasuki.split.dataflow import lower
 from tasuki.split.packaging import compiled_split
 from tests.support.chains import differences
-from tests.support.programs import samples
 from tests.support.programs.drawing import draw
-
-X, Y, FLAG = Field("m", "x"), Field("m", "y"), Field("m", "flag")
-KIND, ADDRESS, MARK = Field("outer", "kind"), Field("outer", "address"), Field("inner", "mark")
-
-
-def table(name, key, *bodies, then=None):
-    parameters = (p4.Parameter("a", 32), p4.Parameter("b", 32))
-    actions = tuple(p4.Action(f"do{i}", parameters, body) for i, body in enumerate(bodies))
-    return p4.Table(name, (p4.Key(str(key), key, "exact"),), actions, p4.Call("do0", (5, 6)), then)
-
-
-def reader(name, key, then=None):
-    return table(name, key, (Assign(p4.EGRESS_SPEC, op("&", Param(0), 3)),), then=then)
-
-
-def program(*nodes):
-    base = samples.program(nodes)
-    headers = [
-        base.headers[p4.STANDARD_METADATA],
-        samples.header("m", metadata=True, x=32, y=32, flag=1),
-        samples.header("outer", kind=32, address=32),
-        samples.header("inner", mark=32),
-        samples.header("added", value=32),
-    ]
-    start = ParserState("start", (Extract("outer"),), (KIND,), (Case((Masked(7, 2**32 - 1),), "inner"),))
-    parser = p4.Parser("start", {"start": start, "inner": ParserState("inner", (Extract("inner"),))})
-    named = {header.name: header for header in headers}
-    shown = ("outer", "inner", "added")
-    return replace(base, headers=named, parser=parser, deparser=shown, stacks={}, arrays={}, checksums=())
+from tests.support.programs.small import ADDRESS, FLAG, KIND, MARK, X, Y, program, reader, table
 
 
 def carried_bytes(source, passes, *, repeated=()):
@@ -119,6 +90,38 @@ def test_a_pass_carries_less_than_is_carried_without_it(case):
     name, source, expected_bytes = CASES[case]
     assert carried_bytes(source, ALL_PASSES) == expected_bytes
     assert carried_bytes(source, {name}) < carried_bytes(source, set())
+
+
+def test_a_rewritten_field_is_free_though_nobody_asks_whether_its_header_is_there():
+    source = program(
+        table("write", KIND, SET_X, then="fold"),
+        table("fold", X, (Assign(MARK, op("+", MARK, X)),), then="read"),
+        table("read", KIND, (Assign(MARK, op("+", MARK, Param(0))),)),
+    )
+    assert carried_bytes(source, ALL_PASSES - {"repeat"}) == 0
+
+
+def test_what_an_absent_header_remembers_crosses_where_it_can_change_the_output():
+    source = program(
+        table("write", KIND, (Assign(MARK, Param(0)),), then="read"),
+        table("read", KIND, (Assign(p4.EGRESS_SPEC, op("+", Param(0), op(">>", MARK, 24))),)),
+    )
+    assert carried_bytes(source, ALL_PASSES) == 1
+
+
+def test_the_bytes_of_a_removed_header_are_room():
+    source = program(
+        p4.Conditional("if", valid("inner"), "write", "read"),
+        table("write", ADDRESS, (*SET_X, Assign(Y, Param(1)), p4.SetInvalid("inner")), then="read"),
+        table("read", X, (Assign(p4.EGRESS_SPEC, op("+", Param(0), op("<", X, Y))),)),
+    )
+    assert carried_bytes(source, ALL_PASSES) == 1
+
+
+def test_a_header_that_a_loop_extracts_again_still_holds_its_new_value():
+    source = program(table("write", KIND, (Assign(ADDRESS, Param(0)),), then="read"), reader("read", KIND))
+    states = {**source.parser.states, "inner": ParserState("inner", (Extract("inner"),), default="start")}
+    assert carried_bytes(replace(source, parser=p4.Parser("start", states)), ALL_PASSES) == 0
 
 
 def test_a_repeated_table_carries_nothing_and_counts_each_packet_once():

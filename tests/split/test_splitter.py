@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import re
 import subprocess
 import sys
 import time
@@ -122,11 +123,56 @@ def test_a_split_can_be_stored_and_sent_to_another_process():
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(result), type=Split) == result
 
 
-def test_a_refusal_for_bytes_names_the_values_and_claims_no_proof():
-    (reason,) = split_of(chain(), budget_bytes=3, passes=ALL_PASSES - {"park"}).reasons
+def test_a_refusal_for_bytes_names_the_values_with_their_lines_and_savings_and_claims_no_proof():
+    program = chain(**{f"t{i}": replace(link(i), source=f"chain.p4:{10 + i}") for i in range(STEPS)})
+    (reason,) = split_of(program, budget_bytes=3, passes=ALL_PASSES - {"park", "repeat"}).reasons
     assert (reason.code, reason.needed, reason.available, reason.proven) == ("metadata_budget", 4, 3, False)
-    assert reason.subjects[0].startswith("chain.v")
-    assert "Save 1 bytes" in reason.remedy
+    (subject,) = reason.subjects
+    assert re.fullmatch(
+        r"chain.v\d+ would save 32 bits, from t\d+ \(chain.p4:\d+\), to t\d+ \(chain.p4:\d+\)", subject
+    )
+
+
+def test_a_refusal_fits_on_a_screen_however_many_values_cross():
+    many = [Field("many", f"x{i}") for i in range(200)]
+    first = link(
+        0, *(Assign(x, op("+", Param(0), i)) for i, x in enumerate(many)), p4.Count("hits", Const(0))
+    )
+    last = link(STEPS - 1, *(p4.WriteRegister("cells", Const(0), x) for x in many))
+    program = chain(t0=first, t11=last)
+    headers = {**program.headers, "many": samples.header("many", metadata=True, **{x.name: 32 for x in many})}
+    arrays = {**program.arrays, "hits": p4.Array("hits", "counter", 4)}
+    (reason,) = split_of(replace(program, headers=headers, arrays=arrays)).reasons
+    assert reason.needed >= 800
+    assert len(msgspec.json.encode(reason)) < 1000
+
+
+def test_a_program_without_any_header_is_split():
+    program = chain(
+        t0=replace(link(0), keys=(p4.Key("key", p4.INGRESS_PORT, "exact"),)),
+        t11=replace(link(11, Assign(p4.EGRESS_SPEC, value(STEPS))), next=None),
+    )
+    headers = {name: header for name, header in program.headers.items() if header.metadata}
+    ingress = samples.pipeline(*(node for node in program.ingress.nodes.values() if node.name != "show"))
+    parser = p4.Parser("start", {"start": p4.ParserState("start")})
+    program = replace(
+        program, headers=headers, parser=parser, ingress=ingress, deparser=(), stacks={}, checksums=()
+    )
+    for solver in ("default", "plain"):
+        assert not differences(program, split_of(program, solver=solver), *draw(program, 0, count=8))
+
+
+@pytest.mark.parametrize("solver", ["default", "plain"])
+def test_a_line_more_in_the_source_changes_no_segment(solver):
+    def at_line(line):
+        bare = samples.step(f"tbl_main{line}", Assign(value(5), op("+", value(5), 1)), then="t5")
+        program = chain(t4=replace(link(4), next=bare.name))
+        nodes = {**program.ingress.nodes, bare.name: replace(bare, const_default=True)}
+        return replace(program, ingress=p4.Pipeline("t0", p4.in_program_order("t0", nodes)))
+
+    before = split_of(at_line(20), solver=solver)
+    after = split_of(at_line(21), solver=solver, previous=before)
+    assert [segment.program for segment in after.segments] == [segment.program for segment in before.segments]
 
 
 def test_a_table_too_large_for_any_switch_is_refused_with_proof():

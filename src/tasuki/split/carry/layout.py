@@ -11,6 +11,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from tasuki import p4
+from tasuki.p4.limits import MAX_FIELD_BITS
 from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, Conditions, subjects_of
 from tasuki.split.carry.slots import Frame, Matched, Slot, free_bits
@@ -111,7 +112,8 @@ class Planner:
         if layout.excess_bits and "grow" in self._passes and self._flow.departure.growth:
             layout = _shorter(layout, self._with_overflow(finest))
         bare = replace(layout, rooms=(), matched=None, overflow_headers=0, excess_bits=layout.string_bits)
-        return _shorter(bare, layout)
+        # No field could hold a longer string, so such a cut is given a length that no budget allows.
+        return bare if layout.string_bits > MAX_FIELD_BITS else _shorter(bare, layout)
 
     def _deciders(self, values: Sequence[Coding], flags: Mapping[Term, Coding]) -> list[Coding]:
         """The narrow values, and the further flags, on which enough bits depend to be worth their place."""

@@ -44,10 +44,8 @@ class Samples:
         self._evaluate(cone, tested, parents=None)
         for _ in range(_GENERATIONS if flow.validities else 0):
             self._evaluate(cone, tested, parents=self._rarest(facts))
-        rows = np.packbits(
-            np.array([self._columns[fact] != 0 for fact in facts]).T.reshape(self._size, -1), axis=1
-        )
-        distinct = sorted({row.tobytes(): number for number, row in enumerate(rows)}.values())
+        truth = np.array([self._columns[fact] != 0 for fact in facts], bool).reshape(len(facts), self._size)
+        distinct = sorted({row.tobytes(): number for number, row in enumerate(truth.T)}.values())
         self.count, self.every = len(distinct), (1 << len(distinct)) - 1
         self._truth = {fact: self._columns[fact][distinct] != 0 for fact in facts}
         self._holds = {fact: _as_set(truth) for fact, truth in self._truth.items()}
