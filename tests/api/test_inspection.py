@@ -12,8 +12,8 @@ from pathlib import Path
 import finsy
 import pytest
 
-from tasuki import api, p4
-from tasuki.client import frames, pcap
+from tasuki import api, frames, p4
+from tasuki.client import pcap
 from tasuki.client.files import read_deployment
 from tests.support.cluster import DEPTH, FABRIC, RACKS, body, program
 from tests.support.programs import samples

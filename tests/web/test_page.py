@@ -219,3 +219,24 @@ def test_on_any_topology_each_node_has_a_place_of_its_own(page, rig, fabric, tie
     page.goto(rig.leader)
     nodes = len(fabric["switches"]) + len(fabric["endpoints"])
     assert page.evaluate(LAY_OUT, fabric) == {"tiered": tiered, "clear": [nodes, nodes]}
+
+
+def test_a_small_fabric_shows_its_names_and_the_load_on_its_links(page, visit, rig):
+    mbps = 1.2 * max(FABRIC.capacity_mbps.values())
+    rig.deploy("app", rig.vni(), demand=[{"from": 1, "to": 2, "pps": mbps * 125, "packet_bytes": 996}])
+    visit()
+    expect(page.locator(".map .label")).to_have_count(NODES)
+    expect(page.locator(".map .load-2, .map .load-3").first).to_be_attached()
+
+
+def test_a_tenant_sees_its_entries_and_traces_a_packet(page, visit, rig):
+    token = rig.add_tenant("acme", vni := rig.vni())
+    rig.deploy("acme.app", vni)
+    visit(view="entries", token=token)
+    page.get_by_role("link", name="step1").click()
+    expect(page.get_by_text("set(to=1002)")).to_be_visible()
+    page.get_by_role("button", name="Trace").click()
+    expect(page.get_by_role("status").last).to_contain_text("Version 1 sends it out of port 2")
+    page.get_by_label("To", exact=True).fill("nowhere")
+    page.get_by_role("button", name="Trace").click()
+    expect(page.get_by_text("is not an IPv4 address")).to_be_visible()

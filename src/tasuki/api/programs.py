@@ -4,7 +4,9 @@ from typing import Annotated
 
 from pydantic import BeforeValidator, Field, PlainSerializer
 
+from tasuki import frames
 from tasuki.api.base import HEX_PATTERN, Document, Input
+from tasuki.errors import InputError
 
 LONGEST_FRAME_BYTES = 65535
 _WIDEST_NUMBER_BITS = 128
@@ -133,9 +135,23 @@ class Register(Document):
 
 
 class TraceRequest(Input):
+    """A packet that enters at a port: a whole `frame`, or else UDP or a TCP SYN to an IPv4 `destination`."""
+
     port: int = Field(ge=0, le=510)
-    frame: str = Field(pattern=HEX_PATTERN, min_length=28, max_length=2 * LONGEST_FRAME_BYTES)
+    frame: str | None = Field(
+        default=None, pattern=HEX_PATTERN, min_length=28, max_length=2 * LONGEST_FRAME_BYTES
+    )
     """An Ethernet frame, in hex."""
+    source: str = "10.0.0.1:49152"
+    destination: str | None = None
+    tcp: bool = False
+
+    def frame_bytes(self) -> bytes:
+        if (self.frame is None) == (self.destination is None):
+            raise InputError("Give either a `frame` or a `destination`.")
+        if self.destination is None:
+            return bytes.fromhex(self.frame or "")
+        return frames.build(self.source, self.destination, tcp=self.tcp)
 
 
 class Lookup(Document):

@@ -11,7 +11,7 @@ from tasuki.p4.faults import unknown
 
 _SEPARATORS = {"lpm": "/", "ternary": "&&&", "range": ".."}
 _IPV4_NAME = re.compile(
-    r"addr|src|dst|source|dest|hop|gateway|subnet|(?<![a-z])[a-z]?ip(v4|4)?(?![a-z])|ip$", re.I
+    r"addr|src|dst|source|dest|hop|gateway|subnet|target|(?<![a-z])[a-z]?ip(v4|4)?(?![a-z])|ip$", re.I
 )
 _NO_ADDRESS_NAME = re.compile(r"port|time|count|index|hash|label|(_|\b)id$", re.I)
 

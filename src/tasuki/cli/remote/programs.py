@@ -94,9 +94,8 @@ def trace(
       tasuki trace firewall --port 1 --src 10.0.1.1:4000 --dst 10.0.2.2:443 --tcp
       tasuki trace firewall --port 1 --frame ffffffffffff02000000000108060001
     """
-    from tasuki import api
+    from tasuki import api, frames
     from tasuki.cli import display
-    from tasuki.client import frames
 
     if (frame is None) == (destination is None):
         raise typer.BadParameter("give either --dst or --frame")

@@ -57,9 +57,7 @@ async def trace(
         frozenset(situation.observed.down),
         situation.fabric.mtu_bytes - release.chain.metadata_bytes,
     )
-    return await leader.workers.run(
-        partial(follow, snapshot, packet.port, bytes.fromhex(packet.frame)), tenant
-    )
+    return await leader.workers.run(partial(follow, snapshot, packet.port, packet.frame_bytes()), tenant)
 
 
 def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:

@@ -8,6 +8,7 @@ import { ApiError, Status, addressAt, adoptToken, get, token } from "./lib/api.j
 import { h, patch } from "./lib/dom.js";
 import { clock } from "./lib/format.js";
 import { DropsView } from "./views/drops.js";
+import { EntriesView } from "./views/entries.js";
 import { FabricView } from "./views/fabric.js";
 import { MaintenanceView } from "./views/maintenance.js";
 import { ProgramsView } from "./views/programs.js";
@@ -26,6 +27,7 @@ const VIEWS = [
   { name: "rollouts", title: "Rollouts", View: RolloutsView },
   { name: "drops", title: "Drops", View: DropsView },
   { name: "refusals", title: "Refusals", View: RefusalsView },
+  { name: "entries", title: "Entries", View: EntriesView },
   { name: "maintenance", title: "Maintenance", View: MaintenanceView, operatorOnly: true },
 ];
 

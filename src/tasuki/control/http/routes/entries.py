@@ -66,7 +66,10 @@ async def write(context: RequestContext, name: str, body: bytes, idempotency_key
 
 @router.get("/{name}/entries", response_model=api.Entries)
 async def list_entries(
-    name: str, context: Context, table: Annotated[str | None, Query(description="Only this table's.")] = None
+    name: str,
+    context: Context,
+    table: Annotated[str | None, Query(description="Only this table's.")] = None,
+    limit: Annotated[int | None, Query(ge=0, le=1 << 31, description="Only the first so many.")] = None,
 ) -> Response:
     """The latest version's entries with every write that has been answered, but not its const entries."""
 
@@ -79,7 +82,7 @@ async def list_entries(
             spaces.append(Space(Kind.DEFAULT, each))
             if not tables[each].has_const_entries:
                 spaces.append(Space(Kind.ROW, each))
-        return view.schema, itertools.chain(*map(view.all_in, spaces))
+        return view.schema, itertools.islice(itertools.chain(*map(view.all_in, spaces)), limit)
 
     reading = await context.leader.entries.read(context.full_name(name), pick)
     return StreamingResponse(_as_json(reading), media_type="application/json")

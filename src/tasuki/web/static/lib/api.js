@@ -37,7 +37,16 @@ export function addressAt(host) {
 /** `get(["deployments", name], {limit: 5})` */
 export async function get(parts, query = {}) {
   const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value != null));
-  const response = await send(`v1/${parts.map(encodeURIComponent).join("/")}?${search}`);
+  return answerOf(await send(`${pathOf(parts)}?${search}`));
+}
+
+export async function post(parts, body) {
+  return answerOf(await send(pathOf(parts), { method: "POST", body: JSON.stringify(body) }));
+}
+
+const pathOf = (parts) => `v1/${parts.map(encodeURIComponent).join("/")}`;
+
+async function answerOf(response) {
   if (response.type === "opaqueredirect")
     throw new ApiError(Status.OTHER_LEADER, "Another orchestrator leads.");
   if (response.ok) return response.json();
@@ -55,9 +64,10 @@ export async function find(parts, query) {
   }
 }
 
-async function send(url) {
+async function send(url, options = {}) {
   try {
     return await fetch(url, {
+      ...options,
       headers: { Authorization: `Bearer ${token.get()}` },
       redirect: "manual",
       cache: "no-store",

@@ -7,7 +7,8 @@ import { linkName, stepsOf } from "./topology.js";
 import { Viewport } from "./viewport.js";
 
 const SIDE = PITCH - 3;
-const LAYERS = ["ground", "nodes", "routes", "names", "marks", "selection", "hover"];
+const LAYERS = ["ground", "loads", "nodes", "routes", "names", "marks", "selection", "hover"];
+export const LOAD_LEVELS = [0, 0.25, 0.5, 0.9];
 const ZOOM_STEP = 1.5;
 const DIRECTIONS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 
@@ -53,18 +54,21 @@ export class FabricMap {
   }
 
   draw(topology, layout) {
-    Object.assign(this, { topology, places: layout.places });
+    Object.assign(this, { topology, places: layout.places, showsLinks: layout.showsLinks });
     const nodes = [...topology.nodes.values()];
     this.#cells = new Map(nodes.map((node) => [node.name, cell(node, this.places.get(node.name))]));
     const links = layout.showsLinks ? topology.links.map(([a, b]) => [a.name, b.name]) : [];
     patch(this.#layers.ground, layout.cards.map(card), this.#lines("links", links));
-    patch(this.#layers.names, layout.showsNames && nodes.map(({ name }) => this.#name(name)));
+    patch(
+      this.#layers.names,
+      layout.showsNames && nodes.map((node) => this.#name(node, layout.namesAreShort)),
+    );
     this.#layers.nodes.replaceChildren(...this.#cells.values());
     this.#viewport.fit(layout);
   }
 
   /** `lookOf(node)` gives `{state, level}`. Each walk is a route, as `walksOf` gives it. */
-  paint({ lookOf, walks, brokenLinks, selected }) {
+  paint({ lookOf, walks, loads, brokenLinks, selected }) {
     const crossed = new Set(walks.flatMap(({ nodes }) => nodes));
     const marks = [];
     for (const [name, element] of this.#cells) {
@@ -73,6 +77,7 @@ export class FabricMap {
       setAttribute(element, "class", `node ${state ?? `level-${level}`}${aside ? " aside" : ""}`);
       if (state) marks.push({ name, state });
     }
+    patch(this.#layers.loads, this.#loads(walks.length ? [] : loads));
     patch(this.#layers.routes, this.#routes(walks), this.#lines("broken", brokenLinks));
     patch(this.#layers.marks, this.#stops(walks, new Set(marks.map(({ name }) => name))), this.#marks(marks));
     patch(this.#layers.selection, this.#outline(selected, { withLinks: !walks.length }));
@@ -131,9 +136,25 @@ export class FabricMap {
     });
   }
 
-  #name(name) {
+  #name({ name }, isShort) {
     const { x, y } = this.places.get(name);
-    return svg("text.label", { x, y: y + SIDE + 2 }, shortened(name, 15));
+    const label = isShort ? shortened(name.split("-").at(-1), 7) : shortened(name, 15);
+    return svg("text.label", { x, y: y + SIDE + 2 }, label);
+  }
+
+  /** A link is as heavy as the fuller of its two directions. Where links are not drawn, only full ones show. */
+  #loads(loads) {
+    const level = ({ reserved_mbps, mbps }) =>
+      LOAD_LEVELS.findLastIndex((least) => reserved_mbps / mbps >= least);
+    const shown = loads.filter((load) => this.showsLinks || level(load) > 1);
+    return [...groupBy(shown, level)]
+      .sort(([a], [b]) => a - b)
+      .map(([level, group]) =>
+        this.#lines(
+          `load.load-${level}`,
+          group.map(({ a, b }) => [a, b]),
+        ),
+      );
   }
 
   #outline(name, { withLinks }) {

@@ -1,6 +1,7 @@
 // Lays a Clos out as one card for each domain, with a row for each tier. Names play no part but in the order.
 //
 // A layout is `{places, cards, width, height, showsLinks, showsNames}`, where `places` has each node's centre.
+// With `namesAreShort`, only the last part of a node's name is shown, since its card has the rest.
 
 import { byName, groupBy } from "../lib/format.js";
 
@@ -10,6 +11,8 @@ const MOST_TIERS = 6;
 const MOST_LINKS_WITHIN_TIERS = 0.1;
 const LONGEST_ROW = 16;
 const MOST_LINKS_SHOWN = 600;
+const MOST_NAMES_SHOWN = 64;
+const NAMED_PITCH = 2.4 * PITCH;
 const WIDEST_OPEN_LAYOUT = 90 * PITCH;
 const [PADDING, TITLE, GAP] = [5, 13, 8];
 
@@ -27,6 +30,9 @@ export function tierLayout({ nodes, links }, aspect) {
   const hasEndpoints = ([, members]) => members.some((node) => node.isEndpoint);
   const [cores, pods] = [domains.filter((domain) => !hasEndpoints(domain)), domains.filter(hasEndpoints)];
   const size = ({ width, height }) => Math.max(width / aspect, height);
+  if (nodes.size <= MOST_NAMES_SHOWN) {
+    return { ...openLayout(cores, pods, aspect, NAMED_PITCH), showsNames: true, namesAreShort: true };
+  }
   const open = links.length <= MOST_LINKS_SHOWN && openLayout(cores, pods, aspect);
   if (open && open.width <= WIDEST_OPEN_LAYOUT) return open;
   const longestRow = Math.max(LONGEST_ROW, Math.ceil(Math.sqrt((aspect * nodes.size) / domains.length)));
@@ -36,9 +42,9 @@ export function tierLayout({ nodes, links }, aspect) {
 }
 
 /** A small fabric has all its pods in one row, and as much room for its links as the frame can spare. */
-function openLayout(cores, pods, aspect) {
+function openLayout(cores, pods, aspect, pitch = PITCH) {
   const spaced = (gap) =>
-    arrange(cores, pods, Infinity, { tierGap: gap, bandGap: 2 * gap, longestRow: 4 * LONGEST_ROW });
+    arrange(cores, pods, Infinity, { tierGap: gap, bandGap: 2 * gap, longestRow: 4 * LONGEST_ROW, pitch });
   const gap = Math.max(2 * PITCH, spaced(0).width / aspect / 8);
   return { ...spaced(gap), showsLinks: true };
 }
@@ -83,10 +89,10 @@ function addRow(layout, row) {
 }
 
 /** A long tier is filled column by column, which keeps a rack's switches together, above their rack. */
-function card(title, members, { tierGap, longestRow }) {
+function card(title, members, { tierGap, longestRow, pitch = PITCH }) {
   const tiers = [...groupBy(members, (node) => node.tier)].sort(([a], [b]) => b - a);
   const blocks = tiers.map(([, tier]) => chunks(tier, Math.ceil(tier.length / longestRow)));
-  const inner = Math.max(...blocks.map((columns) => columns.length), 2) * PITCH;
+  const inner = Math.max(...blocks.map((columns) => columns.length), 2) * pitch;
   const places = new Map();
   let top = TITLE + PADDING / 2;
   for (const columns of blocks) {
@@ -96,5 +102,10 @@ function card(title, members, { tierGap, longestRow }) {
     });
     top += columns[0].length * PITCH + tierGap;
   }
-  return { title, places, width: inner + 2 * PADDING, height: top - tierGap + PADDING };
+  return {
+    title,
+    places,
+    width: inner + 2 * PADDING,
+    height: top - tierGap + PADDING + (pitch > PITCH ? TITLE / 2 : 0),
+  };
 }

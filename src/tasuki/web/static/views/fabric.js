@@ -5,7 +5,7 @@ import { find, get } from "../lib/api.js";
 import { h, patch, svg } from "../lib/dom.js";
 import { RESOURCES, groupBy, number, words } from "../lib/format.js";
 import { badge, empty, eventList, noDeployments, section } from "../lib/parts.js";
-import { FabricMap, MARKS } from "../map/map.js";
+import { FabricMap, LOAD_LEVELS, MARKS } from "../map/map.js";
 import { nodePanel, overviewPanel, pairOf, routesPanel, useTable } from "../map/panel.js";
 import { stressLayout } from "../map/stress.js";
 import { isTiered, tierLayout } from "../map/tiers.js";
@@ -16,7 +16,7 @@ const MOST_DEPLOYMENTS_ROUTED = 16;
 const EVENTS_SHOWN = 100;
 // A stage counts as used once it holds one table, so stages would make nearly every host look full.
 const FILLING = Object.keys(RESOURCES).filter((resource) => resource !== "stages");
-const NO_STATUS = { states: {}, blocked: [], broken_links: [], used: {} };
+const NO_STATUS = { states: {}, blocked: [], broken_links: [], loads: [], used: {} };
 
 export class FabricView {
   #fabric = null;
@@ -127,6 +127,7 @@ export class FabricView {
       walks: routed
         .flatMap(({ walks }) => walks)
         .filter((walk) => !choices.pair || pairOf(walk) === choices.pair),
+      loads: status.loads,
       brokenLinks: status.broken_links.map(({ a, b }) => [a, b]),
       selected: choices.node,
     });
@@ -236,6 +237,13 @@ function legend(states, { withStates, withRoutes }) {
           words(state),
           counts.has(state) && h("b", number(counts.get(state).length)),
         ),
+      ),
+    withStates &&
+      !withRoutes &&
+      h(
+        "span",
+        "link reserved",
+        LOAD_LEVELS.map((least, level) => [line(`load.load-${level}`), `over ${100 * least}%`]),
       ),
     withRoutes && [
       h("span", line("carrying"), "route"),

@@ -1,0 +1,163 @@
+// One deployment's tables and what they hold, and a form that traces a packet through them.
+
+import { addressOf } from "../lib/address.js";
+import { find, post } from "../lib/api.js";
+import { h, patch } from "../lib/dom.js";
+import { number } from "../lib/format.js";
+import { choiceLinks, heading, meter, noDeployments, section, table } from "../lib/parts.js";
+
+const MOST_ROWS = 200;
+const SEPARATORS = { lpm: "/", ternary: " &&& ", range: ".." };
+
+export class EntriesView {
+  #deployment = null;
+  #list = h("nav", { "aria-label": "Deployments" });
+  #tables = h("div");
+  #outcome = h("div", { role: "status" });
+  #form = h(
+    "form.toolbar",
+    field("Port", { name: "port", type: "number", min: 0, max: 510, value: 1 }),
+    field("From", { name: "source", value: "10.0.0.1:49152" }),
+    field("To", { name: "destination", value: "10.0.0.2:80" }),
+    field("TCP", { name: "tcp", type: "checkbox" }),
+    h("button.primary", "Trace"),
+  );
+  #tracing = section("Trace a packet", this.#form, this.#outcome);
+
+  root = h("div.chooser", this.#list, h("div.sheet", this.#tables, this.#tracing));
+
+  constructor() {
+    this.#form.addEventListener("submit", (event) => {
+      event.preventDefault();
+      this.#trace(new FormData(this.#form));
+    });
+  }
+
+  async load({ deployments, choices }) {
+    const deployment = deployments.find(({ name }) => name === choices.deployment) ?? deployments[0];
+    const all = (deployment && (await find(["deployments", deployment.name, "tables"]))) ?? [];
+    const tables = all.filter(({ keys }) => keys.length);
+    const chosen = tables.find(({ name }) => name === choices.table) ?? tables.find(({ entries }) => entries);
+    const query = { table: chosen?.name, limit: MOST_ROWS };
+    const held = chosen && (await find(["deployments", deployment.name, "entries"], query));
+    return { deployment, tables, chosen, rows: held?.table_entries ?? [] };
+  }
+
+  show({ deployment, tables, chosen, rows }, { deployments }) {
+    if (this.#deployment !== deployment?.name) patch(this.#outcome);
+    this.#deployment = deployment?.name;
+    const items = deployments.map(({ name }) => ({
+      address: addressOf({ view: "entries", deployment: name }),
+      current: name === this.#deployment,
+      content: h("span.name", name),
+    }));
+    patch(this.#list, choiceLinks(items));
+    this.#tracing.hidden = !deployment;
+    if (!deployment) return patch(this.#tables, noDeployments());
+    patch(
+      this.#tables,
+      heading(h("span.name", deployment.name)),
+      section("Tables", tableList(deployment, tables)),
+      chosen && section(`Entries of ${chosen.name}`, rowList(chosen, rows)),
+    );
+  }
+
+  async #trace(form) {
+    const packet = {
+      port: Number(form.get("port")),
+      source: form.get("source"),
+      destination: form.get("destination"),
+      tcp: form.has("tcp"),
+    };
+    patch(this.#outcome, h("p.muted", "Tracing."));
+    try {
+      patch(this.#outcome, traced(await post(["deployments", this.#deployment, "trace"], packet)));
+    } catch (error) {
+      patch(this.#outcome, h("p.notice.bad", error.message));
+    }
+  }
+}
+
+function field(label, attributes) {
+  return h("label", label, h("input", attributes));
+}
+
+function tableList(deployment, tables) {
+  const link = ({ name }) =>
+    h("a.name", { href: addressOf({ view: "entries", deployment: deployment.name, table: name }) }, name);
+  return table(
+    [
+      { title: "Table", cell: link },
+      { title: "Keys", kind: "wide", cell: ({ keys }) => keys.map(({ name }) => name).join(", ") },
+      {
+        title: "Entries",
+        kind: "number",
+        cell: (each) => `${number(each.entries)} / ${number(each.max_size)}`,
+      },
+      { title: "", cell: ({ entries, max_size }) => meter(entries, max_size) },
+    ],
+    tables,
+  );
+}
+
+function rowList({ keys, actions, entries }, rows) {
+  const keyColumns = keys.map((key) => ({
+    title: key.name,
+    cell: (row) => h("span.name", row.default_action ? "default" : match(row.match[key.name], key)),
+  }));
+  const call = ({ action_name, action_params }) => {
+    const widths = actions[action_name];
+    const given = Object.entries(action_params).map(
+      ([name, each]) => `${name}=${value(each, name, widths[name])}`,
+    );
+    return `${action_name}(${given.join(", ")})`;
+  };
+  const action = {
+    title: "Action",
+    kind: "wide",
+    cell: (row) => (row.actions ?? [row]).map(call).join(" or "),
+  };
+  return [
+    table([...keyColumns, { title: "Priority", kind: "number", cell: (row) => row.priority }, action], rows),
+    entries > MOST_ROWS && h("p.muted", `The first ${MOST_ROWS}. \`tasuki entries list\` shows them all.`),
+  ];
+}
+
+function match(given, { name, kind, bits }) {
+  if (kind === "exact") return value(given, name, bits);
+  const second = kind === "lpm" ? given[1] : value(given[1], name, bits);
+  return `${value(given[0], name, bits)}${SEPARATORS[kind]}${second}`;
+}
+
+/** BMv2 keeps no types, so only a value's width and name can tell that it is an address. */
+function value(given, name, bits) {
+  if (typeof given === "string") return given;
+  const bytes = (count) =>
+    Array.from({ length: count }, (_, at) => Math.floor(given / 256 ** (count - 1 - at)) % 256);
+  if (bits === 48)
+    return bytes(6)
+      .map((byte) => byte.toString(16).padStart(2, "0"))
+      .join(":");
+  return bits === 32 && /addr|src|dst|target|hop|ip$/i.test(name) ? bytes(4).join(".") : given;
+}
+
+function traced({ version, hops, out_port, drop }) {
+  const lookups = hops.flatMap((hop) => hop.lookups.map((lookup) => ({ ...lookup, node: hop.node })));
+  const verdict = drop ? `drops it: ${drop}` : `sends it out of port ${out_port}`;
+  return [
+    h(
+      "p",
+      h("b", `Version ${version} ${verdict}.`),
+      ` Its route: ${hops.map(({ node }) => node).join(" → ")}`,
+    ),
+    table(
+      [
+        { title: "Table", cell: (lookup) => h("span.name", lookup.table) },
+        { title: "", cell: ({ hit }) => (hit ? "hit" : "miss") },
+        { title: "Action", kind: "wide", cell: ({ action }) => action },
+        { title: "Switch", cell: ({ node }) => h("span.name", node) },
+      ],
+      lookups,
+    ),
+  ];
+}
