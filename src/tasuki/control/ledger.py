@@ -8,8 +8,15 @@ import msgspec
 from tasuki.rollout import TABLES, State
 
 _SERIAL = "serial"
+
+
+def _key_and_record(table: type) -> tuple[type, ...]:
+    """Return the types in a table, which is a dictionary or a subclass of one."""
+    return typing.get_args(table) or typing.get_args(vars(table)["__orig_bases__"][0])
+
+
 _TYPES = {
-    name: typing.get_args(hint) for name, hint in typing.get_type_hints(State).items() if name in TABLES
+    name: _key_and_record(hint) for name, hint in typing.get_type_hints(State).items() if name in TABLES
 }
 _DECODERS = {name: msgspec.msgpack.Decoder(record) for name, (_, record) in _TYPES.items()}
 
@@ -30,6 +37,8 @@ def changes(before: State, after: State) -> dict[str, bytes | None]:
     found: dict[str, bytes | None] = {_SERIAL: b"%d" % after.serial}
     for table in TABLES:
         old, new = getattr(before, table), getattr(after, table)
+        if old == new:
+            continue
         found.update((f"{table}/{key}", None) for key in old.keys() - new.keys())
         found.update(
             (f"{table}/{k}", msgspec.msgpack.encode(v)) for k, v in new.items() if old.get(k) is not v

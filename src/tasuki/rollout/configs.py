@@ -2,10 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from dataclasses import replace
 
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
 from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.room import cached_while_alive
 from tasuki.rollout.state import Generation, Release, Stage, State
 
 
@@ -19,7 +21,10 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
         release = state.release(generation.release)
         for name in shares.keys() & generation.routing.entries.keys():
             if release and (generation.stage is not Stage.CLOSED or name in fabric.endpoints):
-                shares[name].append(_share(fabric, state, release, generation, name))
+                known = _known_shares(release, generation)
+                if name not in known:
+                    known[name] = _share(fabric, release, generation, name)
+                shares[name].append(_with_presets(state, generation, name, known[name]))
     configs, senders = {}, _sender_rules(state)
     for name, routes in shares.items():
         node = state.node(name)
@@ -41,9 +46,9 @@ def changed_nodes(before: State, after: State) -> set[str]:
         return set(after.nodes)
     changed = set()
     for name, new in after.nodes.items():
-        old = before.node(name)
-        if old is new:
+        if before.nodes.get(name) is new:
             continue
+        old = before.node(name)
         if (old.boot, old.admin_state, old.pipeline) != (new.boot, new.admin_state, new.pipeline):
             changed.add(name)
     for number in before.generations.keys() | after.generations.keys():
@@ -67,7 +72,24 @@ def _sender_rules(state: State) -> tuple[SenderRule, ...]:
     return tuple(rules)
 
 
-def _share(fabric: Fabric, state: State, release: Release, generation: Generation, node: str) -> NodeRoutes:
+@cached_while_alive
+def _known_shares(_release: Release, _generation: Generation) -> dict[str, NodeRoutes]:
+    """Give a place to keep each node's part, since most outlast any change of that node's config."""
+    return {}
+
+
+def _with_presets(state: State, generation: Generation, node: str, share: NodeRoutes) -> NodeRoutes:
+    """Add the saved cells of the registers that a pending generation is to hold on this node."""
+    if not state.saved_cells or generation.stage is not Stage.PENDING:
+        return share
+    presets = {}
+    for register, holders in generation.routing.holders.items():
+        if node in holders and register in state.saved_cells:
+            presets[register] = state.saved_cells[register]
+    return replace(share, presets=presets)
+
+
+def _share(fabric: Fabric, release: Release, generation: Generation, node: str) -> NodeRoutes:
     """Return one node's part of a generation."""
     entries, chain = generation.routing.entries[node], release.chain
     peers: set[str] = set()
@@ -80,10 +102,6 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             segment = chain.segments[index]
             bank, lineage = release.build.banks[index], release.build.lineage
             bindings[index] = Binding(segment.id, bank, segment.registers, lineage)
-    presets = {}
-    for register, holders in generation.routing.holders.items():
-        if node in holders and register in state.saved_cells and generation.stage is Stage.PENDING:
-            presets[register] = state.saved_cells[register]
     ports = {port.port: port for port in chain.service.ports if port.endpoint == node}
     return NodeRoutes(
         deployment=generation.deployment,
@@ -94,7 +112,6 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         ports=tuple(ports.values()),
         tenant_mtu_bytes=fabric.mtu_bytes - chain.metadata_bytes,
         waits=tuple((wait.entry, wait.group) for wait in generation.waits if wait.node == node),
-        presets=presets,
         demand=tuple(row for row in chain.service.demand if row.from_port in ports),
         ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),
     )

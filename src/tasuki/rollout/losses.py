@@ -47,7 +47,7 @@ def book_losses(situation: Situation, closed: Generation) -> None:
 def is_hit(situation: Situation, generation: Generation) -> bool:
     """Say whether a node or link that carries its packets has failed. A backup's failure costs nothing."""
     carrying = generation.routing.carrying
-    for node in carrying:
+    for node in carrying - situation.observed.faultless_on(generation.number):
         progress = situation.heard(node, generation)
         if progress is None and not _was_emptied(situation, node, generation):
             return True

@@ -31,7 +31,7 @@ def step(given: Situation) -> Procedure[State]:
 
     # Routing is slow, and no repair, commit or count of losses should have to wait for it to be sent.
     has_news = _has_urgent_news(given, situation.state)
-    repairs = {name: need for name, need in _needs(situation) if need is Need.REPAIR}
+    repairs = {name: need for name, need in _needs(situation, only_repairs=True) if need is Need.REPAIR}
     yield from routes.renew(situation, repairs)
     if not has_news and not _is_repairing(situation):
         situation = yield from switches.claim(situation)
@@ -45,6 +45,10 @@ def step(given: Situation) -> Procedure[State]:
 def _take_in_reports(situation: Situation, before: State) -> None:
     restarted = []
     for node, report in situation.observed.reports.items():
+        tally = before.tallies.get(node)
+        is_taken_in = tally and tally.sequence == report.sequence and tally.boot == report.boot
+        if is_taken_in and report.boot == before.node(node).boot:
+            continue
         if report.boot != before.node(node).boot:
             if before.node(node).boot:
                 restarted.append(node)
@@ -139,13 +143,15 @@ def _has_urgent_news(before: Situation, after: State) -> bool:
     return False
 
 
-def _needs(situation: Situation) -> Iterator[tuple[str, Need]]:
+def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tuple[str, Need]]:
     """Yield the deployments that need new routes, and might get them. Those with the oldest go first."""
     state = situation.state
     newest = {name: generation.number for name, generation in state.newest_generations().items()}
     for deployment in sorted(state.deployments.values(), key=lambda each: newest.get(each.id, 0)):
         need = None
         with situation.containing_faults(deployment.id):
+            if only_repairs and not routes.may_need_repair(situation, deployment):
+                continue
             need = routes.need_for_routes(situation, deployment)
             if need is None and not state.pending(deployment.id):
                 situation.memory.routes.pop(deployment.id, None)

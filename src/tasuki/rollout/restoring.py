@@ -12,7 +12,7 @@ from tasuki.place import Network, gate
 from tasuki.rollout import accounts
 from tasuki.rollout.room import occupancy
 from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Event, Release, State
+from tasuki.rollout.state import Event, Generations, Nodes, Release, State
 from tasuki.rollout.stopping import not_serving
 
 
@@ -23,7 +23,7 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
     for generation in state.generations.values():
         if generation.lost:
             accounts.add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
-    state.generations, state.nodes, state.hold_downs = {}, {}, {}
+    state.generations, state.nodes, state.hold_downs = Generations(), Nodes(), {}
     for deployment in saved.deployments.values():
         state.deployments[deployment.id] = not_serving(deployment)
     for node in saved.tallies.keys() - fabric.neighbours.keys():

@@ -149,8 +149,11 @@ class Sum(Mapping[Key, Amount]):
     def __init__(self, parts: Sequence[Mapping[Key, Amount]]) -> None:
         self._parts: Sequence[Mapping[Key, Amount]] = parts
         self._asked: dict[Key, Amount | None] = {}
+        self._totals: dict[Key, Amount] | None = None
 
     def get(self, key: Key, default: Any = None) -> Any:
+        if self._totals is not None:
+            return self._totals.get(key, default)
         if key not in self._asked:
             amounts = [part[key] for part in self._parts if key in part]
             self._asked[key] = sum(amounts) if amounts else None
@@ -164,12 +167,14 @@ class Sum(Mapping[Key, Amount]):
         return total
 
     def items(self) -> ItemsView[Key, Amount]:
-        totals: dict[Key, Amount] = {}
-        for part in self._parts:
-            shared = {key: totals[key] + part[key] for key in totals.keys() & part.keys()}
-            totals.update(part)
-            totals.update(shared)
-        return totals.items()
+        if self._totals is None:
+            totals: dict[Key, Amount] = {}
+            for part in self._parts:
+                shared = {key: totals[key] + part[key] for key in totals.keys() & part.keys()}
+                totals.update(part)
+                totals.update(shared)
+            self._totals = totals
+        return self._totals.items()
 
     def __iter__(self) -> Iterator[Key]:
         return (key for key, _ in self.items())

@@ -64,14 +64,26 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
     return Need.FLIP if can_flip else None
 
 
+def may_need_repair(situation: Situation, deployment: Deployment) -> bool:
+    """Say, at much less cost than `need_for_routes`, whether that could be a repair."""
+    current = situation.state.current(deployment.id)
+    if current is None:
+        return False
+    is_dropping = bool(current.routing.stranded)
+    return is_dropping or is_hit(situation, current) or buffering.needs_pickup(situation, deployment.id)
+
+
 def _has_lost_a_part(situation: Situation, current: Generation) -> bool:
     """Say whether any node or link of its paths, backups or registers is gone, or is to go."""
-    for node in current.routing.lasting:
-        progress = situation.progress(node, current) if situation.in_service(node) else None
-        if progress is None or progress.cut or progress.took_over or progress.incomplete:
-            return True
+    lasting = current.routing.lasting
+    if not lasting <= situation.observed.faultless_on(current.number):
+        return True
+    if not lasting.isdisjoint(situation.state.nodes.out_of_service):
+        return True
+    if current.number not in situation.observed.troubled:
+        return False
     # A switch that only passes on resumed packets cannot empty while it waits for a lost neighbour.
-    for node in current.routing.entries.keys() - current.routing.lasting:
+    for node in current.routing.entries.keys() - lasting:
         progress = situation.heard(node, current)
         if progress and progress.down and progress.phase < Phase.CLOSED:
             return True

@@ -4,7 +4,8 @@ Only the state is stored. A new leader listens to the nodes afresh, and tries ev
 """
 
 import contextlib
-from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any
@@ -54,6 +55,20 @@ class Observed:
                 if progress.cut or progress.buffered:
                     numbers.add(number)
         return frozenset(numbers)
+
+    def faultless_on(self, generation: int) -> Set[str]:
+        """Return the live nodes that hold a generation, and have seen nothing go wrong with it."""
+        return self._faultless.get(generation, frozenset())
+
+    @cached_property
+    def _faultless(self) -> Mapping[int, Set[str]]:
+        """One pass over the reports spares every step a walk of each generation's nodes."""
+        nodes = defaultdict(set)
+        for node, report in self.reports.items():
+            for number, progress in report.generations.items() if node not in self.down else ():
+                if not (progress.cut or progress.took_over or progress.incomplete):
+                    nodes[number].add(node)
+        return nodes
 
     def is_amid_failures(self, now_s: float, policy: Policy) -> bool:
         """Say whether many nodes have just gone out of reach, so that news of more may be on its way."""
@@ -183,14 +198,15 @@ class Situation:
         return self.up(node) and self.state.node(node).admin_state is AdminState.IN_SERVICE
 
     def switches_in(self, *states: AdminState) -> list[str]:
-        return sorted(name for name, node in self.state.nodes.items() if node.admin_state in states)
+        """List the switches in any of these states, of which none may be that of being in service."""
+        return sorted(
+            name for name, node in self.state.nodes.out_of_service.items() if node.admin_state in states
+        )
 
     def loaded(self, switch: str) -> frozenset[str]:
         """Return the segments that a switch was ordered to load, once it has reported that pipeline."""
-        pipeline, report = self.state.node(switch).pipeline, self.observed.reports.get(switch)
-        if report is None or report.pipeline != pipeline.number:
-            return frozenset()
-        return frozenset(segment.id for segment in pipeline.segments)
+        node, report = self.state.node(switch), self.observed.reports.get(switch)
+        return node.segments if report and report.pipeline == node.pipeline.number else frozenset()
 
     def reprogramming(self) -> frozenset[str]:
         """Return the switches that are out of service only for the moment."""
@@ -243,10 +259,14 @@ class Situation:
 
     def hosts(self, release: Release) -> tuple[tuple[str, ...], ...]:
         """Return the copies of each segment that could take traffic now, preferred first."""
-        rows = []
+        out_of_service, down, rows = self.state.nodes.out_of_service, self.observed.down, []
         for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True):
-            switches = (copy.switch for copy in copies if self.in_service(copy.switch))
-            rows.append(tuple(switch for switch in switches if segment.id in self.loaded(switch)))
+            row = []
+            for copy in copies:
+                switch = copy.switch
+                if switch not in out_of_service and switch not in down and segment.id in self.loaded(switch):
+                    row.append(switch)
+            rows.append(tuple(row))
         return tuple(rows)
 
     # What has been tried

@@ -9,6 +9,7 @@ from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
 from tasuki.forwarding import Deliver, Pipeline, Preset, Run
 from tasuki.place import Chain, ChainSegment, Copy, Placed, Placement, Routing
+from tasuki.rollout.indexed import IndexedTable
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.retention import name_prefix, to_forget
 
@@ -170,7 +171,7 @@ class Generation:
     waits: tuple[Wait, ...] = ()
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Node:
     """A switch or an endpoint, in one boot. `pipeline` is the last one that it was ordered to load.
 
@@ -186,6 +187,11 @@ class Node:
     blocked_s: float = 0.0
     recalled: tuple[Reason, ...] = ()
     stopped: bool = False
+
+    @cached_property
+    def segments(self) -> frozenset[str]:
+        """The ids of those in its pipeline."""
+        return frozenset(segment.id for segment in self.pipeline.segments)
 
 
 @dataclass(frozen=True, slots=True)
@@ -270,6 +276,25 @@ class Tenant:
     room_share: float = 0.4
 
 
+class Nodes(IndexedTable[str, Node]):
+    @cached_property
+    def out_of_service(self) -> Mapping[str, Node]:
+        return {name: node for name, node in self.items() if node.admin_state is not AdminState.IN_SERVICE}
+
+    @cached_property
+    def are_stopped(self) -> bool:
+        return any(node.stopped for node in self.values())
+
+
+class Generations(IndexedTable[int, Generation]):
+    @cached_property
+    def by_deployment(self) -> Mapping[str, list[Generation]]:
+        grouped: dict[str, list[Generation]] = {}
+        for generation in self.values():
+            grouped.setdefault(generation.deployment, []).append(generation)
+        return grouped
+
+
 @dataclass
 class State:
     """Tables of immutable records. A published state never changes: a decision edits a `draft`.
@@ -284,8 +309,8 @@ class State:
     versions: dict[str, Version] = field(default_factory=dict)
     receipts: dict[str, Receipt] = field(default_factory=dict)
     releases: dict[int, Release] = field(default_factory=dict)
-    generations: dict[int, Generation] = field(default_factory=dict)
-    nodes: dict[str, Node] = field(default_factory=dict)
+    generations: Generations = field(default_factory=Generations)
+    nodes: Nodes = field(default_factory=Nodes)
     hold_downs: dict[str, float] = field(default_factory=dict)
     maintenance: dict[str, Maintenance] = field(default_factory=dict)
     tenants: dict[str, Tenant] = field(default_factory=dict)
@@ -296,7 +321,7 @@ class State:
 
     @property
     def is_stopped(self) -> bool:
-        return any(node.stopped for node in self.nodes.values())
+        return self.nodes.are_stopped
 
     def draft(self) -> "State":
         return replace(self, **{name: getattr(self, name).copy() for name in TABLES})
@@ -357,7 +382,7 @@ class State:
 
     def generations_of(self, deployment: str) -> list[Generation]:
         """List a deployment's generations, oldest first."""
-        return [each for each in self.generations.values() if each.deployment == deployment]
+        return list(self.generations.by_deployment.get(deployment, ()))
 
     def newest_generations(self) -> dict[str, Generation]:
         """Return each deployment's pending generation, or else its current one."""
@@ -365,15 +390,15 @@ class State:
 
     def current(self, deployment: str) -> Generation | None:
         """Return the generation that was committed last, and that packets which enter now get."""
-        for generation in reversed(self.generations.values()):
-            if generation.deployment == deployment and generation.stage is not Stage.PENDING:
+        for generation in reversed(self.generations.by_deployment.get(deployment, ())):
+            if generation.stage is not Stage.PENDING:
                 return generation
         return None
 
     def pending(self, deployment: str) -> Generation | None:
         """Return the generation that is being installed. A deployment has one at most."""
-        for generation in self.generations.values():
-            if generation.deployment == deployment and generation.stage is Stage.PENDING:
+        for generation in self.generations.by_deployment.get(deployment, ()):
+            if generation.stage is Stage.PENDING:
                 return generation
         return None
 

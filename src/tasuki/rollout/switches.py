@@ -25,6 +25,8 @@ from tasuki.rollout.state import Deployment, Stage, State
 def advance(situation: Situation) -> None:
     """Move on the switches that have already begun to drain."""
     state = situation.state
+    if not state.nodes.out_of_service:
+        return
     wanted, maintained = wanted_segments(state), state.under_maintenance()
     maybe_needed = situation.recallable() if _are_flows_waiting(situation) else frozenset()
     for switch in situation.switches_in(AdminState.REPROGRAMMING):
@@ -63,7 +65,7 @@ def reload(situation: Situation, restarted: list[str]) -> None:
 
 
 def _lacks_a_segment(situation: Situation, switch: str, wanted: Wanted) -> bool:
-    return situation.up(switch) and not wanted.get(switch, {}).keys() <= situation.loaded(switch)
+    return not situation.loaded(switch).issuperset(wanted.get(switch, ())) and situation.up(switch)
 
 
 def _is_empty(situation: Situation, switch: str) -> bool:
@@ -190,7 +192,7 @@ def _end_recalls(situation: Situation, wanted: Wanted) -> None:
     # Stranded flows may need all of theirs together, and none once they have a path.
     for_flows = {switch for switch, code in recalled.items() if code == "no_path"} - state.may_drop()
     if not any(each.routing.stranded for each in state.newest_generations().values()):
-        done.update(for_flows.intersection(situation.switches_in(AdminState.IN_SERVICE)))
+        done.update(for_flows.difference(state.nodes.out_of_service))
     elif not for_flows <= done:
         done -= for_flows
     for switch in recalled:
