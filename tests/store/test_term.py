@@ -138,6 +138,18 @@ async def test_nobody_waits_for_a_former_self_or_for_one_who_resigned(store):
         pass
 
 
+async def test_a_leader_that_is_known_to_be_dead_is_replaced_once_it_falls_silent(store):
+    async def is_gone(address):
+        return address == "http://a"
+
+    patient = Timing(heartbeat_s=0.02, poll_s=0.02, silence_s=3600, silence_when_gone_s=0.5)
+    async with leading(store, "a", patient):
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(campaign(store, "b", "http://b", timing=patient, is_gone=is_gone), 1)
+    async with leading(store, "a", SILENT):
+        await (await campaign(store, "b", "http://b", timing=patient, is_gone=is_gone)).resign()
+
+
 async def test_rivals_lose_no_acknowledged_commit(url, store):
     hasty, acknowledged = Timing(heartbeat_s=3600, poll_s=0.001, silence_s=0), {}
 

@@ -8,6 +8,7 @@ import sys
 import structlog
 import uvloop
 
+from tasuki.addresses import host_and_port
 from tasuki.control import ledger, schema
 from tasuki.control.builds import compile_version
 from tasuki.control.health import Health
@@ -22,6 +23,7 @@ from tasuki.place import Network
 from tasuki.store import Term, campaign, open_store
 
 REPORTS_DUE_S = 5.0
+PROBE_TIMEOUT_S = 0.1
 
 log = structlog.get_logger()
 
@@ -45,7 +47,7 @@ async def _run(settings: OrchestratorSettings) -> None:
             server = ServerContext(settings, store)
             tasks.create_task(serve(server, P4RuntimeServer(server).new_connection))
             while True:
-                term = await campaign(store, settings.name, address)
+                term = await campaign(store, settings.name, address, is_gone=refuses_connections)
                 log.info("leading", epoch=term.epoch)
                 try:
                     await _lead(server, term, network, workers)
@@ -61,6 +63,17 @@ async def _run(settings: OrchestratorSettings) -> None:
                 gc.collect()  # A term's parts refer to each other, and hold a whole state.
     finally:
         workers.close()
+
+
+async def refuses_connections(address: str) -> bool:
+    """Say whether nothing listens there. A paused process still does, and a dead machine does not answer."""
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_S):
+            _, connection = await asyncio.open_connection(*host_and_port(address))
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    connection.close()
+    return False
 
 
 async def _lead(server: ServerContext, term: Term, network: Network, workers: Workers) -> None:

@@ -39,8 +39,10 @@ MOST_ROUTERS = 8
 SWITCHES_FOR_A_ROUTER = 100
 """On a small fabric routes are found sooner than they could be sent."""
 _KEPT_CHARGES = 512
-_COLLECTION_THRESHOLDS = (50_000, 1, 1)
-"""With Python's own, a quarter of an edit's split goes on walking a program that is still in use."""
+_OBJECTS_TO_COLLECT_IN_A_JOB = 3_000_000
+_OBJECTS_TO_COLLECT_AFTER_ONE = 50_000
+"""Collecting in a job mostly walks a program that is still in use, and took up to a third of a split."""
+_SENDING_S = 0.05
 
 Result = TypeVar("Result")
 Kind = Literal["split", "place", "route"]
@@ -215,7 +217,8 @@ def _begin(fabric: Any, kind: Kind) -> None:
     _fabric_document = fabric
     if kind != "route":
         priorities.become_solver()
-    gc.set_threshold(*_COLLECTION_THRESHOLDS)
+    gc.freeze()
+    gc.set_threshold(_OBJECTS_TO_COLLECT_IN_A_JOB, 1, 1)
     resource.setrlimit(resource.RLIMIT_DATA, (MOST_MEMORY_BYTES, resource.getrlimit(resource.RLIMIT_DATA)[1]))
     signal.signal(signal.SIGPROF, _give_up)
     # It leaves Ctrl-C to the orchestrator, and ends when that does, however that ends.
@@ -241,6 +244,8 @@ def _bounded(job: Callable[[], Result]) -> Result:
         raise InputError("The deployment is too large: compiling it takes too much memory.") from None
     finally:
         signal.setitimer(signal.ITIMER_PROF, 0)
+        if gc.get_count()[0] > _OBJECTS_TO_COLLECT_AFTER_ONE:
+            threading.Timer(_SENDING_S, gc.collect).start()
 
 
 @cache

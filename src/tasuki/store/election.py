@@ -2,11 +2,13 @@
 
 A leader writes several times a second. The others poll, and bid once the head has stood still for a
 while. A bid swaps the very value that stood still, so it fails if the leader has written since.
+The while is short if the leader's machine says that its process is gone.
 """
 
 import asyncio
 import secrets
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 import structlog
@@ -27,11 +29,16 @@ class Timing:
     poll_s: float = 0.1
     silence_s: float = 3.5
     """A leader that writes nothing for this long, while the store answers others, is replaced."""
+    silence_when_gone_s: float = 0.3
+    """The same, for one that is known to have died. Its silence is still awaited, since that may be wrong."""
     give_up_s: float = 10.0
     """A leader that cannot reach the store for this long ends its term."""
 
 
 DEFAULT_TIMING = Timing()
+
+IsGone = Callable[[str], Awaitable[bool]]
+"""Says whether the process at an address is known to have died."""
 
 
 async def current_leader(store: Store) -> str | None:
@@ -40,12 +47,14 @@ async def current_leader(store: Store) -> str | None:
     return (Head.decode(value).address or None) if value else None
 
 
-async def campaign(store: Store, name: str, address: str, *, timing: Timing = DEFAULT_TIMING) -> Term:
+async def campaign(
+    store: Store, name: str, address: str, *, timing: Timing = DEFAULT_TIMING, is_gone: IsGone | None = None
+) -> Term:
     """Wait until this process leads. It does not wait for a former self, which has the same `name`."""
     last_error = ""
     while True:
         try:
-            vacant = await _wait_for_vacancy(store, name, timing)
+            vacant = await _wait_for_vacancy(store, name, timing, is_gone)
             if term := await bid(store, vacant, name, address, timing=timing):
                 return term
         except UnavailableError as error:
@@ -73,7 +82,7 @@ async def bid(
     return term
 
 
-async def _wait_for_vacancy(store: Store, name: str, timing: Timing) -> bytes | None:
+async def _wait_for_vacancy(store: Store, name: str, timing: Timing, is_gone: IsGone | None) -> bytes | None:
     seen, silent_s = None, 0.0
     while True:
         asked_at = time.monotonic()
@@ -83,6 +92,8 @@ async def _wait_for_vacancy(store: Store, name: str, timing: Timing) -> bytes | 
         if value != seen:
             seen, silent_s = value, 0.0
         if silent_s >= timing.silence_s:
+            return value
+        if is_gone and silent_s >= timing.silence_when_gone_s and await is_gone(head.address):
             return value
         await asyncio.sleep(timing.poll_s)
         # Time in which the store or this process was stalled is not the leader's silence.
