@@ -153,6 +153,9 @@ class Occupancy:
     counts the deployments that would have to leave a switch if it were reprogrammed. A `pinned`
     switch cannot be reprogrammed now, so it keeps its copies and takes no new one. A `stale` one
     holds only retired segments. They take no room, since they go when the switch is next reprogrammed.
+
+    Three more only steer new copies. Others' packets cross those that are `carrying`, and their bypasses
+    those in `backups`. One that is `busy` could not begin to load until another reprogramming has ended.
     """
 
     stages: Mapping[str, tuple[StageUse, ...]] = field(default_factory=dict)
@@ -162,6 +165,9 @@ class Occupancy:
     crossings: Mapping[str, int] = field(default_factory=dict)
     pinned: frozenset[str] = frozenset()
     stale: frozenset[str] = frozenset()
+    carrying: frozenset[str] = frozenset()
+    backups: frozenset[str] = frozenset()
+    busy: frozenset[str] = frozenset()
 
     def plus(self, other: "Occupancy") -> "Occupancy":
         """Adds up two occupancies."""

@@ -58,11 +58,11 @@ class Policy:
 
     # Admission
 
-    edit_search_s: float = 1.0
+    edit_search_s: float = 0.5
     first_search_s: float = 3.0
     last_chance_search_s: float = 8.0
     """Processor time for the split of an edit, of a first version, and of one that would be refused."""
-    queue_search_s: float = 5.0
+    queue_search_s: float = 3.0
     """However many first versions wait, their searches together should take about this long."""
     most_splits: int = 8
     most_placements: int = 24

@@ -212,16 +212,19 @@ def _occupancy(
     state, switches = situation.state, situation.fabric.switches
     uses: dict[str, list[tuple[StageUse, ...]]] = defaultdict(list)
     crossings: Counter[str] = Counter()
-    for switch in situation.switches_in(AdminState.REPROGRAMMING):
-        # A copy would have to wait for a switch that is being emptied, so that counts as crossed.
-        if not state.node(switch).pipeline.segments:
-            crossings[switch] += 1
+    carrying: set[str] = set()
+    backups: set[str] = set()
     for deployment in state.deployments.values():
         releases = state.releases_of(deployment)
         if deployment.id not in without and releases:
             for switch, use in _stage_uses(*releases):
                 uses[switch].append(use)
             crossings.update(_primary_switches(releases[-1]))
+            carrying |= _carrying(releases[-1])
+            backups.update(releases[-1].placement.route_entries)
+            if current := state.current(deployment.id):
+                carrying |= current.routing.carrying
+                backups |= current.routing.lasting
     return Occupancy(
         stages={switch: _stages_of(*parts) for switch, parts in uses.items() if switch in switches},
         load=links.load,
@@ -230,6 +233,9 @@ def _occupancy(
         crossings={switch: count for switch, count in crossings.items() if switch in switches},
         pinned=frozenset(pinned & switches.keys()),
         stale=frozenset(stale_switches(state) & switches.keys()),
+        carrying=frozenset(carrying & switches.keys()),
+        backups=frozenset(backups & switches.keys()),
+        busy=frozenset(_busy(situation) & switches.keys()),
     )
 
 
@@ -251,11 +257,38 @@ def _stages_of(*uses: tuple[StageUse, ...]) -> tuple[StageUse, ...]:
 @cached_while_alive
 def _primary_switches(release: Release) -> frozenset[str]:
     """Return the switches that hold its copies, or carry its traffic while nothing fails."""
-    switches = set(release.switches)
+    return release.switches | _carrying(release)
+
+
+@cached_while_alive
+def _carrying(release: Release) -> frozenset[str]:
+    switches: set[str] = set()
     for route in release.placement.routes:
         if route.share:
             switches.update(route.path)
     return frozenset(switches)
+
+
+def _busy(situation: Situation) -> set[str]:
+    """Return the switches that are being loaded or soon will be, and those that must stand in for them."""
+    state = situation.state
+    loading = set(situation.reprogramming())
+    for deployment in state.deployments.values():
+        coming = state.next_release(deployment)
+        if coming and coming.serial != deployment.serving:
+            for segment, copy in coming.copies():
+                if segment.id not in situation.loaded(copy.switch):
+                    loading.add(copy.switch)
+    busy = set(loading)
+    for release in state.releases.values() if loading else ():
+        alternatives = [[copy.switch for copy in copies] for copies in release.placement.copies]
+        alternatives += [
+            situation.fabric.neighbours.get(port.endpoint, ()) for port in release.chain.service.ports
+        ]
+        for switches in alternatives:
+            if not loading.isdisjoint(switches) and len(left := set(switches) - loading) == 1:
+                busy |= left
+    return busy
 
 
 def _pinned(situation: Situation, *, without: Collection[str]) -> set[str]:

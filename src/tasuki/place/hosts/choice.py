@@ -18,7 +18,7 @@ from tasuki.place.model import Chain, Copies, Copy
 from tasuki.place.network import FAR, Vector, View
 from tasuki.place.routes import Traffic
 
-_SECOND_WAVE = 1.5
+_SECOND_WAVE = 8.0
 _SPARE_ON_HUB = 4.0
 _AFTER_A_MISS = 0.8
 _PRICE_WHEN_HOPS_BIND = 0.05

@@ -18,6 +18,9 @@ _CROSSING_AT_FIRST = 0.1
 _CROSSING_IN_AN_EDIT = 1.5
 _CROSSING_IN_A_MOVE = 0.3
 _IDLENESS_IN_A_MOVE = 0.1
+_DETOURING_OTHERS = 3.0
+_DRAINING = 0.6
+_BUSY = 8.0
 _ONLY_UPLINK = 8.0
 _CONGESTED = 3.0
 _HEADROOM = 2.0
@@ -53,6 +56,8 @@ class Prices:
         else:
             per_crossing, idleness_weight = _CROSSING_IN_AN_EDIT if site.serving else _CROSSING_AT_FIRST, 1.0
         self.base = self.hub + per_crossing * np.sqrt(_crossings(site)) + idleness_weight * _idleness(site)
+        if not loosely:
+            self.base += _waiting(site)
         self.same_domain, self.spare_hop = _SAME_DOMAIN, _SPARE_HOP
         if entries_are_scarce(network, site.chain, site.occupancy):
             # Every hop of a path or a bypass takes an entry, so short ones matter more than anything above.
@@ -89,6 +94,17 @@ def _crossings(site: Site) -> Vector:
         _, placement = site.serving
         crossings += site.network.mask(placement.primary_switches())
     return crossings
+
+
+def _waiting(site: Site) -> Vector:
+    """Prices what a rollout would have to wait for. A switch that no route crosses is loaded at once."""
+    network, others = site.network, site.occupancy
+    price = _BUSY * network.mask(others.busy)
+    if site.serving:
+        _, placement = site.serving
+        price += _DETOURING_OTHERS * network.mask(others.carrying)
+        price += _DRAINING * network.mask(others.backups.union(placement.route_entries))
+    return np.asarray(price)
 
 
 def _idleness(site: Site) -> Vector:
