@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from tasuki.errors import UnavailableError
-from tasuki.rollout import AdminState, Reconciler, State, intent, reconciler
+from tasuki.rollout import AdminState, Caller, Compiled, Reconciler, State, Submission, intent, reconciler
 from tasuki.rollout.lifecycle import Cause, next_state
 from tests.rollout.scenario import Scenario, small_clos
 from tests.simulator.control import Leader
@@ -46,6 +46,19 @@ def test_requests_that_wait_together_share_one_save_and_are_answered_only_after_
 
     answers = of_kind(reconciler.Answer, outputs_of(machine, reconciler.Saved(), now_s=cluster.now_s + 60))
     assert [answer.ticket for answer in answers if answer.ticket > 0] == [1, 2]
+
+
+def test_a_version_is_placed_while_its_blobs_are_saved_and_is_not_stored_before_them():
+    cluster = Scenario()
+    machine, _ = leading(cluster, cluster.leader.state)
+    build, now_s = cluster.build("a", "x"), cluster.now_s
+    request = reconciler.Submit(Submission("a", build.chain.service, "document", Caller("tenant"), "a"))
+    outputs_of(machine, reconciler.Asked(1, request), now_s=now_s)
+    saving, placing = outputs_of(machine, reconciler.Done(1, Compiled(build, {"d": b""})), now_s=now_s)
+    assert saving == reconciler.SaveBlobs(1, {"d": b""})
+    assert not outputs_of(machine, reconciler.Done(1, placing.job.run(cluster.network)), now_s=now_s)
+    [save] = outputs_of(machine, reconciler.BlobsSaved(1), now_s=now_s)
+    assert save.after.named("a")
 
 
 def test_a_leader_whose_store_has_gone_back_changes_nothing_and_tells_no_node():

@@ -141,7 +141,7 @@ class Leader:
             case reconciler.Save(before, after):
                 self._after(self._save_s(), lambda: self._save(before, after))
             case reconciler.SaveBlobs(ticket):
-                self._after(0, lambda: reconciler.Done(ticket, None))
+                self._after(0, lambda: reconciler.BlobsSaved(ticket))
             case reconciler.Solve(ticket, job):
                 is_slow = self.is_slow and not isinstance(job, RouteBatch)
                 takes_s = self.rng.uniform(-0.1, 0.3) if is_slow else 0

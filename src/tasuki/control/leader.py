@@ -72,7 +72,7 @@ class _Ticket:
 
     answer: asyncio.Future[Any] | None = None
     document: Document | None = None
-    held_blobs: contextlib.AsyncExitStack = field(default_factory=contextlib.AsyncExitStack)
+    ended: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Leader:
@@ -212,13 +212,15 @@ class Leader:
                 case reconciler.Send(configs):
                     self.fleet.configure(configs)
                 case reconciler.SaveBlobs(number, blobs):
-                    self._tasks.create_task(self._report(number, self._save_blobs(number, blobs)))
+                    self._tasks.create_task(
+                        self._save_blobs(number, self._tickets.setdefault(number, _Ticket()), blobs)
+                    )
                 case reconciler.Solve(number):
                     self._tasks.create_task(self._report(number, self._solve(output)))
                 case reconciler.Answer(number, outcome):
                     ticket = self._tickets.pop(number, _Ticket())
                     _settle(ticket, outcome)
-                    await ticket.held_blobs.aclose()
+                    ticket.ended.set()
                 case reconciler.Planned(began_s, hit):
                     self._tried_to_repair, now_s = hit, time.monotonic()
                     self._freshness.note_step(now_s - (time.time() - began_s), now_s, self._damage())
@@ -254,11 +256,12 @@ class Leader:
             outcome = error
         self._post(reconciler.Done(number, outcome))
 
-    async def _save_blobs(self, number: int, blobs: Mapping[str, bytes]) -> None:
-        ticket = self._tickets.setdefault(number, _Ticket())
+    async def _save_blobs(self, number: int, ticket: _Ticket, blobs: Mapping[str, bytes]) -> None:
         if ticket.document:
             blobs = {**blobs, ticket.document.request.digest: ticket.document.body}
-        await ticket.held_blobs.enter_async_context(self.blobs.holding(blobs))
+        async with self.blobs.holding(blobs):
+            self._post(reconciler.BlobsSaved(number))
+            await ticket.ended.wait()
 
     async def _solve(self, order: reconciler.Solve) -> object:
         match order.job:

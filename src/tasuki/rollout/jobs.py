@@ -194,7 +194,7 @@ class ForJob:
 
 @dataclass(frozen=True, slots=True)
 class ForBlobs:
-    """Wait until these are stored. They are kept at least until the procedure ends."""
+    """Have these stored, and kept until the procedure ends. It goes on at once, and only its commits wait."""
 
     blobs: Mapping[str, bytes]
 

@@ -12,6 +12,7 @@ would report them again, so they may wait for a later save.
 """
 
 import itertools
+from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
@@ -93,10 +94,17 @@ class Reported:
 
 @dataclass(frozen=True, slots=True)
 class Done:
-    """The outcome of a `Solve` or a `SaveBlobs`, which may be an exception."""
+    """The outcome of a `Solve`, which may be an exception."""
 
     ticket: int
     outcome: object
+
+
+@dataclass(frozen=True, slots=True)
+class BlobsSaved:
+    """The blobs of one `SaveBlobs` are durable. If the store refuses them, the term is over."""
+
+    ticket: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -109,7 +117,7 @@ class Tick:
     """Time to work. Every other event is only noted, so this alone may take long."""
 
 
-Input = Asked | Reported | Done | Saved | Tick
+Input = Asked | Reported | Done | BlobsSaved | Saved | Tick
 
 
 # What comes out
@@ -214,6 +222,7 @@ class Reconciler:
         self._runnable: dict[int, object] = {}
         self._sleeping: dict[int, ForCondition] = {}
         self._committing: dict[int, ForCommit] = {}
+        self._unsaved_blobs: Counter[int] = Counter()
         self._own_tickets = itertools.count(-1, -1)
 
         self._write: _Write | None = None
@@ -234,7 +243,7 @@ class Reconciler:
 
     @property
     def next_tick_s(self) -> float:
-        if self._runnable or self._has_new_events or (self._committing and self._may_write()):
+        if self._runnable or self._has_new_events or (self._ready_to_commit() and self._may_write()):
             return self._now_s
         soon_s = self._now_s + self.policy.tick_s
         return min(soon_s, self._timing.due_s(self.situation())) if self._may_plan() else soon_s
@@ -251,6 +260,8 @@ class Reconciler:
                 self.frozen = _why_frozen(self.situation())
             case Done(ticket, outcome):
                 self._runnable[ticket] = outcome
+            case BlobsSaved(ticket):
+                self._unsaved_blobs -= Counter([ticket])
             case Saved():
                 self._finish_write(is_saved=True)
             case Tick():
@@ -281,15 +292,20 @@ class Reconciler:
                     self._start(next(self._own_tickets), procedure)
         self._run_procedures()
         # A decision may take long, and these outputs should not wait for it. But it is put off only once.
+        is_planners_turn = is_step_due and self._timing.is_planners_turn
         self._has_put_off = bool(self._outputs) and not self._has_put_off
         if self._has_put_off:
             self._has_new_events = True
-        elif self._committing and self._may_write() and not (is_step_due and self._timing.is_planners_turn):
+        elif self._ready_to_commit() and self._may_write() and not is_planners_turn:
             self._commit_all()
         elif is_step_due:
             self._step_ticket = next(self._own_tickets)
             self._start(self._step_ticket, self._plan())
             self._run_procedures()
+
+    def _ready_to_commit(self) -> list[int]:
+        """List the tickets that wait for a commit, and whose state would name no blob that is not durable."""
+        return [ticket for ticket in self._committing if ticket not in self._unsaved_blobs]
 
     def _may_write(self) -> bool:
         return self._write is None and self._step_ticket is None
@@ -338,6 +354,8 @@ class Reconciler:
                 self._outputs.append(Solve(ticket, job, tenant))
             case ForBlobs(blobs):
                 self._outputs.append(SaveBlobs(ticket, blobs))
+                self._unsaved_blobs[ticket] += 1
+                self._resume(ticket, None)
             case ForCondition():
                 self._sleeping[ticket] = wait
             case ForCommit():
@@ -371,7 +389,7 @@ class Reconciler:
 
     def _commit_all(self) -> None:
         """Decide every request that waits, each on the state that the last one left, and save them as one."""
-        committing, self._committing = self._committing, {}
+        committing = {ticket: self._committing.pop(ticket) for ticket in self._ready_to_commit()}
         write = _Write(self.state)
         for ticket, wait in committing.items():
             try:
