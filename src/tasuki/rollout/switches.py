@@ -160,6 +160,9 @@ def claim(situation: Situation) -> Procedure[Situation]:
         to_force = [switch for switch in refused if switch in state.may_drop()]
         situation = yield from _claim_or_halve(situation, to_force, allow_drops=True)
 
+    if _are_flows_waiting(situation):
+        # They have no routes yet, so nothing would show that they need the next switch too.
+        return situation
     worthwhile = fairness.without_waiting(situation, wanted)
     lacking = [switch for switch in lacking if _lacks_a_segment(situation, switch, worthwhile)]
     to_load = _due(situation, lacking) or _due(situation, _to_collect(situation))
