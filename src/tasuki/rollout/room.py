@@ -212,6 +212,10 @@ def _occupancy(
     state, switches = situation.state, situation.fabric.switches
     uses: dict[str, list[tuple[StageUse, ...]]] = defaultdict(list)
     crossings: Counter[str] = Counter()
+    for switch in situation.switches_in(AdminState.REPROGRAMMING):
+        # A copy would have to wait for a switch that is being emptied, so that counts as crossed.
+        if not state.node(switch).pipeline.segments:
+            crossings[switch] += 1
     carrying: set[str] = set()
     backups: set[str] = set()
     for deployment in state.deployments.values():

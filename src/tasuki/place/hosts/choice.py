@@ -18,7 +18,6 @@ from tasuki.place.model import Chain, Copies, Copy
 from tasuki.place.network import FAR, Vector, View
 from tasuki.place.routes import Traffic
 
-_SECOND_WAVE = 8.0
 _SPARE_ON_HUB = 4.0
 _AFTER_A_MISS = 0.8
 _PRICE_WHEN_HOPS_BIND = 0.05
@@ -236,4 +235,5 @@ class Chooser:
             return
         for uplinks in self._prices.busy_uplinks:
             if copy.switch in uplinks:
-                self._second_wave += _SECOND_WAVE * self._network.mask(set(uplinks) - {copy.switch})
+                others = self._network.mask(set(uplinks) - {copy.switch})
+                self._second_wave += self._prices.second_wave * others

@@ -21,6 +21,8 @@ _IDLENESS_IN_A_MOVE = 0.1
 _DETOURING_OTHERS = 3.0
 _DRAINING = 0.6
 _BUSY = 8.0
+_SECOND_WAVE = 1.5
+_SMALLEST_POOL = 48
 _ONLY_UPLINK = 8.0
 _CONGESTED = 3.0
 _HEADROOM = 2.0
@@ -41,9 +43,9 @@ class Prices:
 
     A chain that is placed `loosely` frees a switch for each that it takes, and nobody waits for it, so it
     pays less. `hub` is the part of `base` that keeps well-connected switches for the chains that they
-    shorten. Copies on both switches of one of the `busy_uplinks` could not be loaded in one wave. A spare
-    copy also pays `spare_hop` for each hop to the hosts before and after it, and `same_domain` for sharing
-    a domain with another copy.
+    shorten. Copies on both switches of one of the `busy_uplinks` could not be loaded in one wave, and pay
+    `second_wave`. A spare copy also pays `spare_hop` for each hop to the hosts before and after it, and
+    `same_domain` for sharing a domain with another copy.
     """
 
     def __init__(self, site: Site, *, loosely: bool = False) -> None:
@@ -56,8 +58,10 @@ class Prices:
         else:
             per_crossing, idleness_weight = _CROSSING_IN_AN_EDIT if site.serving else _CROSSING_AT_FIRST, 1.0
         self.base = self.hub + per_crossing * np.sqrt(_crossings(site)) + idleness_weight * _idleness(site)
-        if not loosely:
+        self.second_wave = _SECOND_WAVE
+        if not loosely and _has_a_pool(site):
             self.base += _waiting(site)
+            self.second_wave = _BUSY
         self.same_domain, self.spare_hop = _SAME_DOMAIN, _SPARE_HOP
         if entries_are_scarce(network, site.chain, site.occupancy):
             # Every hop of a path or a bypass takes an entry, so short ones matter more than anything above.
@@ -94,6 +98,12 @@ def _crossings(site: Site) -> Vector:
         _, placement = site.serving
         crossings += site.network.mask(placement.primary_switches())
     return crossings
+
+
+def _has_a_pool(site: Site) -> bool:
+    """Whether there is a choice of switches that carry nothing. Without one, hops and room matter more."""
+    unused = site.programmable & ~site.network.mask(site.occupancy.crossings)
+    return bool(unused.sum() >= _SMALLEST_POOL)
 
 
 def _waiting(site: Site) -> Vector:
