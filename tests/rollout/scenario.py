@@ -1,13 +1,24 @@
 """A simulated cluster with no faults, driven step by step, with packets flowing all the while."""
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
 
 from tasuki.fabric import ArrayNeed, Demand, Fabric, Needs, Port, Refusal, Service, TableNeed
-from tasuki.forwarding import Register
+from tasuki.forwarding import NodeReport, Register
 from tasuki.place import Chain, ChainSegment, Network, Placement
-from tasuki.rollout import DEFAULT_POLICY, Build, Deployment, Policy, Receipt, Situation, State, intent
+from tasuki.rollout import (
+    DEFAULT_POLICY,
+    Build,
+    Deployment,
+    Observed,
+    Observer,
+    Policy,
+    Receipt,
+    Situation,
+    State,
+    intent,
+)
 from tasuki.rollout.admission import place_job
 from tasuki.rollout.jobs import Procedure
 from tasuki.workload import clos
@@ -27,6 +38,15 @@ def run_here(procedure: Procedure, network: Network) -> object:
             outcome = procedure.send(outcome).job.run(network)
     except StopIteration as stop:
         return stop.value
+
+
+def observed_with(situation: Situation, reports: Mapping[str, NodeReport | None]) -> Observed:
+    """What the leader would know if it now heard these. None is a node out of reach."""
+    known, observer = situation.observed, Observer(situation.fabric.neighbours)
+    for heard in (known.before_restart, known.reports, dict.fromkeys(known.down), reports):
+        for node, report in heard.items():
+            observer.hear(node, report, known.down.get(node, situation.now_s))
+    return observer.observed()
 
 
 class Scenario(World):

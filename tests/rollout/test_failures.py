@@ -8,7 +8,7 @@ import pytest
 
 from tasuki.forwarding import NOT_DROPS
 from tasuki.rollout import DEFAULT_POLICY, AdminState, intent, packet_counts, planner
-from tests.rollout.scenario import Scenario, run_here, small_clos
+from tests.rollout.scenario import Scenario, observed_with, run_here, small_clos
 
 ALLOWED_S = 1.0
 
@@ -101,7 +101,7 @@ def test_all_that_a_failure_hits_are_replaced_in_one_step_and_before_an_edit():
     state = intent.acknowledge(cluster.situation, edit, build, cluster.propose("a", build))
     situation, rack = replace(cluster.situation, state=state), min(cluster.fabric.endpoints)
     dead = cluster.fabric.endpoints[rack].switches
-    down = replace(situation.observed, down=dict.fromkeys(dead, situation.now_s))
+    down = observed_with(situation, dict.fromkeys(dead))
     for switch in dead:
         cluster.wiring.kill(switch)
     cluster.wiring.turn(cluster.now_s, tick=True)

@@ -11,7 +11,7 @@ from tasuki.rollout import (
     intent,
     packet_counts,
 )
-from tests.rollout.scenario import Scenario
+from tests.rollout.scenario import Scenario, observed_with
 
 
 @pytest.fixture
@@ -54,7 +54,7 @@ def without_news_of_one_end(situation: Situation) -> Situation:
     node = next(name for name, r in reports.items() if number in r.generations and r.generations[number].cut)
     unaware = replace(reports[node].generations[number], severed={})
     reports[node] = replace(reports[node], generations={number: unaware})
-    return replace(situation, observed=replace(situation.observed, reports=reports))
+    return replace(situation, observed=observed_with(situation, reports))
 
 
 def test_nothing_is_known_until_every_live_end_has_reported_and_what_was_known_stays(cluster):

@@ -165,7 +165,7 @@ class Leader:
 
     async def run(self) -> None:
         """Run until cancelled, or until the store shows that the term is over."""
-        self.workers.start_routers()
+        self.workers.prepare_to_lead()
         try:
             async with self._tasks:
                 self._tasks.create_task(self.fleet.run())

@@ -10,7 +10,7 @@ from tasuki.rollout import TABLES, State
 _SERIAL = "serial"
 
 
-def _key_and_record(table: type) -> tuple[type, ...]:
+def _key_and_record(table: type) -> tuple[typing.Any, ...]:
     """Return the types in a table, which is a dictionary or a subclass of one."""
     return typing.get_args(table) or typing.get_args(vars(table)["__orig_bases__"][0])
 

@@ -38,6 +38,9 @@ MOST_MEMORY_BYTES = 8 << 30
 MOST_ROUTERS = 8
 SWITCHES_FOR_A_ROUTER = 100
 """On a small fabric routes are found sooner than they could be sent."""
+_FEWEST_READY = 4
+_TAKING_OVER_S = 1.5
+"""A new leader has better things to do than to start processes, for about this long."""
 _KEPT_CHARGES = 512
 _OBJECTS_TO_COLLECT_IN_A_JOB = 3_000_000
 _OBJECTS_TO_COLLECT_AFTER_ONE = 50_000
@@ -80,8 +83,22 @@ class Workers:
             lambda: asyncio.Semaphore(max(1, self.splitters // 4))
         )
         self._routers_alive = 0
-        for _ in range(self._placers):
+        self._warm_up(min(_FEWEST_READY, self.splitters), min(_FEWEST_READY, self._placers))
+
+    def prepare_to_lead(self) -> None:
+        """Start the routers. On a fabric large enough to have any, start all the others too, for bursts."""
+        self.start_routers()
+        if self._routers:
+            self._background(self._warm_up_later())
+
+    async def _warm_up_later(self) -> None:
+        await asyncio.sleep(_TAKING_OVER_S)
+        self._warm_up(self.splitters, self._placers)
+
+    def _warm_up(self, splitters: int, placers: int) -> None:
+        for _ in range(splitters):
             self._background(self._run("split", os.getpid))
+        for _ in range(placers):
             self._background(self._run("place", _prepare))
 
     def start_routers(self) -> None:

@@ -159,12 +159,15 @@ def packet_counts(
 
     by_boot = {}
     for node, tally in state.tallies.items():
-        by_boot[node, tally.boot] = _last_counts(tally, observed.before_restart.get(node))
+        if tally.counts or node in observed.before_restart:
+            by_boot[node, tally.boot] = _last_counts(tally, observed.before_restart.get(node))
     for node, report in observed.reports.items():
         by_boot[node, report.boot] = report.counts
     for counted in by_boot.values():
-        for name in counted.keys() & counts.keys():
-            counts[name].update(counted[name])
+        for name, by_reason in counted.items():
+            if (total := counts.get(name)) is not None:
+                for reason, packets in by_reason.items():
+                    total[reason] += packets
 
     for generation in state.generations.values():
         if lost := max(generation.lost, losses.get(generation.number, 0)):
@@ -178,9 +181,10 @@ def packet_counts(
 def book_lost_writes(situation: Situation, generation: Generation) -> None:
     """Book what the holders have seen, at once: they may be reprogrammed before the generation closes."""
     doubtful: set[str] = set()
+    faultless = situation.observed.faultless_on(generation.number)
     for holders in generation.routing.holders.values():
         for node in holders:
-            if progress := situation.progress(node, generation):
+            if node not in faultless and (progress := situation.progress(node, generation)):
                 doubtful |= progress.took_over | progress.incomplete
     book_lost_registers(situation, generation, doubtful)
 

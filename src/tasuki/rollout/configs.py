@@ -45,7 +45,7 @@ def changed_nodes(before: State, after: State) -> set[str]:
     if _sender_rules(before) != _sender_rules(after):
         return set(after.nodes)
     changed = set()
-    for name, new in after.nodes.items():
+    for name, new in after.nodes.items() if after.nodes.stamp is not before.nodes.stamp else ():
         if before.nodes.get(name) is new:
             continue
         old = before.node(name)

@@ -58,7 +58,7 @@ def forecast_rollout(situation: Situation, chain: Chain, placement: Placement) -
 
 def _waves(situation: Situation, waiting: list[str]) -> Iterator[set[str]]:
     """Group switches so that no wave takes all copies of a segment, or all switches of an endpoint in use."""
-    needs = switches.needs_by_switch(situation)
+    needs = switches.needs_by_switch(situation, waiting)
     while waiting:
         wave = {waiting[0]}
         for switch in waiting:

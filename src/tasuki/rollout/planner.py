@@ -45,9 +45,8 @@ def step(given: Situation) -> Procedure[State]:
 def _take_in_reports(situation: Situation, before: State) -> None:
     restarted = []
     for node, report in situation.observed.reports.items():
-        tally = before.tallies.get(node)
-        is_taken_in = tally and tally.sequence == report.sequence and tally.boot == report.boot
-        if is_taken_in and report.boot == before.node(node).boot:
+        tally, known = before.tallies.get(node), before.nodes.get(node)
+        if tally and known and tally.sequence == report.sequence and tally.boot == report.boot == known.boot:
             continue
         if report.boot != before.node(node).boot:
             if before.node(node).boot:

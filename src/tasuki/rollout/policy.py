@@ -67,7 +67,7 @@ class Policy:
     most_splits: int = 8
     most_placements: int = 24
     """Of one split. Each learns from why the last was turned back."""
-    placers: int = 4
+    placers: int = 6
     """Placements made side by side may want the same room, so more of them would mostly be thrown away."""
     wait_for_room_s: float = 10.0
     """An edit waits this long for a VNI or for room that other rollouts are about to release."""

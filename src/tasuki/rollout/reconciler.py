@@ -440,6 +440,8 @@ class Reconciler:
 
 def _why_frozen(situation: Situation) -> str | None:
     """Say which node has seen more than the store holds. A store from an old backup must undo nothing."""
+    if situation.observed.latest_revision <= situation.state.serial and not situation.observed.is_outranked:
+        return None
     ahead = [
         name for name, each in situation.observed.reports.items() if each.revision > situation.state.serial
     ]

@@ -13,6 +13,7 @@ from typing import Any, TypeVar, TypeVarTuple
 from tasuki.fabric import StageUse, stage_use, sum_stage_use
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import Load, Occupancy, Placement, Routing
+from tasuki.rollout.indexed import Stamp
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Generation, Release, Stage, State
@@ -43,9 +44,27 @@ def cached_while_alive(function: Callable[[*Subjects], Result]) -> Callable[[*Su
     return cached
 
 
+def cached_by_intent(function: Callable[[State], Result]) -> Callable[[State], Result]:
+    """Cache what depends only on the deployments and their releases, which few steps change."""
+    place_for = cached_while_alive(_empty_list)
+
+    def cached(state: State) -> Result:
+        place: list[Result] = place_for(state.deployments.stamp, state.releases.stamp)
+        if not place:
+            place.append(function(state))
+        return place[0]
+
+    return cached
+
+
+def _empty_list(*_: Stamp) -> list[Any]:
+    return []
+
+
 # Segments
 
 
+@cached_by_intent
 def wanted_segments(state: State) -> Wanted:
     """Say what each switch would be loaded with now. A retired segment stays until that happens anyway."""
     wanted: dict[str, dict[str, LoadedSegment]] = defaultdict(dict)
@@ -86,10 +105,12 @@ def _programs(release: Release) -> dict[str, str]:
 
 def stale_switches(state: State) -> frozenset[str]:
     """Return the switches that hold retired segments and no others."""
-    stale = {name for name, node in state.nodes.items() if node.pipeline.segments}
-    for release in state.releases.values():
-        stale -= release.switches
-    return frozenset(stale)
+    return state.nodes.with_segments - _hosts(state)
+
+
+@cached_by_intent
+def _hosts(state: State) -> frozenset[str]:
+    return frozenset[str]().union(*(release.switches for release in state.releases.values()))
 
 
 # Links and route entries
@@ -285,7 +306,7 @@ def _busy(situation: Situation) -> set[str]:
                     loading.add(copy.switch)
     busy = set(loading)
     for release in state.releases.values() if loading else ():
-        alternatives = [[copy.switch for copy in copies] for copies in release.placement.copies]
+        alternatives = [tuple(copy.switch for copy in copies) for copies in release.placement.copies]
         alternatives += [
             situation.fabric.neighbours.get(port.endpoint, ()) for port in release.chain.service.ports
         ]
@@ -300,8 +321,8 @@ def _pinned(situation: Situation, *, without: Collection[str]) -> set[str]:
     state, fabric = situation.state, situation.fabric
     away = state.requested().union(situation.observed.down)
     pinned = set(away)
-    for name, node in state.nodes.items():
-        if node.blocked and node.admin_state is AdminState.IN_SERVICE:
+    for name, node in state.nodes.blocked.items():
+        if node.admin_state is AdminState.IN_SERVICE:
             pinned.add(name)
     for deployment in state.deployments.values():
         for release in state.releases_of(deployment) if deployment.id not in without else ():

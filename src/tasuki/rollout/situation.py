@@ -4,10 +4,8 @@ Only the state is stored. A new leader listens to the nodes afresh, and tries ev
 """
 
 import contextlib
-from collections import defaultdict
-from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping, Set
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
-from functools import cached_property
 from typing import Any
 
 from cachetools import LRUCache
@@ -45,30 +43,15 @@ class Observed:
     """A node or a controller has seen a later leader: this one is deposed, or the store has gone back."""
     lagging: frozenset[int] = frozenset()
     """The pending generations whose hosts have yet to catch up with the writes to their entries."""
+    faultless: Mapping[int, frozenset[str]] = field(default_factory=dict)
+    """For each generation, the live nodes that hold it and have seen nothing go wrong with it."""
+    troubled: frozenset[int] = frozenset()
+    """The generations with a cut link or buffered packets on any node. Most often there are none."""
+    latest_revision: int = 0
+    """The highest that any node has reported."""
 
-    @cached_property
-    def troubled(self) -> frozenset[int]:
-        """The generations with a cut link or buffered packets on any node. Most often there are none."""
-        numbers = set()
-        for report in self.reports.values():
-            for number, progress in report.generations.items():
-                if progress.cut or progress.buffered:
-                    numbers.add(number)
-        return frozenset(numbers)
-
-    def faultless_on(self, generation: int) -> Set[str]:
-        """Return the live nodes that hold a generation, and have seen nothing go wrong with it."""
-        return self._faultless.get(generation, frozenset())
-
-    @cached_property
-    def _faultless(self) -> Mapping[int, Set[str]]:
-        """One pass over the reports spares every step a walk of each generation's nodes."""
-        nodes = defaultdict(set)
-        for node, report in self.reports.items():
-            for number, progress in report.generations.items() if node not in self.down else ():
-                if not (progress.cut or progress.took_over or progress.incomplete):
-                    nodes[number].add(node)
-        return nodes
+    def faultless_on(self, generation: int) -> frozenset[str]:
+        return self.faultless.get(generation, frozenset())
 
     def is_amid_failures(self, now_s: float, policy: Policy) -> bool:
         """Say whether many nodes have just gone out of reach, so that news of more may be on its way."""
@@ -85,6 +68,9 @@ class Observer:
         self._down: dict[str, float] = {}
         self._back: dict[str, float] = {}
         self._before_restart: dict[str, NodeReport] = {}
+        self._faultless: dict[int, frozenset[str]] = {}
+        self._troubles: dict[str, set[int]] = {}
+        self._latest_revision = 0
         self._news = 0
         self._is_outranked = False
         self._lagging: frozenset[int] = frozenset()
@@ -99,6 +85,9 @@ class Observer:
                 before_restart=dict(self._before_restart),
                 is_complete=not self._unheard,
                 news=self._news,
+                faultless=dict(self._faultless),
+                troubled=frozenset[int]().union(*self._troubles.values()),
+                latest_revision=self._latest_revision,
                 is_outranked=self._is_outranked,
                 lagging=self._lagging,
             )
@@ -108,12 +97,14 @@ class Observer:
         """Take in a report, or None for a node out of reach. Say whether the planner should look at once."""
         self._snapshot = None
         self._unheard.discard(node)
+        earlier = self._reports.get(node)
+        was_faultless_in = _faultless_in(earlier) if node not in self._down else set()
         if report is None:
             is_news = node not in self._down
             self._down.setdefault(node, now_s)
         else:
-            earlier = self._reports.get(node)
             self._reports[node] = report
+            self._latest_revision = max(self._latest_revision, report.revision)
             if earlier and earlier.boot != report.boot:
                 self._before_restart[node] = earlier
             is_news = node in self._down or earlier is None or _standing(earlier) != _standing(report)
@@ -121,7 +112,18 @@ class Observer:
                 self._back[node] = now_s - self._down.pop(node)
         if is_news:
             self._news += 1
+            self._index(node, report, was_faultless_in)
         return is_news
+
+    def _index(self, node: str, report: NodeReport | None, was_faultless_in: set[int]) -> None:
+        """Bring the views by generation up to date. A node that is out of reach keeps its last troubles."""
+        for number in _faultless_in(report) ^ was_faultless_in:
+            if nodes := self._faultless.pop(number, frozenset()) ^ {node}:
+                self._faultless[number] = nodes
+        if report:
+            self._troubles.pop(node, None)
+            if troubles := {n for n, each in report.generations.items() if each.cut or each.buffered}:
+                self._troubles[node] = troubles
 
     def hear_of_writes(self, lagging: frozenset[int]) -> None:
         if lagging != self._lagging:
@@ -132,11 +134,23 @@ class Observer:
         self._snapshot, self._is_outranked = None, True
 
 
+def _faultless_in(report: NodeReport | None) -> set[int]:
+    generations = report.generations.items() if report else ()
+    return {number for number, each in generations if not (each.cut or each.took_over or each.incomplete)}
+
+
 def _standing(report: NodeReport) -> object:
     """Return all of a report but its counts."""
     progress = {}
     for number, each in report.generations.items():
-        progress[number] = each.phase, each.cut, each.down, each.took_over, each.incomplete, each.buffered
+        progress[number] = (
+            each.phase,
+            each.cut,
+            each.restored.keys(),
+            each.took_over,
+            each.incomplete,
+            each.buffered,
+        )
     return report.boot, report.pipeline, report.reprogramming, report.rejected, progress
 
 

@@ -285,6 +285,18 @@ class Nodes(IndexedTable[str, Node]):
     def are_stopped(self) -> bool:
         return any(node.stopped for node in self.values())
 
+    @cached_property
+    def with_segments(self) -> frozenset[str]:
+        return frozenset(name for name, node in self.items() if node.pipeline.segments)
+
+    @cached_property
+    def blocked(self) -> Mapping[str, Node]:
+        return {name: node for name, node in self.items() if node.blocked}
+
+    @cached_property
+    def recalled(self) -> Mapping[str, Node]:
+        return {name: node for name, node in self.items() if node.recalled}
+
 
 class Generations(IndexedTable[int, Generation]):
     @cached_property
@@ -305,10 +317,10 @@ class State:
     """
 
     serial: int = 0
-    deployments: dict[str, Deployment] = field(default_factory=dict)
+    deployments: IndexedTable[str, Deployment] = field(default_factory=IndexedTable)
     versions: dict[str, Version] = field(default_factory=dict)
     receipts: dict[str, Receipt] = field(default_factory=dict)
-    releases: dict[int, Release] = field(default_factory=dict)
+    releases: IndexedTable[int, Release] = field(default_factory=IndexedTable)
     generations: Generations = field(default_factory=Generations)
     nodes: Nodes = field(default_factory=Nodes)
     hold_downs: dict[str, float] = field(default_factory=dict)

@@ -5,7 +5,7 @@ It is touched only once it has reported that every entry on it is closed. `lifec
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from tasuki.fabric import Reason, Refusal
@@ -17,7 +17,7 @@ from tasuki.rollout.phases import note_detour, note_moments
 from tasuki.rollout.room import Wanted, stale_switches, wanted_by, wanted_segments
 from tasuki.rollout.routes import Router, harm, install, needless_harm
 from tasuki.rollout.situation import Situation, in_words
-from tasuki.rollout.state import Deployment, Stage, State
+from tasuki.rollout.state import Deployment, Release, Stage, State
 
 # Switches that are out of service, or on their way
 
@@ -149,7 +149,7 @@ def claim(situation: Situation) -> Procedure[Situation]:
     _recall_for_edits(situation)
     maintained = state.under_maintenance()
     lacking = [s for s in wanted if s not in maintained and _lacks_a_segment(situation, s, wanted)]
-    for switch in [name for name, node in state.nodes.items() if node.blocked]:
+    for switch in state.nodes.blocked:
         if switch not in maintained and switch not in lacking:
             situation.update_node(switch, blocked=())
 
@@ -190,7 +190,7 @@ def _recall_for_edits(situation: Situation) -> None:
 def _end_recalls(situation: Situation, wanted: Wanted) -> None:
     """Put recalled switches under maintenance again, once they have done what they were recalled for."""
     state = situation.state
-    recalled = {name: node.recalled[0].code for name, node in state.nodes.items() if node.recalled}
+    recalled = {name: node.recalled[0].code for name, node in state.nodes.recalled.items()}
     done = {s for s in recalled if situation.in_service(s) and not _lacks_a_segment(situation, s, wanted)}
     # Stranded flows may need all of theirs together, and none once they have a path.
     for_flows = {switch for switch, code in recalled.items() if code == "no_path"} - state.may_drop()
@@ -232,7 +232,7 @@ def _claim_harmless(situation: Situation, switches: list[str]) -> Procedure[Situ
     outage = situation.outage()
     away, chosen = {*outage.nodes, *outage.draining}, []
     returning = set(situation.reprogramming())
-    needs, maintained = needs_by_switch(situation), situation.state.under_maintenance()
+    needs, maintained = needs_by_switch(situation, switches), situation.state.under_maintenance()
     for switch in switches:
         unmet = [need for need in needs.get(switch, ()) if need.one_of - away == {switch}]
         if not unmet:
@@ -252,21 +252,25 @@ class Necessity(NamedTuple):
     reason: Reason
 
 
-def needs_by_switch(situation: Situation) -> Mapping[str, list[Necessity]]:
-    """List for each switch the segments of which it runs a copy, and the endpoints that it serves."""
-    needs = defaultdict(list)
-    for deployment in situation.state.deployments.values():
-        for need in _necessities(situation, deployment):
+def needs_by_switch(situation: Situation, switches: Collection[str]) -> Mapping[str, list[Necessity]]:
+    """List for each of these the segments of which it runs a copy, and the endpoints that it serves."""
+    state, needs = situation.state, defaultdict(list)
+    neighbours = {node for switch in switches for node in situation.fabric.neighbours[switch]}
+    for deployment in state.deployments.values():
+        serving = state.release(deployment.serving)
+        if serving is None:
+            continue
+        has_a_port_there = any(port.endpoint in neighbours for port in serving.chain.service.ports)
+        if serving.switches.isdisjoint(switches) and not has_a_port_there:
+            continue
+        for need in _necessities(situation, serving):
             for switch in need.one_of:
                 needs[switch].append(need)
     return needs
 
 
-def _necessities(situation: Situation, deployment: Deployment) -> list[Necessity]:
-    serving, name = situation.state.release(deployment.serving), deployment.name
-    if serving is None:
-        return []
-    needs = []
+def _necessities(situation: Situation, serving: Release) -> list[Necessity]:
+    name, needs = serving.chain.name, []
     for number, segment in enumerate(serving.chain.segments):
         hosts = set()
         for copy in serving.placement.copies[number]:
@@ -382,7 +386,7 @@ def _to_collect(situation: Situation) -> list[str]:
         return []
     stale = sorted(filter(situation.in_service, stale_switches(state)))
     stale.sort(key=lambda switch: state.node(switch).pipeline.number)
-    in_use = sum(bool(node.pipeline.segments) for node in state.nodes.values())
+    in_use = len(state.nodes.with_segments)
     excess = len(stale) - int(policy.stale_tolerated_share * in_use)
     carried, crossed = _crossings(state)
     needed = _on_detours(state) if excess > 0 else crossed.keys()

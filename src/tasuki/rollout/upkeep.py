@@ -190,7 +190,7 @@ def wanted_moves(situation: Situation) -> dict[str, Move]:
     """
     state = situation.state
     avoid = situation.switches_to_avoid()
-    if not (avoid or situation.memory.routes or any(node.blocked for node in state.nodes.values())):
+    if not (avoid or situation.memory.routes or state.nodes.blocked):
         return {}
     moves = {}
     for deployment in sorted(state.deployments.values(), key=partial(_is_whole, state)):
