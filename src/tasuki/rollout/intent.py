@@ -8,7 +8,7 @@ from tasuki.place import Placed, Placement, gate
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.rehearsal import Obstacle, find_obstacle
 from tasuki.rollout.retention import name_prefix, to_forget
-from tasuki.rollout.room import occupancy
+from tasuki.rollout.room import occupancy_on
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import (
     Build,
@@ -152,7 +152,7 @@ def _is_indistinguishable(release: Release, build: Build, placement: Placement) 
 def _faults(
     situation: Situation, deployment: Deployment, release: Release, *, after: Release | None
 ) -> tuple[Reason, ...]:
-    others = occupancy(situation, besides=deployment.id)
+    others = occupancy_on(situation, release.switches, besides=deployment.id)
     return gate(situation.fabric, release.chain, release.placement, others, serving=placed(after))
 
 

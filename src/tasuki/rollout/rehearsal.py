@@ -104,7 +104,7 @@ def _spoiled_rollout(
 ) -> Deployment | None:
     """Find a rollout that meets an obstacle in the rehearsals of `after`, which it did not meet `before`."""
     for deployment, coming in _unfinished(after):
-        if deployment.id == besides:
+        if deployment.id == besides or rehearsals[0].has_only_the_flip_left(deployment, coming):
             continue
         failing = set[str]().union(*_failing_steps(rehearsals, deployment, coming))
         if failing:
@@ -208,6 +208,16 @@ class _Rehearsal:
                 yield obstacle
         if obstacle := self._load(deployment.id, coming, coming, held):
             yield obstacle
+
+    def has_only_the_flip_left(self, deployment: Deployment, coming: Release) -> bool:
+        """Say whether nothing can stop a rollout any more: its copies are ordered, and its routes whole."""
+        state, serving = self._state, self._state.release(deployment.serving)
+        if coming is not state.next_release(deployment):
+            return False
+        if not all(segment.id in state.node(copy.switch).segments for segment, copy in coming.copies()):
+            return False
+        is_whole = self._absent.isdisjoint(coming.switches.union(coming.placement.route_entries))
+        return is_whole and not (serving and self._are_divided(serving, coming))
 
     def _load(
         self, deployment: str, serving: Release | None, coming: Release, held: _Copies
@@ -346,7 +356,7 @@ class _Rehearsal:
         """Return those of a release's copies that their switches have been ordered to load."""
         held = set()
         for segment, copy in release.copies():
-            if any(each.id == segment.id for each in self._state.node(copy.switch).pipeline.segments):
+            if segment.id in self._state.node(copy.switch).segments:
                 held.add((copy.switch, segment.id))
         return held
 

@@ -7,6 +7,7 @@ so each one's share is worked out once.
 import weakref
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, ItemsView, Iterator, Mapping, Sequence
+from dataclasses import replace
 from functools import lru_cache
 from typing import Any, TypeVar, TypeVarTuple
 
@@ -213,6 +214,19 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
     return _occupancy(situation, links, without={besides}, pinned=_pinned(situation, without=()))
 
 
+def occupancy_on(situation: Situation, switches: frozenset[str], *, besides: str) -> Occupancy:
+    """Add up only what the gate asks about a placement on these switches, which costs far less."""
+    state = situation.state
+    uses: dict[str, list[tuple[StageUse, ...]]] = defaultdict(list)
+    for deployment in state.deployments.values():
+        releases = state.releases_of(deployment)
+        if deployment.id != besides and any(switches & release.switches for release in releases):
+            for switch, use in _stage_uses(*releases):
+                uses[switch].append(use)
+    stages = {switch: _stages_of(uses[switch]) for switch in switches & uses.keys()}
+    return replace(others_of(charges_of(state), besides), stages=stages)
+
+
 def occupancy_without(situation: Situation, movable: Collection[str]) -> Occupancy:
     """Add up all that would be left if these deployments gave up their placements. Their detours are left."""
     state = situation.state
@@ -251,7 +265,7 @@ def _occupancy(
                 carrying |= current.routing.carrying
                 backups |= current.routing.lasting
     return Occupancy(
-        stages={switch: _stages_of(*parts) for switch, parts in uses.items() if switch in switches},
+        stages={switch: _stages_of(parts) for switch, parts in uses.items() if switch in switches},
         load=links.load,
         spare_load=links.spare_load,
         route_entries=links.route_entries,
@@ -274,8 +288,12 @@ def _stage_uses(*releases: Release) -> list[tuple[str, tuple[StageUse, ...]]]:
     return [(switch, stage_use([part])) for (switch, _), part in distinct.items()]
 
 
+def _stages_of(uses: list[tuple[StageUse, ...]]) -> tuple[StageUse, ...]:
+    return uses[0] if len(uses) == 1 else _sum_of_stages(*uses)
+
+
 @lru_cache(maxsize=4096)
-def _stages_of(*uses: tuple[StageUse, ...]) -> tuple[StageUse, ...]:
+def _sum_of_stages(*uses: tuple[StageUse, ...]) -> tuple[StageUse, ...]:
     return sum_stage_use(uses)
 
 
@@ -296,7 +314,7 @@ def _carrying(release: Release) -> frozenset[str]:
 
 def _busy(situation: Situation) -> set[str]:
     """Return the switches that are being loaded or soon will be, and those that must stand in for them."""
-    state = situation.state
+    state, fabric = situation.state, situation.fabric
     loading = set(situation.reprogramming())
     for deployment in state.deployments.values():
         coming = state.next_release(deployment)
@@ -305,11 +323,12 @@ def _busy(situation: Situation) -> set[str]:
                 if segment.id not in situation.loaded(copy.switch):
                     loading.add(copy.switch)
     busy = set(loading)
+    racks = {node for switch in loading for node in fabric.neighbours[switch] if node in fabric.endpoints}
     for release in state.releases.values() if loading else ():
-        alternatives = [tuple(copy.switch for copy in copies) for copies in release.placement.copies]
-        alternatives += [
-            situation.fabric.neighbours.get(port.endpoint, ()) for port in release.chain.service.ports
-        ]
+        endpoints = racks.intersection(port.endpoint for port in release.chain.service.ports)
+        alternatives = [fabric.endpoints[endpoint].switches for endpoint in endpoints]
+        if not loading.isdisjoint(release.switches):
+            alternatives += [tuple(copy.switch for copy in copies) for copies in release.placement.copies]
         for switches in alternatives:
             if not loading.isdisjoint(switches) and len(left := set(switches) - loading) == 1:
                 busy |= left

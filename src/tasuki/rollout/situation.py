@@ -143,14 +143,8 @@ def _standing(report: NodeReport) -> object:
     """Return all of a report but its counts."""
     progress = {}
     for number, each in report.generations.items():
-        progress[number] = (
-            each.phase,
-            each.cut,
-            each.restored.keys(),
-            each.took_over,
-            each.incomplete,
-            each.buffered,
-        )
+        down = each.cut and each.down
+        progress[number] = each.phase, each.cut, down, each.took_over, each.incomplete, each.buffered
     return report.boot, report.pipeline, report.reprogramming, report.rejected, progress
 
 
