@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
-from tasuki.rollout import Generation, Situation
+from tasuki.rollout import Situation
 from tasuki.writes import log
 from tasuki.writes.deployment import DeploymentWrites, StoreChanges
 
@@ -87,6 +87,7 @@ class Writer:
         self._to_feed: dict[str, None] = {}
         self._to_delete: StoreChanges = {}
         self._owners: dict[int, DeploymentWrites] = {}
+        self._followed: dict[str, object] = {}
         self._compacting: Compact | None = None
         self._outputs: list[Output] = []
         self.follow(situation)
@@ -106,24 +107,27 @@ class Writer:
     def follow(self, situation: Situation) -> None:
         """Take in the state and the reports. Call it before any node hears of that state, and often."""
         self._situation, state = situation, situation.state
-        generations: dict[str, list[Generation]] = defaultdict(list)
-        for generation in state.generations.values():
-            generations[generation.deployment].append(generation)
         for name in self._deployments.keys() - state.deployments.keys():
             self._to_delete.update(dict.fromkeys(self._deployments.pop(name).all_keys()))
             self._to_feed[name] = None
+            self._followed.pop(name, None)
         self._owners = {}
         for name, deployment in state.deployments.items():
             if name not in self._deployments:
                 self._deployments[name] = DeploymentWrites(name, log.Stored())
-            writes = self._deployments[name]
-            writes.follow(situation, deployment, generations[name])
-            self._owners.update((generation.number, writes) for generation in generations[name])
+            writes, generations = self._deployments[name], state.generations_of(name)
+            plans = deployment, generations, state.releases_of(deployment)
+            # The reports matter only while there is a superseded generation.
+            if writes.revision or len(generations) > 1 or plans != self._followed.get(name):
+                writes.follow(situation, deployment, generations)
+                self._followed[name] = plans
+            for generation in generations:
+                self._owners[generation.number] = writes
             if writes.has_garbage:
                 self._to_save[name] = None
             if writes.revision:
                 self._to_feed[name] = None
-                self._consider_compacting(writes, is_settled=len(generations[name]) <= 1)
+                self._consider_compacting(writes, is_settled=len(generations) <= 1)
 
     def wait(self, ticket: int, deployment: str, *, live: int) -> None:
         """Have a ticket answered once all that is decided by now is durable, and revision `live` is live."""
