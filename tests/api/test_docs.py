@@ -20,9 +20,9 @@ def blocks(page, language):
     return re.findall(rf"```{language}\n(.*?)```", (ROOT / "docs" / page).read_text(), re.DOTALL)
 
 
-def tutorial_steps():
+def steps_of(page):
     """Each command, with the first whole line that it is shown to print."""
-    for step in re.split(r"^\$ ", "".join(blocks("tutorial.md", "console")), flags=re.MULTILINE)[1:]:
+    for step in re.split(r"^\$ ", "".join(blocks(page, "console")), flags=re.MULTILINE)[1:]:
         command, *shown = step.splitlines()
         yield command, next((line for line in shown if line != "…"), "")
 
@@ -32,22 +32,32 @@ def wording(text):
     return " ".join(re.sub(r"(pod|plane)\d-\w+|\d[\d,]*", "N", text).split())
 
 
-def test_the_tutorial_runs_as_written(tmp_path):
-    (tmp_path / "examples").symlink_to(ROOT / "examples")
-    (up, _), *steps = tutorial_steps()
-    _, _, fabric, _, state = shlex.split(up)
+def run_steps(steps, folder, **variables):
     script = "".join(f"{command}\necho {END} $?\n" for command, _ in steps)
     environment = {name: value for name, value in os.environ.items() if not name.startswith("TASUKI_")}
     environment["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{environment['PATH']}"
-    with running_cluster(tmp_path / fabric, tmp_path / state):
-        done = subprocess.run(
-            ["bash", "-c", script], cwd=tmp_path, env=environment, capture_output=True, text=True
-        )
-        subprocess.run([sys.executable, "-c", *blocks("api.md", "python")], cwd=tmp_path, check=True)
+    done = subprocess.run(
+        ["bash", "-c", script], cwd=folder, env=environment | variables, capture_output=True, text=True
+    )
     results = re.findall(rf"(.*?){END} (\d+)\n", done.stdout, re.DOTALL)
     for (command, shown), (printed, code) in zip(steps, results, strict=True):
         assert code == (command.partition("# exits with ")[2] or "0"), f"{command}\n{printed}\n{done.stderr}"
         assert wording(shown) in wording(printed), command
+
+
+def test_the_tutorial_runs_as_written(tmp_path):
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+    (up, _), *steps = steps_of("tutorial.md")
+    _, _, fabric, _, state = shlex.split(up)
+    with running_cluster(tmp_path / fabric, tmp_path / state):
+        run_steps(steps, tmp_path)
+        subprocess.run([sys.executable, "-c", *blocks("api.md", "python")], cwd=tmp_path, check=True)
+
+
+def test_the_guide_to_ones_own_program_runs_as_written(tmp_path):
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+    with running_cluster(tmp_path / "examples/fabric.json", tmp_path / "run"):
+        run_steps(list(steps_of("your-program.md")), tmp_path, TASUKI_STATE="run")
 
 
 def test_the_formats_that_are_shown_can_be_read():

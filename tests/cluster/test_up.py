@@ -1,4 +1,4 @@
-"""`tasuki up` and `tasuki node`, as the contract has them."""
+"""`tasuki up` and `tasuki node`, as scripts rely on them."""
 
 import os
 import signal
@@ -98,8 +98,8 @@ def test_orchestrators_leave_no_files_whether_killed_or_stopped(tmp_path, monkey
             assert stopped
             cluster.stop("orchestrator-0")
             eventually(lambda: not any(map(Path.exists, killed)))
-            nursery = int(Path(f"/proc/{pids[1]}/stat").read_text().rpartition(") ")[2].split()[1])
-            os.kill(nursery, signal.SIGTERM)  # as a service manager would, along with the supervisor
+            fork_server = int(Path(f"/proc/{pids[1]}/stat").read_text().rpartition(") ")[2].split()[1])
+            os.kill(fork_server, signal.SIGTERM)  # as a service manager would, along with the supervisor
         assert not any(map(Path.exists, stopped))
         assert not any(map(Path.is_dir, Path(temporary).iterdir()))
 

@@ -97,7 +97,7 @@ def run_document(
 
 
 def _with_cleared_headers(document: dict) -> dict:
-    """simple_switch leaves an earlier packet's values in invalid headers, where the contract says 0."""
+    """simple_switch leaves an earlier packet's values in invalid headers, where Tasuki reads 0."""
     steps = [
         {
             "op": "primitive",

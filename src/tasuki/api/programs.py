@@ -53,6 +53,10 @@ class Segment(Document):
     hosts: tuple[Host, ...]
     carried: tuple[CarriedValue, ...]
     carried_bytes: int
+    glue_tables: int = 0
+    header_bits: int = 0
+    metadata_bits: int = 0
+    """These three cost nothing on an emulated switch, and would on hardware."""
 
 
 class Saving(Document):

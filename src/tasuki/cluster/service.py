@@ -16,7 +16,7 @@ import structlog
 
 from tasuki import priorities
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
-from tasuki.cluster.processes.children import open_nursery
+from tasuki.cluster.processes.children import open_fork_server
 from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.requests import GrowFabric, Reply, Request, StartProcess, StopProcess
 from tasuki.cluster.state import Role, StateFolder
@@ -77,7 +77,7 @@ class Service:
     async def _serve(self, blueprint: Blueprint, members: dict[str, "Member"]) -> None:
         self._listen_for_stop()
         async with AsyncExitStack() as stack:
-            children = await stack.enter_async_context(open_nursery(self._state))
+            children = await stack.enter_async_context(open_fork_server(self._state))
             for member in members.values():
                 stack.callback((await member.bear_witness()).close)
             tasks = await stack.enter_async_context(asyncio.TaskGroup())
@@ -94,7 +94,7 @@ class Service:
             await self._supervisor.start_all()
             if address := blueprint.process_probe(self._machine):
                 stack.callback(ProcessProbe(address, blueprint.secret, self._supervisor.pid_of).close)
-                # It is asked most when cores are short. The nursery has started, and inherits nothing.
+                # It is asked most when cores are short. The fork server has started, so inherits nothing.
                 priorities.go_before_nodes()
             with self._state.socket_path() as path:
                 stack.callback((await asyncio.start_unix_server(self._answer, path)).close)

@@ -1,6 +1,6 @@
 """What statements and nodes touch.
 
-`reads`, `writes`, `arrays` and `is_glue` follow the contract's rules for stages, which go by what a
+`reads`, `writes`, `arrays` and `is_glue` follow the switches' rules for stages, which go by what a
 primitive names. A few statements touch more than they name. Whoever must preserve behaviour, and not
 only count stages, adds `implicit_reads` and `implicit_writes`. A write is what may be written.
 """

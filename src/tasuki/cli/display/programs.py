@@ -35,6 +35,9 @@ def _segment(segment: api.Segment, *, is_last: bool) -> Lines:
         f" in {segment.sram_blocks} SRAM and {segment.tcam_blocks} TCAM blocks",
         plain(f", on {few([host.switch for host in segment.hosts])}"),
     )
+    glue = counted(segment.glue_tables, "glue table")
+    bits_held = f"{segment.header_bits:,} bits of headers and {segment.metadata_bits:,} of metadata"
+    yield indented(Text(f"free here, but not on hardware: {glue}, {bits_held}", "dim"))
     if is_last:
         return
     bits = sum(value.bits for value in segment.carried)

@@ -1,4 +1,4 @@
-"""The supervisor's side of the nursery."""
+"""The supervisor's side of the fork server."""
 
 import asyncio
 import os
@@ -66,22 +66,22 @@ class Children:
 
 
 @asynccontextmanager
-async def open_nursery(state: StateFolder) -> AsyncIterator[Children]:
+async def open_fork_server(state: StateFolder) -> AsyncIterator[Children]:
     """On leaving, every child has ended."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    nursery = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-P", "-m", "tasuki.cluster.processes.nursery", state.path),
+    fork_server = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-P", "-m", "tasuki.cluster.processes.fork_server", state.path),
         stdin=asyncio.subprocess.PIPE,
         stdout=asyncio.subprocess.PIPE,
         env=os.environ | _ONE_THREAD,
         process_group=0,  # out of the way of Ctrl-C, so that it is there to clean up
     )
-    if nursery.stdin is None or nursery.stdout is None:
-        raise TasukiError("The nursery has no pipes.")
+    if fork_server.stdin is None or fork_server.stdout is None:
+        raise TasukiError("The fork server has no pipes.")
     try:
-        yield Children(nursery.stdin, nursery.stdout)
+        yield Children(fork_server.stdin, fork_server.stdout)
     finally:
-        nursery.stdin.transport.abort()
-        await nursery.stdout.read()
-        await nursery.wait()
+        fork_server.stdin.transport.abort()
+        await fork_server.stdout.read()
+        await fork_server.wait()

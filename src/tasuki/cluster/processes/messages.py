@@ -1,4 +1,4 @@
-"""What the supervisor and the nursery say to each other, one JSON object to a line."""
+"""What the supervisor and the fork server say to each other, one JSON object to a line."""
 
 import signal
 

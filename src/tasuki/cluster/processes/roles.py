@@ -1,6 +1,6 @@
 """What each kind of process runs.
 
-Nodes are forks of the nursery. Controllers and orchestrators run this module in a fresh interpreter, so
+Nodes are forks of the fork server. Controllers and orchestrators run this module in a fresh interpreter, so
 that the nodes carry none of their imports.
 """
 

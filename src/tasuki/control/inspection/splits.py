@@ -16,9 +16,32 @@ async def split_of(leader: Leader, release: Release) -> Split:
     return await asyncio.to_thread(decode_split, await leader.blobs.get(release.build.split))
 
 
-async def explain(leader: Leader, situation: Situation, deployment: Deployment) -> api.Explanation:
+async def explain(
+    leader: Leader, situation: Situation, deployment: Deployment, tenant: str | None
+) -> api.Explanation:
     release = situation.state.target(deployment)
-    return views.explanation(situation, release, await split_of(leader, release))
+    split = await split_of(leader, release)
+    shown = views.explanation(situation, release, split)
+    extras = await leader.workers.run(partial(_free_of_charge, split), tenant)
+    segments = [each.model_copy(update=extra) for each, extra in zip(shown.segments, extras, strict=True)]
+    return shown.model_copy(update={"segments": tuple(segments)})
+
+
+def _free_of_charge(split: Split) -> list[dict[str, int]]:
+    """Measure what each segment has that only hardware would charge for."""
+    found = []
+    for segment in split.segments:
+        program = p4.load_program(segment.program)
+        extra = {
+            "glue_tables": sum(map(p4.is_glue, program.tables().values())),
+            "header_bits": 0,
+            "metadata_bits": 0,
+        }
+        for header in program.headers.values():
+            bits = sum(kind.bits for kind in header.fields.values())
+            extra["metadata_bits" if header.metadata else "header_bits"] += bits
+        found.append(extra)
+    return found
 
 
 async def graph(

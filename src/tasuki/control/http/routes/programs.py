@@ -12,7 +12,7 @@ router = APIRouter(prefix="/v1/deployments/{name}", tags=["programs"], route_cla
 @router.get("/explanation")
 async def explain(name: str, context: Context) -> api.Explanation:
     """The latest version's segments and their hosts, what crosses each cut, and what would save bytes."""
-    return await inspection.explain(context.leader, context.situation, context.find(name))
+    return await inspection.explain(context.leader, context.situation, context.find(name), context.tenant)
 
 
 @router.get("/graph")

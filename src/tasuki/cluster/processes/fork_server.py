@@ -45,7 +45,7 @@ _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
 _prctl = ctypes.CDLL(None).prctl
 
 
-class Nursery:
+class ForkServer:
     def __init__(self, state: StateFolder) -> None:
         self._state = state
         self._nodes = NodeRunner(state)
@@ -195,4 +195,4 @@ def _open_log(path: Path) -> int:
 
 if __name__ == "__main__":
     gc.disable()  # a collection now would leave holes in the shared pages, which every child then fills
-    Nursery(StateFolder(Path(sys.argv[1]))).serve()
+    ForkServer(StateFolder(Path(sys.argv[1]))).serve()
