@@ -3,7 +3,7 @@ from dataclasses import replace
 import msgspec
 
 from tasuki.forwarding import Export, Import, Run
-from tasuki.place import Network, Occupancy, Outage, Routing, spread
+from tasuki.place import Network, Occupancy, Outage, Routing, is_overloaded, route, spread
 from tasuki.workload import clos
 from tests.place.chains import chain_of, graph_fabric, hosts_of, link_loads, placed, routed, segment, trips
 
@@ -155,3 +155,15 @@ def test_traffic_that_is_spread_round_a_drain_may_take_more_than_max_hops():
     routing = routed(fabric, chain, placement, hosts=(("a",),), outage=outage)
     (detour,) = spread(Network(fabric), chain, [["a"]], Occupancy(), outage, routing)
     assert detour.path == ("a", "x", "y", "z")
+
+
+def test_a_detour_without_backups_has_the_same_load_and_the_same_overloads():
+    fabric = clos(pods=3, planes=3, mbps=10)
+    chain = chain_of([segment("a"), segment("b", stateful=True)], ["pod0-rack0", "pod1-rack0"], mbps=12)
+    placement = placed(fabric, chain)
+    for switch in sorted(placement.primary_switches()):
+        problem = Network(fabric), chain, hosts_of(placement), placement.routes, Occupancy()
+        options = {"outage": Outage(draining=frozenset([switch])), "holders": {}}
+        whole, bare = route(*problem, **options), route(*problem, **options, with_backups=False)
+        assert (bare.load, bare.stranded, bare.holders) == (whole.load, whole.stranded, whole.holders)
+        assert is_overloaded(bare) == is_overloaded(whole)

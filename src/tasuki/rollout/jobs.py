@@ -136,6 +136,7 @@ class RouteJob:
     holders: Mapping[str, tuple[str, ...]]
     pickups: tuple[PickUp, ...] = ()
     is_urgent: bool = False
+    with_backups: bool = True
 
     def run(self, network: Network, charges: Charges) -> Routing:
         others = others_of(charges, self.deployment)
@@ -150,6 +151,7 @@ class RouteJob:
                 outage=self.outage,
                 holders=self.holders,
                 pickups=self.pickups,
+                with_backups=self.with_backups,
             )
 
         routing = route_along(self.primary)

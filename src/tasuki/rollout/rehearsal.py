@@ -164,7 +164,7 @@ class _Rehearsal:
         self._state = state = situation.state
         self._absent = absent
         self._newest = state.newest_generations()
-        self._routed: dict[tuple[int, _Hosts], Routing] = {}
+        self._routed: dict[tuple[int, _Hosts, bool], Routing] = {}
         self._running: dict[str, Release] = {}
         self._charges: dict[str, Occupancy] = {}
         for deployment in state.deployments.values():
@@ -255,11 +255,13 @@ class _Rehearsal:
         hosts = self._hosts(coming, held)
         if self._is_as_placed(coming, hosts) and not (serving and self._are_divided(serving, coming)):
             return None  # The gate has reserved room for just these routes.
-        old = self._routes_at_rest(deployment, serving, self._hosts(serving, held)) if serving else NO_ROUTES
+        old = NO_ROUTES
+        if serving:
+            old = self._routes_at_rest(deployment, serving, self._hosts(serving, held), with_backups=False)
         job = RouteJob(
             deployment, coming.chain, hosts, coming.placement.routes, Outage(self._absent), old.holders
         )
-        reasons = harm(old, self._run(job, self._charges))
+        reasons = harm(old, self._run(replace(job, with_backups=False), self._charges))
         if not reasons and not all(hosts):
             reasons = (Reason("copies", "All copies of a segment are on switches under maintenance."),)
         if not reasons:
@@ -310,13 +312,11 @@ class _Rehearsal:
         remembered, key = self._situation.memory.detours, (release, hosts, switch, self._absent)
         added = remembered.get(key)
         if added is None or not self._are_roomy(added, others_of(charges, deployment)):
-            old = self._routes_at_rest(deployment, release, hosts)
-            if switch not in old.lasting:
-                return ()
+            old = self._routes_at_rest(deployment, release, hosts, with_backups=False)
             others = tuple(tuple(host for host in row if host != switch) for row in hosts)
             outage = Outage(self._absent, draining=frozenset([switch]))
             job = RouteJob(deployment, release.chain, others, release.placement.routes, outage, old.holders)
-            new = self._run(job, charges)
+            new = self._run(replace(job, with_backups=False), charges)
             if reasons := harm(old, new):
                 return reasons
             reserved = release.placement.load
@@ -395,15 +395,19 @@ class _Rehearsal:
             return self._detours.get(deployment) or self.healed_routes(deployment, release)
         return self._routes_at_rest(deployment, release, hosts)
 
-    def _routes_at_rest(self, deployment: str, release: Release, hosts: _Hosts) -> Routing:
+    def _routes_at_rest(
+        self, deployment: str, release: Release, hosts: _Hosts, *, with_backups: bool = True
+    ) -> Routing:
+        """Return a release's routes on these copies. Judging harm needs no backups, which take longest."""
         newest = self._newest.get(deployment)
         if newest and (newest.release, newest.hosts) == (release.serial, hosts) and self._is_at_rest(newest):
             return newest.routing
-        if (release.serial, hosts) not in self._routed:
+        key = release.serial, hosts, with_backups
+        if key not in self._routed:
             outage = Outage(self._absent)
             job = RouteJob(deployment, release.chain, hosts, release.placement.routes, outage, {})
-            self._routed[release.serial, hosts] = self._run(job, self._charges)
-        return self._routed[release.serial, hosts]
+            self._routed[key] = self._run(replace(job, with_backups=with_backups), self._charges)
+        return self._routed[key]
 
     def _run(self, job: RouteJob, charges: Charges) -> Routing:
         """Route a deployment. One that cannot be routed at all stands in nobody's way here."""

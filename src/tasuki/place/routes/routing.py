@@ -34,11 +34,13 @@ def route(
     outage: Outage,
     holders: Holders,
     pickups: Sequence[PickUp] = (),
+    with_backups: bool = True,
 ) -> Routing:
     """Keeps each primary path that is usable, and detours the rest. Its flaws are listed, never raised.
 
     `hosts` are each segment's usable copies, preferred first, and `holders` the live nodes that have
-    each register's cells, the present owner first.
+    each register's cells, the present owner first. Backups take most of the time. Without them the result
+    cannot be installed, but has the same `load`, and the same flaws in all else.
     """
     traffic = Traffic(chain)
     primary_paths = ecmp_paths_of(primary, traffic)
@@ -49,7 +51,7 @@ def route(
     if draft.is_overloaded and draft.ecmp_paths != primary_paths:
         draft = _Draft(view, chain, hosts, occupancy, holders)
         draft.lay(primary_paths, known=primary_paths, before={})
-    return draft.finish(outage, pickups)
+    return draft.finish(outage, pickups, with_backups=with_backups)
 
 
 def lay_primary(
@@ -143,13 +145,14 @@ class _Draft:
             if link in self._capacity_mbps:
                 self._load[link] = self._load.get(link, 0.0) + mbps
 
-    def finish(self, outage: Outage, pickups: Sequence[PickUp]) -> Routing:
+    def finish(self, outage: Outage, pickups: Sequence[PickUp], *, with_backups: bool = True) -> Routing:
+        """Turns what has been laid into entries, and lists its flaws."""
         graph = Graph()
         ecmp_paths = {
             port: [ecmp_path for ecmp_path in self.ecmp_paths if ecmp_path.port == port]
             for port in self._traffic.endpoints
         }
-        failures = self._protect(graph, ecmp_paths)
+        failures = self._protect(graph, ecmp_paths) if with_backups else Failures({}, {}, (), frozenset())
         for stream in self._streams:
             stream.add_to(graph)
         registers.keep_cells(graph, self._chain, self._hosts)
