@@ -79,7 +79,7 @@ async def read_counts(
     """Add the totals of pipelines that are gone to what each copy holds now, or last reported.
 
     A reprogramming moves a copy's counts into the totals, so a reading that one overtook is made again.
-    With `of`, only the cells that those would write are up to date.
+    With `of`, it reads only the cells that those would write, and takes no longer for a large table.
     """
     only = None if of is None else _cells_of(of)
     for _ in range(MOST_ATTEMPTS):
@@ -95,7 +95,8 @@ async def read_counts(
     latest.update(((copy.switch, copy.segment), arrays) for copy, arrays in live.items())
     totals = before.state.totals.get(deployment.id, Totals()).counters
     unreachable = {copy.switch for copy in copies if copy not in live}
-    return Counts(_summed([totals, *latest.values()]), live, tuple(sorted(unreachable)))
+    parts = [part if only is None else _narrowed(part, only) for part in (totals, *latest.values())]
+    return Counts(_summed(parts), live, tuple(sorted(unreachable)))
 
 
 async def write_counters(
@@ -153,6 +154,14 @@ async def _read_copy(
         return await leader.fleet.read_counters(switch, segment, only)
     except (NotFoundError, UnavailableError):
         return None
+
+
+def _narrowed(arrays: Arrays, only: Mapping[str, tuple[int, ...] | None]) -> Arrays:
+    narrowed = {}
+    for name, wanted in only.items():
+        cells = arrays.get(name, {})
+        narrowed[name] = cells if wanted is None else {cell: cells[cell] for cell in wanted if cell in cells}
+    return narrowed
 
 
 def _summed(parts: list[Arrays]) -> Arrays:
@@ -258,7 +267,7 @@ async def _ask_owner(
             raise NotFoundError(f"No packet can touch register {name!r}, so no switch holds it.")
         current = situation.state.current(deployment.id)
         if current and (holders := holders_of(situation, current).get(register.id)):
-            with contextlib.suppress(ConflictError):
+            with contextlib.suppress(ConflictError, UnavailableError):
                 return await leader.fleet.ask_owner(holders[0], query(register, current.number))
         await asyncio.sleep(_RETRY_AFTER_S)
     raise UnavailableError(f"Register {name!r} has no owner at present.")

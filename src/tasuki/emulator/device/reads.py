@@ -50,8 +50,8 @@ async def answer(device: Device, query: Query) -> bytes:
         case externs.InventoryQuery():
             return msgspec.json.encode(await device.inventory())
         case externs.CountersQuery(segment, only):
-            counters = device.tables.segment(segment).engine.counters()
-            return msgspec.json.encode(counters if only is None else _narrowed(counters, only))
+            running = device.tables.segment(segment).engine
+            return msgspec.json.encode(running.counters() if only is None else running.some_counters(only))
         case externs.RegisterQuery(register_id):
             cells = device.node.cells(register_id)
             if cells is None:
@@ -73,14 +73,6 @@ async def answer(device: Device, query: Query) -> bytes:
             return b""
         case externs.PacketInOrder(deployment, wait_s):
             return msgspec.json.encode(await device.node.cpu_ports.fetch(deployment, wait_s))
-
-
-def _narrowed(counters: Counters, only: Mapping[str, tuple[int, ...] | None]) -> Counters:
-    narrowed = {}
-    for name, wanted in only.items():
-        cells = counters.get(name, {})
-        narrowed[name] = cells if wanted is None else {cell: cells[cell] for cell in wanted if cell in cells}
-    return narrowed
 
 
 def _fill(device: Device, order: externs.FillOrder) -> None:

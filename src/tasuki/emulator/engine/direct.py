@@ -31,15 +31,14 @@ class RowCounters:
 
     def take(self, cell: int) -> int:
         """Return a row's slot, which stays its own until each `take` has had its `release`."""
-        if self._slots is None:
-            self._slots = {each: slot for slot, each in enumerate(self._cells)}
-        if cell not in self._slots:
+        slots = self._slots_by_cell()
+        if cell not in slots:
             if not self._free:
                 self._free.append(len(self._cells))
                 self._cells.append(0)
-            self._slots[cell] = self._free.pop()
-            self._cells[self._slots[cell]] = cell
-        slot = self._slots[cell]
+            slots[cell] = self._free.pop()
+            self._cells[slots[cell]] = cell
+        slot = slots[cell]
         if slot >= self._bank_rows:
             self._uses[slot] += 1
         return slot
@@ -64,6 +63,16 @@ class RowCounters:
         for slot, packets in enumerate(self._words[: 2 * len(self._cells) : 2]):
             if packets:
                 _add(counts, self._cells[slot], packets, self._words[2 * slot + 1])
+
+    def add_cell_to(self, counts: Counts, cell: int) -> None:
+        _add(counts, cell, *self._of_freed_slots.get(cell, (0, 0)))
+        if (slot := self._slots_by_cell().get(cell)) is not None:
+            _add(counts, cell, *self._words[2 * slot : 2 * slot + 2])
+
+    def _slots_by_cell(self) -> dict[int, int]:
+        if self._slots is None:
+            self._slots = {each: slot for slot, each in enumerate(self._cells)}
+        return self._slots
 
 
 class DirectCounter:
@@ -90,6 +99,14 @@ class DirectCounter:
         counts = dict(self._of_earlier_replicas)
         for _, rows in self._shares:
             rows.add_to(counts)
+        return counts
+
+    def nonzero_among(self, cells: Iterable[int]) -> Counts:
+        counts: Counts = {}
+        for cell in cells:
+            _add(counts, cell, *self._of_earlier_replicas.get(cell, (0, 0)))
+            for _, rows in self._shares:
+                rows.add_cell_to(counts, cell)
         return counts
 
 

@@ -145,3 +145,8 @@ class Counters:
     def nonzero(self) -> Counts:
         words = memoryview(self.values).cast("Q")
         return {index: (count, words[2 * index + 1]) for index, count in enumerate(words[::2]) if count}
+
+    def nonzero_among(self, cells: Iterable[int]) -> Counts:
+        words = memoryview(self.values).cast("Q")
+        counted = (index for index in cells if 2 * index < len(words) and words[2 * index])
+        return {index: (words[2 * index], words[2 * index + 1]) for index in counted}

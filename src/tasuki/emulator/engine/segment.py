@@ -4,7 +4,7 @@ import contextlib
 import random
 import time
 from array import array
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from mmap import mmap
 from typing import NamedTuple
@@ -147,6 +147,14 @@ class RunningSegment:
         """
         arrays = self._counters | self._direct
         return {name: counts for name, held in arrays.items() if (counts := held.nonzero())}
+
+    def some_counters(self, wanted: Mapping[str, Iterable[int] | None]) -> dict[str, Counts]:
+        """As `counters`, but of some arrays, and of each only the cells that are listed, if any are."""
+        arrays, found = self._counters | self._direct, {}
+        for name in wanted.keys() & arrays.keys():
+            cells = wanted[name]
+            found[name] = arrays[name].nonzero() if cells is None else arrays[name].nonzero_among(cells)
+        return found
 
     def _buffer(self, region: Region, replica: Replica, cells: Mapping[str, Cells]) -> mmap:
         match region.kind:
