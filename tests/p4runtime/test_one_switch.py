@@ -1,6 +1,7 @@
 """A deployment that is split over several switches behaves as one, to a controller on gRPC's own client."""
 
 import json
+import signal
 
 import grpc
 import pytest
@@ -227,3 +228,17 @@ def test_random_operations_end_as_on_a_stock_switch_but_for_its_known_departures
     tally = differential.run(rig, rig.cluster.state.path, operations=500, seed=0)
     assert list(map(str, tally.unexplained)) == []
     assert tally.agreed["OK"] > 200
+
+
+def test_a_cleared_counter_and_a_written_register_survive_the_crash_of_their_switch(switch):
+    controller, client = switch.primary(), switch.rig.client
+    counter = p4r.CounterEntry(counter_id=IDS["seen"], index={"index": 3}, data={})
+    register = p4r.RegisterEntry(register_id=IDS["added"], index={"index": 3}, data={"bitstring": b"\7"})
+    controller.write((INSERT, TO_HOST))
+    for _ in range(5):
+        switch.mark_of(frame(1, cell=3))
+    assert controller.write((MODIFY, counter), (MODIFY, register)) == ["OK", "OK"]
+
+    (owner,) = (each.owner for each in client.registers(switch.name))
+    switch.rig.cluster.signal(signal.SIGKILL, owner)
+    assert controller.read(register, counter) == [register, counter]

@@ -8,6 +8,7 @@ from finsy.proto import p4r
 
 from tasuki.forwarding.cpu_port import MOST_PPS, MOST_WAITING, OVER_RATE, UNREAD, ControllerQueue, PacketsIn
 from tasuki.forwarding.packets import record
+from tasuki.wire.p4runtime.calls import LARGEST_MESSAGE_BYTES
 from tests.support.p4runtime import CPU_PORT, INSERT, action, exact, frame
 from tests.support.waiting import eventually
 
@@ -107,3 +108,12 @@ def test_a_tenant_reaches_only_its_own_and_only_while_its_token_lasts(rig, new_s
     with pytest.raises(grpc.RpcError) as raised:
         controller.receive()
     assert raised.value.code() is grpc.StatusCode.UNAUTHENTICATED
+
+
+def test_a_message_that_is_too_long_is_refused_before_it_is_read(switch):
+    request = p4r.WriteRequest(device_id=1, role="x" * LARGEST_MESSAGE_BYTES)
+    controller = switch.primary()
+    with pytest.raises(grpc.RpcError) as raised:
+        controller.stub.Write(request, **controller.options)
+    assert raised.value.code() is grpc.StatusCode.RESOURCE_EXHAUSTED
+    assert controller.write((INSERT, TO_CONTROLLER)) == ["OK"]

@@ -1,6 +1,8 @@
 """Orchestrator, domain controllers and the HTTP server.
 
 ```
+p4runtime ┐
+          ▼
 http ─▶ leader ─▶ ledger, blobs ─▶ store
           ├─────▶ workers ─▶ request, builds
           └─────▶ domain ─▶ nodes

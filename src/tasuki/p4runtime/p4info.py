@@ -3,6 +3,7 @@
 A derived one has the names and ids that p4c would have given, unless the source sets its own with `@id`.
 """
 
+import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
@@ -59,8 +60,10 @@ def derive_p4info(program: p4.Program, schema: Schema) -> p4i.P4Info:
 
 
 def _is_compilers_own(table: p4.Table) -> bool:
-    """p4c wraps the statements between two tables in a table, which no controller is shown."""
-    return not table.keys and table.const_default and table.name.startswith("tbl_")
+    """p4c makes tables of the statements between two tables, and of a `switch`, and hides both."""
+    wraps_statements = not table.keys and table.name.startswith("tbl_")
+    is_a_switch = bool(table.const_entries) and re.fullmatch(r"switch_\d+_table", table.name) is not None
+    return table.const_default and (wraps_statements or is_a_switch)
 
 
 def _describe_table(

@@ -5,21 +5,15 @@ A config that is saved and not yet committed is a version that a pause holds bac
 
 import asyncio
 from functools import partial
-from typing import Any
 
-import msgspec
-from finsy.proto import p4i, p4r
-from google.protobuf import text_format, unknown_fields
-from google.protobuf.empty_pb2 import Empty
-from google.protobuf.message import DecodeError
+from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.control.http.routes import submissions
 from tasuki.control.inspection import arrays
 from tasuki.control.p4runtime.switch import Switch
-from tasuki.control.request import read_request
-from tasuki.errors import InputError
+from tasuki.control.pipeline_configs import program_in, with_config
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import intent
 from tasuki.wire.p4runtime import calls
@@ -28,8 +22,6 @@ from tasuki.wire.p4runtime.calls import Call
 _Set = p4r.SetForwardingPipelineConfigRequest
 _Get = p4r.GetForwardingPipelineConfigRequest
 _TAKE_A_CONFIG = (_Set.VERIFY, _Set.VERIFY_AND_SAVE, _Set.VERIFY_AND_COMMIT, _Set.RECONCILE_AND_COMMIT)
-_REPLACED_KEYS = ("program", "entries", "keep_entries", "p4info", "cookie")
-_DEVICE_DATA_FIELD = 3
 _MESSAGE = "Set by a controller, over P4Runtime."
 _POLL_S = 0.01
 
@@ -61,7 +53,7 @@ async def set_pipeline(switch: Switch, call: Call) -> None:
 async def _submit(switch: Switch, request: p4r.SetForwardingPipelineConfigRequest, key: str) -> None:
     context, leader, before = switch.context, switch.leader, switch.deployment
     rewrite = partial(
-        _with_config,
+        with_config,
         await leader.blobs.get(switch.document(before.version)),
         request.config.SerializeToString(),
         keep_entries=request.action == _Set.RECONCILE_AND_COMMIT,
@@ -104,39 +96,6 @@ async def get_pipeline(switch: Switch, call: Call) -> None:
         response.config.p4info.MergeFromString(config.pipeline.p4info)
     if request.response_type in (_Get.ALL, _Get.DEVICE_CONFIG_AND_COOKIE):
         body = await switch.leader.blobs.get(switch.document(version))
-        reading = partial(_program_in, switch.found.name, body)
+        reading = partial(program_in, switch.found.name, body)
         response.config.p4_device_config = await switch.leader.workers.run(reading, switch.context.tenant)
     await calls.send(call, response)
-
-
-# In a worker
-
-
-def _program_in(name: str, body: bytes) -> bytes:
-    return read_request(name, body).program
-
-
-def _with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> bytes:
-    """Return a deployment's document with another program and no entries. A repeat gives the same bytes."""
-    config = p4r.ForwardingPipelineConfig.FromString(encoded_config)
-    present = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
-    keys: dict[str, object] = {key: raw for key, raw in present.items() if key not in _REPLACED_KEYS}
-    keys["program"] = _json_in(config.p4_device_config)
-    if config.p4info != p4i.P4Info():
-        keys["p4info"] = text_format.MessageToString(config.p4info, as_one_line=True)
-    if config.HasField("cookie"):
-        keys["cookie"] = config.cookie.cookie
-    if keep_entries:
-        keys["keep_entries"] = True
-    return msgspec.json.encode(keys)
-
-
-def _json_in(device_config: bytes) -> msgspec.Raw:
-    """Older controllers, the P4 tutorials' among them, wrap the program in a `P4DeviceConfig` message."""
-    try:
-        if not device_config.lstrip().startswith(b"{"):
-            fields: Any = unknown_fields.UnknownFieldSet(Empty.FromString(device_config))
-            device_config = next(f.data for f in fields if f.field_number == _DEVICE_DATA_FIELD)
-        return msgspec.json.decode(device_config, type=msgspec.Raw)
-    except (DecodeError, StopIteration, TypeError, ValueError, RecursionError):
-        raise InputError("The device config must be the JSON that p4c-bm2-ss wrote.") from None

@@ -12,23 +12,12 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.control.http.access import RequestContext, caller_with
 from tasuki.control.leader import Leader
-from tasuki.control.request import read_request
-from tasuki.entries import Schema
+from tasuki.control.pipeline_configs import Config, load_config
 from tasuki.errors import DeposedError, NotFoundError
-from tasuki.p4 import load_profiles, load_program
 from tasuki.p4runtime.arbitration import Arbiter
-from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 from tasuki.rollout import Deployment, version_key
 
 _CACHED_PIPELINES = 512
-
-
-@dataclass(frozen=True, slots=True)
-class Config:
-    """What a version's document says to a controller."""
-
-    pipeline: Pipeline
-    cookie: int | None
 
 
 class Pipelines:
@@ -41,16 +30,9 @@ class Pipelines:
         if (config := self._configs.get(document)) is None:
             body = await leader.blobs.get(document)
             config = self._configs[document] = await leader.workers.run(
-                partial(_load_config, name, body), tenant
+                partial(load_config, name, body), tenant
             )
         return config
-
-
-def _load_config(name: str, body: bytes) -> Config:
-    request = read_request(name, body)
-    program = load_program(request.program)
-    schema = Schema.of(program, load_profiles(request.program))
-    return Config(load_pipeline(program, schema, request.p4info), request.cookie)
 
 
 @dataclass(slots=True)
