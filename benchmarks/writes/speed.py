@@ -202,6 +202,7 @@ def main() -> None:
     )
     parser.add_argument("--seconds", type=float, default=10, help="at each of those rates")
     parser.add_argument("--large", type=int, default=1_000_000, help="rows of the largest table")
+    parser.add_argument("--settle", type=float, default=0, help="seconds for first splits to be improved")
     parser.add_argument("--store", default="etcd")
     parser.add_argument("--state", type=Path, help="a new folder in which to keep the cluster's logs")
     parser.set_defaults(reprogram_ms=None)
@@ -218,6 +219,7 @@ def main() -> None:
             status = exercise.client.cluster()
             host, port = status.orchestrators[status.leader].split(":")
             names = [each.name for each in exercise.client.deployments()]
+            time.sleep(options.settle)
             with exercise.traffic(min(options.pps, exercise.demand_pps)) as traffic:
                 measure(options, exercise.client, Leader(host, int(port), cluster.token), fabric, names)
                 account = exercise.finish(traffic)

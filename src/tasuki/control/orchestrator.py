@@ -29,7 +29,8 @@ log = structlog.get_logger()
 
 
 def run_orchestrator(settings: OrchestratorSettings) -> None:
-    sys.setswitchinterval(0.001)  # The reconciler's thread must not keep the event loop waiting.
+    # While the reconciler's thread works, the event loop waits this long at each of a write's forty events.
+    sys.setswitchinterval(0.0002)
     gc.set_threshold(50_000, 20, 100)  # The state is large and long-lived, and has no cycles to find.
     uvloop.run(_run(settings))
 

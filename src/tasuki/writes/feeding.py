@@ -72,11 +72,14 @@ class _Audience:
 
 
 class Feeding:
-    """`revision` is the last durable one. `is_ahead` says that a host has writes which the store lacks."""
+    """`revision` is the last durable one. `is_ahead` says that a host has writes which the store lacks.
+
+    While it `is_idle`, only a write or an answer can give it anything to send.
+    """
 
     def __init__(self, revision: int, logs: Mapping[int, Log]) -> None:
         self.revision = revision
-        self.is_ahead = False
+        self.is_ahead = self.is_idle = False
         self.wanted_floor = 0
         self._logs = logs
         self._audiences: dict[int, _Audience] = {}
@@ -110,6 +113,7 @@ class Feeding:
             if release and generation.number not in self._shut:
                 audience = known.get(generation.number) or self._audience(generation, release.build.lineage)
                 self._audiences[generation.number] = audience
+        self.is_idle &= known.keys() == self._audiences.keys()
 
     def _audience(self, generation: Generation, lineage: int) -> _Audience:
         hosts = {}
@@ -165,6 +169,7 @@ class Feeding:
     def feeds(self, situation: Situation, now_s: float) -> Iterator[tuple[str, Feed]]:
         """Yield what each node is to be sent now."""
         prepared_in_newer: dict[int, float] = {}
+        self.is_idle = True
         for audience in reversed(self._audiences.values()):
             if audience.log.is_empty:
                 continue
@@ -174,9 +179,10 @@ class Feeding:
                 prepared_in_newer[audience.lineage] = may_stamp
             for host in audience.hosts.values():
                 stamp = int(min(may_stamp, self.revision)) if host.segment == 0 else 0
-                if self._is_due(host, audience.log, stamp, now_s) and situation.holds(
-                    host.node, audience.generation
-                ):
+                is_due = self._is_due(host, audience.log, stamp, now_s)
+                if is_due or host.under_way:
+                    self.is_idle = False
+                if is_due and situation.holds(host.node, audience.generation):
                     feed = host.under_way = self._feed(audience, host, stamp)
                     size_bytes = sum(record.size_bytes for record in feed.records)
                     host.retry_s = now_s + RETRY_S * (1 + size_bytes / FEED_BYTES)

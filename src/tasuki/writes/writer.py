@@ -118,7 +118,7 @@ class Writer:
             writes, generations = self._deployments[name], state.generations_of(name)
             plans = deployment, generations, state.releases_of(deployment)
             # The reports matter only while there is a superseded generation.
-            if writes.revision or len(generations) > 1 or plans != self._followed.get(name):
+            if len(generations) > 1 or plans != self._followed.get(name):
                 writes.follow(situation, deployment, generations)
                 self._followed[name] = plans
             for generation in generations:
@@ -126,8 +126,9 @@ class Writer:
             if writes.has_garbage:
                 self._to_save[name] = None
             if writes.revision:
-                self._to_feed[name] = None
                 self._consider_compacting(writes, is_settled=len(generations) <= 1)
+                if not writes.feeding.is_idle or name in self._not_live:
+                    self._to_feed[name] = None
 
     def wait(self, ticket: int, deployment: str, *, live: int) -> None:
         """Have a ticket answered once all that is decided by now is durable, and revision `live` is live."""
@@ -218,7 +219,7 @@ class Writer:
         while samples and not now_s - self._history_s < samples[0][0] <= now_s:
             floor = samples.popleft()[1]
         if floor is not None and any(each.is_worth_compacting(floor) for each in writes.logs.values()):
-            feeding.wanted_floor = floor
+            feeding.wanted_floor, feeding.is_idle = floor, False
         if feeding.wanted_floor and feeding.has_reached(feeding.wanted_floor):
             floor, feeding.wanted_floor = feeding.wanted_floor, 0
             for lineage, each in writes.logs.items():
