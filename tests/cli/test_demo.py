@@ -41,6 +41,7 @@ def test_the_demo_loses_nothing_stays_up_and_leaves_nothing_behind(tmp_path):
         "telemetry": 1,
     }
     assert "Switches reprogrammed: none" in shown
+    assert re.search(r"would be dropped.*is durable and live.*would leave by port 2", shown, re.DOTALL)
     assert "No packet was lost" in shown
     assert not list(tmp_path.glob("tasuki-demo-*"))
     assert not [pid for pid in processes_that_name(str(tmp_path)) if not is_resource_tracker(pid)]

@@ -71,6 +71,11 @@ def edited(live_s: float, reprogrammed: int) -> Text:
     return done(f"Live after {live_s:.2f} s. Switches reprogrammed: {reprogrammed or 'none'}.")
 
 
+def fate(destination: str, trace: api.Trace) -> Text:
+    outcome = "be dropped" if trace.drop else f"leave by port {trace.out_port}"
+    return Text(f"  A packet for {destination} would {outcome}.")
+
+
 def running_count(total: Tally) -> Text:
     return Text(f"sent {total.sent:,}   delivered {total.right:,}   mixed or mangled {total.wrong:,}")
 

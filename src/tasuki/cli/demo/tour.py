@@ -9,13 +9,14 @@ from typing import TypeVar
 
 from rich.console import Console
 
-from tasuki import api
-from tasuki.cli.demo import scenes
+from tasuki import api, frames
+from tasuki.cli.demo import controller, scenes
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Exercise
 from tasuki.emulator.traffic import Traffic, Version
 from tasuki.errors import TasukiError
 from tasuki.fabric import load_fabric
+from tasuki.wire.p4runtime.connect import Credentials
 
 _REFRESH_S = 0.1
 _MAINTENANCE = "demo"
@@ -39,6 +40,7 @@ def give_tour(examples: Path, state: Path, *, pause_s: float, stay: bool) -> boo
         tour.send(traffic)
         for version in exercise.edits:
             tour.edit(traffic, version)
+        tour.write(traffic)
         tour.drain(traffic)
         with console.status("Counting"):
             account = exercise.finish(traffic)
@@ -85,6 +87,21 @@ class _Tour:
         if outcome.live_s is None:
             raise TasukiError(f"The fabric refused {outcome.file}.")
         self._console.print(scenes.edited(outcome.live_s, self._reprogrammings() - before))
+        self.watch(traffic, self._pause_s)
+
+    def write(self, traffic: Traffic) -> None:
+        name = controller.DEPLOYMENT
+        self._console.print(
+            scenes.heading(f"A P4Runtime controller adds an entry to {name}, as to one switch")
+        )
+        frame = frames.build(controller.SOURCE, controller.DESTINATION, tcp=True)
+        packet = api.TraceRequest(port=1, frame=frame.hex())
+        self._console.print(scenes.fate(controller.DESTINATION, self._client.trace(name, packet)))
+        credentials = Credentials(self._cluster.api, self._cluster.token)
+        took_s = self._narrate(traffic, lambda: controller.add_route(credentials))
+        words = f"Its route to {controller.NETWORK} is durable and live after {1000 * took_s:.0f} ms."
+        self._console.print(scenes.done(words))
+        self._console.print(scenes.fate(controller.DESTINATION, self._client.trace(name, packet)))
         self.watch(traffic, self._pause_s)
 
     def drain(self, traffic: Traffic) -> None:
