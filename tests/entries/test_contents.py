@@ -110,9 +110,17 @@ def test_the_entries_that_a_new_program_cannot_keep_are_named(switch):
     switch.write(Verb.INSERT, route(1, port=300))
     switch.write(Verb.INSERT, route(2, port=3))
     narrower = Schema({"routes": replace(ROUTES, actions={"forward": (Parameter("port", 8),)})})
-    (found,) = misfits(switch.transaction.contents, SCHEMA, narrower, most=5)
+    with pytest.raises(StopIteration) as end:
+        next(misfits(switch.transaction.contents, SCHEMA, narrower, most=5))
+    (found,) = end.value.value
     assert f"[{1 << 120},8]" in found
     assert "300 does not fit in 8 bits" in found
+
+
+def test_a_larger_table_with_another_action_is_known_to_fit_without_a_look_at_its_rows():
+    larger = Schema({"routes": replace(ROUTES, max_size=9, actions=ACTIONS | {"mirror": ()})})
+    assert larger.allows_all_of(SCHEMA, Space(Kind.ROW, "routes"))
+    assert not SCHEMA.allows_all_of(larger, Space(Kind.ROW, "routes"))
 
 
 def test_a_document_names_its_first_bad_row():

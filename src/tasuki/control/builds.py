@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import msgspec
 
-from tasuki.control.request import Kept, Request, read_request
+from tasuki.control.request import Request, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
 from tasuki.errors import UnsupportedError
@@ -17,6 +17,7 @@ from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build, Compiled, CompileJob
 from tasuki.split import RegisterShape, Segment, Split, segment_entries, split
+from tasuki.writes import Kept
 
 TargetCompiler = Callable[[Program], object]
 """What a switch does with a segment. It raises UnsupportedError for one that the switch could not run."""

@@ -14,7 +14,6 @@ import structlog
 
 from tasuki.control.blobs import Blobs
 from tasuki.control.builds import catalog_of
-from tasuki.control.request import Kept
 from tasuki.control.workers import Workers
 from tasuki.digests import digest
 from tasuki.entries import MOST_UPDATES, Catalog, CheckedUpdate, Rejection, Schema, Update, View, read_write
@@ -23,7 +22,7 @@ from tasuki.errors import ConflictError, DeposedError, InputError, TasukiError, 
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.rollout import Deployment, Release, Situation, intent, version_key
 from tasuki.store import Term
-from tasuki.writes import DeploymentWrites, Rates, Write, Writer, Written, compact, writer
+from tasuki.writes import DeploymentWrites, Keeping, Rates, Write, Writer, Written, compact, writer
 
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
@@ -45,15 +44,6 @@ class Reading(Generic[Found]):
     version: int
     revision: int
     found: Found
-
-
-@dataclass(frozen=True, slots=True)
-class Keeping:
-    """Whether a version that follows `version` can keep its entries. With `misfits` it cannot."""
-
-    version: int
-    kept: Kept | None
-    misfits: Sequence[str] = ()
 
 
 class Entries:
@@ -143,11 +133,10 @@ class Entries:
         """See whether a new version can keep the present entries. If so, writes meanwhile must fit it too."""
         holder = object()
         async with self._opened(intent.find(self._state, name)) as writes:
-            latest, misfits = writes.latest, writes.guard(holder, schema)
-            kept = None if misfits else Kept(latest.build.lineage, writes.base_to_keep(schema).encode())
+            keeping = await _in_steps(writes.guard(holder, schema))
         try:
             await self._wait(writes, live=0)  # The new base may leave out rows that a write has just deleted.
-            yield Keeping(latest.version, kept, misfits)
+            yield keeping
         finally:
             writes.unguard(holder)
 

@@ -19,7 +19,7 @@ from tasuki.control.blobs import Blobs
 from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
-from tasuki.control.request import Kept, Request, read_request
+from tasuki.control.request import Request, read_request
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.timings import EditTimings
 from tasuki.control.workers import Workers
@@ -43,6 +43,7 @@ from tasuki.rollout import (
     reconciler,
 )
 from tasuki.store import Term
+from tasuki.writes import Kept
 
 SLOW_TICK_S = 0.5
 LONGEST_READ_WAIT_S = 2.0

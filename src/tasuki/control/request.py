@@ -42,17 +42,6 @@ class Request:
     cookie: int | None = None
 
 
-@dataclass(frozen=True, slots=True)
-class Kept:
-    """The entries that a version keeps: their lineage, and an encoded catalog with the base to start from.
-
-    With no catalog, the base is the entries in the version's own request.
-    """
-
-    lineage: int
-    catalog: bytes | None
-
-
 def read_request(name: str, body: bytes) -> Request:
     """Takes a deployment's document apart. Whether the fabric has its endpoints is not checked here."""
     if not NAME.fullmatch(name):

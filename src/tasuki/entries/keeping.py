@@ -4,7 +4,7 @@ The new version shares the old one's log of writes, so only the base has to be c
 were written, none is copied, and a segment that has not changed keeps its bank and its replica.
 """
 
-from collections.abc import Sequence
+from collections.abc import Generator
 
 from tasuki import p4
 from tasuki.entries import items
@@ -15,19 +15,28 @@ from tasuki.entries.items import Kind, Space
 from tasuki.entries.schema import Schema
 from tasuki.entries.updates import DefaultAction, TableEntry
 
+_ITEMS_IN_A_STEP = 200
 
-def misfits(contents: Contents, origin: Schema, schema: Schema, *, most: int) -> Sequence[str]:
-    """Describe some of the items, written for `origin`, that a version with another schema cannot keep."""
+
+def misfits(
+    contents: Contents, origin: Schema, schema: Schema, *, most: int
+) -> Generator[None, None, list[str]]:
+    """Describe some of the items, written for `origin`, that a version with another schema cannot keep.
+
+    It yields now and then, since it may have to look at a million.
+    """
     found: list[str] = []
-    for space, held in contents.spaces.items():
+    for space, held in list(contents.spaces.items()):
         if not held or _is_const(space, origin):
             continue
         if 0 < schema.capacity(space) < len(held):
             found.append(
                 f"the {len(held)} entries of {space}: it would have room for {schema.capacity(space)}"
             )
-        elif not schema.is_same_as(origin, space):
-            for key, value in held.items():
+        elif not schema.allows_all_of(origin, space):
+            for count, (key, value) in enumerate(held.items(), 1):
+                if not count % _ITEMS_IN_A_STEP:
+                    yield
                 if why := schema.why_unfit(origin, space, key, items.body_in(value)):
                     entity = items.unpack(space, key, items.body_in(value), origin.tables)
                     found.append(f"{describe(entity, origin)}: {why}")
@@ -42,7 +51,7 @@ def base_to_keep(old: Catalog, contents: Contents, schema: Schema) -> Catalog:
     for space, held in old.base.items():
         if _is_const(space, old.schema):
             continue
-        if schema.is_same_as(old.schema, space) and len(held) <= schema.capacity(space):
+        if schema.allows_all_of(old.schema, space) and len(held) <= schema.capacity(space):
             base[space] = held
         elif unchanged := {key: value for key, value in held.items() if contents.get(space, key) == value}:
             base[space] = unchanged

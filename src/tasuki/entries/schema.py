@@ -87,15 +87,24 @@ class Schema:
         body = None if goes else items.pack(entity, profile.name if profile else "")
         return CheckedUpdate(update.verb, *items.address_of(entity), body)
 
-    def is_same_as(self, other: "Schema", space: Space) -> bool:
-        """Say whether whatever the one allows in a space the other does too, but for how much."""
-        if space.kind in (Kind.MEMBER, Kind.GROUP):
-            profile = self.profiles.get(space.name)
-            if profile is None or profile != other.profiles.get(space.name):
-                return False
-            return all(self.tables[table] == other.tables[table] for table in profile.tables)
-        has_same_profile = self.profile_by_table.get(space.name) == other.profile_by_table.get(space.name)
-        return has_same_profile and self.tables.get(space.name) == other.tables.get(space.name)
+    def allows_all_of(self, origin: "Schema", space: Space) -> bool:
+        """Say whether any one item that another version allows in a space fits this one too."""
+        if space.kind in (Kind.ROW, Kind.DEFAULT):
+            return self._allows_table_of(origin, space.name)
+        old, new = origin.profiles.get(space.name), self.profiles.get(space.name)
+        if old is None or new is None or (old.tables, old.has_selector) != (new.tables, new.has_selector):
+            return False
+        return all(self._allows_table_of(origin, table) for table in old.tables)
+
+    def _allows_table_of(self, origin: "Schema", name: str) -> bool:
+        """The usual edits, which resize a table or add an action, need no look at its rows."""
+        old, new = origin.tables.get(name), self.tables.get(name)
+        if old is None or new is None or replace(new, max_size=old.max_size, actions=old.actions) != old:
+            return False
+        old_profile, new_profile = origin.profile_by_table.get(name), self.profile_by_table.get(name)
+        if old_profile and (new_profile is None or new_profile.name != old_profile.name):
+            return False
+        return all(new.actions.get(action) == parameters for action, parameters in old.actions.items())
 
     def why_unfit(self, origin: "Schema", space: Space, key: bytes, body: bytes) -> str | None:
         """Say why an item that was written for another version means nothing in this one.

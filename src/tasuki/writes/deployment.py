@@ -58,6 +58,26 @@ class Written:
 
 
 @dataclass(frozen=True, slots=True)
+class Kept:
+    """The entries that a version keeps: their lineage, and an encoded catalog with the base to start from.
+
+    With no catalog, the base is the entries in the version's own request.
+    """
+
+    lineage: int
+    catalog: bytes | None
+
+
+@dataclass(frozen=True, slots=True)
+class Keeping:
+    """Whether a version that follows `version` can keep its entries. With `misfits` it cannot."""
+
+    version: int
+    kept: Kept | None
+    misfits: Sequence[str] = ()
+
+
+@dataclass(frozen=True, slots=True)
 class _Opened:
     """A lineage's entries, and the catalog from whose base they were made."""
 
@@ -68,8 +88,8 @@ class _Opened:
 class DeploymentWrites:
     """`revision` is the last one that was decided, which may not be durable yet.
 
-    `open` and `decide` are done in steps, so that the leader can do other work in between. Only one of them
-    may be under way, and nothing else may look at the entries meanwhile.
+    `open`, `guard` and `decide` go in steps, so that the leader can do other work in between. Only one
+    of them may be under way, and nothing else may look at the entries meanwhile.
     """
 
     def __init__(self, deployment: str, stored: Stored) -> None:
@@ -201,18 +221,14 @@ class DeploymentWrites:
 
     # Keeping entries through an edit
 
-    def guard(self, holder: object, schema: Schema) -> Sequence[str]:
+    def guard(self, holder: object, schema: Schema) -> Generator[None, None, Keeping]:
         """Name the entries that a coming version could not keep. If none, see to it that this stays so."""
-        lineage = self.latest.build.lineage
-        contents = self._opened[lineage].contents
-        found = misfits(contents, self.schema, schema, most=MOST_MISFITS_NAMED)
-        if not found:
-            self._guards[holder] = Version("the version that is being admitted", schema, lineage, contents)
-        return found
-
-    def base_to_keep(self, schema: Schema) -> Catalog:
-        opened = self._opened[self.latest.build.lineage]
-        return base_to_keep(opened.catalog, opened.contents, schema)
+        version, lineage = self.latest.version, self.latest.build.lineage
+        catalog, contents = self._opened[lineage].catalog, self._opened[lineage].contents
+        if found := (yield from misfits(contents, catalog.schema, schema, most=MOST_MISFITS_NAMED)):
+            return Keeping(version, None, found)
+        self._guards[holder] = Version("the version that is being admitted", schema, lineage, contents)
+        return Keeping(version, Kept(lineage, base_to_keep(catalog, contents, schema).encode()))
 
     @property
     def has_writes(self) -> bool:

@@ -88,7 +88,7 @@ class JointTransaction:
     def _why_unfit(self, version: Version, space: Space, key: bytes, value: bytes) -> Rejection | None:
         origin, schema = self._latest.schema, version.schema
         if (version, space) not in self._differs:
-            self._differs[version, space] = not schema.is_same_as(origin, space)
+            self._differs[version, space] = not schema.allows_all_of(origin, space)
         if self._differs[version, space] and (why := schema.why_unfit(origin, space, key, body_in(value))):
             return Rejection(Code.FAILED_PRECONDITION, f"it does not fit {version.label}: {why}")
         if len(version.contents.spaces[space]) > schema.capacity(space):
