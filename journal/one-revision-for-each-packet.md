@@ -48,3 +48,26 @@ tenant makes writes pays one for each packet, and where two paths join the marke
 
 The simulator checks this with the real `Writer` and feeds (`tests/simulator/writes.py`). It catches each of five planted
 faults, among them stamping early, committing a generation that lags, and forgetting a buffered packet's revision.
+
+## Looking up written rows
+
+Nanoseconds for one lookup among 20,000 rows, on a loaded machine. The first design copied a table into one hash table for each
+mask at its first write ("writes: entries are written in place, and each packet meets one revision").
+
+| | as submitted | after ten writes: copied | ended in place | all rows written: hashed | with bit vectors |
+|---|---|---|---|---|---|
+| exact | 60 | 220 | 54 | 54 | 73 |
+| longest prefix | 600 | 320 | 570 | 550 | 640 |
+| access list | 85 | **100,000** | 110 | **95,000** | 2,200 |
+| random ternary | 1,100 | **437,000** | 1,200 | **415,000** | 1,400 |
+| ranges | 170 | **112,000** | 215 | **146,000** | 1,300 |
+
+One write would have made a tenant's access list a thousand times dearer for its whole switch. No test of correctness shows that.
+
+## What went wrong
+
+- **A dead rack stopped its tenants' writes for good.** An endpoint that is out of reach with its switches may still be
+  admitting packets, so its generation was waited for. The simulator heals every fault, and never noticed. Now it is waited for
+  only if every segment has a copy out there too.
+- **Keeping 300,000 entries deposed three leaders in a row.** A table that had only been resized counted as changed, and its rows
+  were checked in one turn of the loop. That edit now takes 0.08 s, and a real check goes in steps.
