@@ -1,7 +1,7 @@
 """Draws imaginary packets, and follows which headers each has on its way through the program.
 
 The search must price a cut in a microsecond, so it cannot ask for the worst packet as a layout does. It asks
-of a few *classes* instead, which are picked from these samples. A sample settles the facts about headers:
+of these samples instead, which are its classes of packet. A sample settles the facts about headers:
 which it came with, and which tables added or removed one. Any other fact is taken to hold.
 """
 
@@ -35,7 +35,6 @@ class Samples:
         repeats = _SAMPLES_OF_EACH * _SHAPES // len(shapes) if flow.validities else 1
         self._shapes, self._size = shapes, len(shapes) * repeats
         self._idleness = self._random.choice(_SHARES_THAT_DO_NOTHING, self._size)
-        self._shape_of = np.arange(self._size) % len(shapes)
 
         facts = facts_about_headers(flow)
         self._columns: dict[Term, _Column] = {}
@@ -69,38 +68,36 @@ class Samples:
         return total
 
     def _rarest(self, facts: Sequence[Term]) -> _Column:
-        """Gives each sample a parent: for half of them itself, and else one that shows much that is rare."""
+        """Gives each sample a parent of its own shape: for half of them itself, and else one of the few in
+        which most holds that is rare.
+        """
         truth = np.array([self._columns[fact] != 0 for fact in facts])
-        rarity = np.einsum("f,fs->s", 1 / np.sqrt(1.0 + truth.sum(axis=1)), truth)
-        ranking = np.argsort(-rarity, kind="stable")
+        rarity = np.einsum("f,fs->s", (1.0 + truth.sum(axis=1)) ** -0.5, truth)
+        by_shape = np.arange(self._size).reshape(-1, len(self._shapes))
+        ranked = np.take_along_axis(by_shape, np.argsort(-rarity[by_shape], axis=0, kind="stable"), axis=0)
+        replaced = ranked[len(ranked) // 2 :]
+        rows = self._random.integers(0, max(1, len(ranked) // 8), replaced.shape)
         parents = np.arange(self._size)
-        replaced = ranking[self._size // 8 :][::2]
-        parents[replaced] = self._random.choice(ranking[: self._size // 8], len(replaced))
+        parents[replaced] = np.take_along_axis(ranked, rows, axis=0)
         return parents
 
     def _evaluate(
         self, cone: Sequence[Term], tested: Mapping[Term, set[int]], parents: _Column | None
     ) -> None:
         """A sample that has another for its parent draws only a few things anew, and so gets farther."""
-        if parents is not None:
-            self._shape_of = self._shape_of[parents]
         for term in cone:
+            header = _header_of(term)
             if _is_followed(term):
                 self._columns[term] = self._computed(term)
-            elif term.kind == "const" or term.label == str(
-                EXITED
-            ):  # an exit only ends a packet's changes early
+            elif term.kind == "const" or _is_exit(term):
                 self._columns[term] = np.full(self._size, term.value & _LOW_BITS)
-            elif (header := _header_of(term)) in self._flow.parser_facts.contexts:
-                self._columns[term] = np.array([int(header in shape) for shape in self._shapes])[
-                    self._shape_of
-                ]
+            elif header in self._flow.parser_facts.contexts:
+                self._columns[term] = np.resize([int(header in shape) for shape in self._shapes], self._size)
             else:
                 drawn = self._drawn(term, tested[term])
                 if parents is not None:
-                    mutates = (parents != np.arange(self._size)) & (
-                        self._random.random(self._size) < _MUTATION
-                    )
+                    is_child = parents != np.arange(self._size)
+                    mutates = is_child & (self._random.random(self._size) < _MUTATION)
                     drawn = np.where(mutates, drawn, self._draws[term][parents])
                 self._draws[term], self._columns[term] = drawn, drawn * self._possible(term)
 
@@ -152,7 +149,12 @@ def _header_of(term: Term) -> str | None:
 
 
 def _is_followed(term: Term) -> bool:
-    return term.kind in ("?", "among", "not", "and", "or", "&", "|") and term.label != str(EXITED)
+    return term.kind in ("?", "among", "not", "and", "or", "&", "|") and not _is_exit(term)
+
+
+def _is_exit(term: Term) -> bool:
+    """An exit only ends a packet's changes early, so no sample takes one."""
+    return term.label == str(EXITED)
 
 
 def facts_about_headers(flow: Dataflow) -> list[Term]:

@@ -1,16 +1,70 @@
 """Splits that keep the source's order of tables, and only choose where to cut it."""
 
 from bisect import bisect_left
+from collections.abc import Iterable
 from functools import cache
 from itertools import pairwise
 
 from tasuki.split.search.graph import Assignment, Graph
+
+_WIDE_RESULT_BITS = 20
 
 
 def fill_in_order(graph: Graph) -> Assignment:
     """Fills each segment before it starts the next, whatever the cuts cost."""
     order = _Order(graph)
     return order.assignment(order.fewest_cuts([True] * len(graph.blocks)) or [])
+
+
+def fill_deferring(graph: Graph) -> Assignment | None:
+    """Fills segments in order too, but leaves to the last unit all the work that only it needs.
+
+    That is the glue, and a second run of each table with a wide result. None if that does not fit.
+    """
+    widest_bits = [0] * len(graph.units)
+    for value in graph.problem.values:
+        for writer in value.writers:
+            widest_bits[writer] = max(widest_bits[writer], value.bits)
+    last, repeated = len(graph.units) - 1, set[int]()
+    for unit in reversed(range(last)):
+        is_wide = widest_bits[unit] >= (_WIDE_RESULT_BITS if graph.units[unit].staged else 2)
+        deferred = (c == last or (c in repeated and not graph.units[c].staged) for c in graph.consumers[unit])
+        if graph.repeatable[unit] and is_wide and all(deferred):
+            repeated.add(unit)
+    parts = parts_that_fit(graph, [block for block in graph.blocks if block[0] not in repeated], repeated)
+    if not graph.fits(with_repeats(graph, parts[-1], repeated)):
+        return None
+    segment_of = [0] * len(graph.units)
+    for segment, part in enumerate(parts):
+        for unit in part:
+            segment_of[unit] = segment
+    for unit in sorted(repeated, reverse=True):
+        segment_of[unit] = min(segment_of[reader] for reader in graph.consumers[unit])
+    return Assignment(tuple(segment_of), frozenset(repeated))
+
+
+def with_repeats(graph: Graph, units: Iterable[int], repeated: set[int]) -> set[int]:
+    """The units, and the repeated ones that must then run beside them."""
+    found = set(units)
+    for unit in sorted(repeated, reverse=True):
+        if found.intersection(graph.consumers[unit]):
+            found.add(unit)
+    return found
+
+
+def parts_that_fit(graph: Graph, blocks: list[tuple[int, ...]], repeated: set[int]) -> list[list[int]]:
+    """Fills one switch after another with the blocks. There is at least one part, which may be empty."""
+
+    def units(count: int) -> list[int]:
+        return [unit for block in blocks[:count] for unit in block]
+
+    def too_many(count: int) -> bool:
+        return count > 1 and not graph.fits(with_repeats(graph, units(count), repeated))
+
+    if not too_many(len(blocks)):
+        return [units(len(blocks))]
+    count = bisect_left(range(len(blocks)), True, key=too_many) - 1
+    return [units(count), *parts_that_fit(graph, blocks[count:], repeated)]
 
 
 def cut_source_order(graph: Graph, max_segments: int | None) -> Assignment:

@@ -4,12 +4,12 @@ Old segment `i` is at *place* `2i + 1`, and new units go to the places between. 
 one slot, or several if it no longer fits a switch.
 """
 
-from bisect import bisect_left
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from tasuki.split.search.annealing.prices import CHANGE_RANK, NO_CUT, STATEFUL_CHANGE_RANK, Kept
 from tasuki.split.search.graph import Assignment, Graph, union_of, values_on
+from tasuki.split.search.orders import parts_that_fit, with_repeats
 from tasuki.split.search.problem import Start
 
 _Block = tuple[int, ...]
@@ -26,7 +26,7 @@ class Mended:
 
 def mend(graph: Graph, start: Start) -> Mended:
     old_runs, repeated = _where_units_ran(graph, start)
-    if not all(graph.fits(_with_repeats(graph, block, repeated)) for block in _blocks_using(graph, repeated)):
+    if not all(graph.fits(with_repeats(graph, block, repeated)) for block in _blocks_using(graph, repeated)):
         repeated = set()
 
     # Where the last unit follows all others, it must not keep new tables from going behind the old ones.
@@ -38,7 +38,7 @@ def mend(graph: Graph, start: Start) -> Mended:
     kept: list[Kept] = []
     for place in range(2 * len(was) + 1):
         blocks = [b for b in graph.blocks if place_of[b[0]] == place and b[0] not in repeated]
-        for number, part in enumerate(_parts_that_fit(graph, blocks, repeated)):
+        for number, part in enumerate(parts_that_fit(graph, blocks, repeated)):
             for unit in part:
                 slot_of[unit] = len(kept)
             kept.append(was[place // 2] if place % 2 and not number else Kept(rank=CHANGE_RANK))
@@ -127,26 +127,3 @@ def _old_live_cuts(graph: Graph, start: Start, old_runs: Sequence[int], repeated
 def _blocks_using(graph: Graph, repeated: set[int]) -> list[_Block]:
     readers = {reader for unit in repeated for reader in graph.consumers[unit]} - repeated
     return [block for block in graph.blocks if readers.intersection(block)]
-
-
-def _with_repeats(graph: Graph, units: Iterable[int], repeated: set[int]) -> set[int]:
-    found = set(units)
-    for unit in sorted(repeated, reverse=True):
-        if found.intersection(graph.consumers[unit]):
-            found.add(unit)
-    return found
-
-
-def _parts_that_fit(graph: Graph, blocks: list[_Block], repeated: set[int]) -> list[list[int]]:
-    """At least one part, which may be empty."""
-
-    def units(count: int) -> list[int]:
-        return [unit for block in blocks[:count] for unit in block]
-
-    def too_many(count: int) -> bool:
-        return count > 1 and not graph.fits(_with_repeats(graph, units(count), repeated))
-
-    if not too_many(len(blocks)):
-        return [units(len(blocks))]
-    count = bisect_left(range(len(blocks)), True, key=too_many) - 1
-    return [units(count), *_parts_that_fit(graph, blocks[count:], repeated)]

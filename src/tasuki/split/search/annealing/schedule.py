@@ -11,6 +11,7 @@ seed, more time never gives a worse answer.
 import random
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from functools import cached_property
 from itertools import count
 from typing import NamedTuple
 
@@ -21,7 +22,7 @@ from tasuki.split.search.annealing.native import NativeWalk
 from tasuki.split.search.annealing.prices import TOTAL_RANK_BITS, CostModel, Kept, Weights, closed
 from tasuki.split.search.classes import Watchlist
 from tasuki.split.search.graph import Assignment, Graph
-from tasuki.split.search.orders import cut_source_order, fill_in_order
+from tasuki.split.search.orders import cut_source_order, fill_deferring, fill_in_order
 from tasuki.split.search.problem import Solution, Start
 
 _HOT, _WARM, _COLD = 18.0, 6.0, 1.0
@@ -165,7 +166,8 @@ class _Search:
         for number in count():
             began_s, rank = clock(), self._best.rank >> TOTAL_RANK_BITS
             moves_per_table = min(_MOST_MOVES_PER_TABLE, _FIRST_MOVES_PER_TABLE * _GROWTH**number)
-            self.run(self._origin, _Run(moves_per_table, _HOT, self._segment_weight(2 * number)), kept)
+            origin = self._deferring if number % 2 and not kept else self._origin
+            self.run(origin, _Run(moves_per_table, _HOT, self._segment_weight(2 * number)), kept)
             polishing = _Run(moves_per_table / 2, _WARM, self._segment_weight(2 * number + 1))
             self.run(self._best.assignment, polishing, kept)
             walked_s, solution = clock() - began_s, self.measure_best()
@@ -180,6 +182,12 @@ class _Search:
             ):
                 break
         return solution
+
+    @cached_property
+    def _deferring(self) -> Assignment:
+        """A second origin, from which it is a long way to the first."""
+        deferring = fill_deferring(self._graph)
+        return deferring if deferring and max(deferring.segment_of) < MAX_SLOTS else self._origin
 
     def measure_best(self) -> Solution:
         """The best by its real bytes, of the present best and those that were measured before."""
