@@ -71,3 +71,22 @@ One write would have made a tenant's access list a thousand times dearer for its
   only if every segment has a copy out there too.
 - **Keeping 300,000 entries deposed three leaders in a row.** A table that had only been resized counted as changed, and its rows
   were checked in one turn of the loop. That edit now takes 0.08 s, and a real check goes in steps.
+
+## Speed, and what is missed
+
+`python -m benchmarks.writes.speed kestrel --pps 100000`, with etcd on 32 cores: one run, of "writes: a small write skips
+FastAPI's layers, and a deployment stays open". It began right after the 60 first deployments, so better splits were being
+sought and rolled out throughout.
+
+| | measured | target |
+|---|---|---|
+| one write to 50,000 rows | median 12 ms, **p99 65 ms** | p99 50 ms |
+| batches of 1,000 | **12,800** rows a second one at a time, 20,800 four at a time | 20,000 |
+| 60 tenants at once | **about 1,100 a second at most**, with queues of seconds | 3,000 at a p99 of 100 ms |
+| a million rows | load in 49 s; one write then has a **p99 of 78 ms**; no packet of 19.5 million lost | 60 s, 50 ms, none |
+
+The leader's one process is the limit. The planner's thread had a quarter of it, and each of a write's events waited a millisecond
+for the interpreter's lock meanwhile. That wait is now a fifth as long and the planner's steps are cheaper, which this run predates.
+On a small fabric 30 tenants reach 2,400 writes a second, at 370 µs of the leader each, about half of it in the HTTP server.
+So 3,000 on 1,200 switches probably needs the `Writer` in a process of its own. It has no I/O, and needs only the generations, the
+store and the controllers.
