@@ -159,6 +159,23 @@ def test_a_planted_placement_is_found_in_any_order(topology, planting):
             carry_out(planted.fabric, bookings, chain, made)
 
 
+def test_edits_of_a_deployment_with_one_copy_do_not_pin_ever_more_switches():
+    fabric = clos(pods=2, planes=2)
+    taken = frozenset(name for name in fabric.switches if name.startswith(("pod1-leaf", "plane1")))
+    chain = chain_of([segment(name, 200) for name in "abcd"], RACKS, copies=1)
+    old = chain, placed(fabric, chain, Occupancy(pinned=taken))
+    at_first = len(old[1].hosts())
+    for number in range(4):
+        segments = list(chain.segments)
+        segments[number] = segment(f"edit{number}", 200)
+        chain = replace(chain, segments=tuple(segments))
+        old = (
+            chain,
+            placed(fabric, chain, Occupancy(pinned=taken | old[1].hosts()), previous=old, serving=old),
+        )
+        assert len(old[1].hosts()) <= at_first <= 2
+
+
 MISSED = pytest.mark.xfail(reason="Negotiation does not find the one way in which these three fit.")
 
 

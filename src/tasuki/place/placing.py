@@ -8,7 +8,7 @@ from tasuki.fabric import Reason, Refusal, StageUse, sum_stage_use
 from tasuki.place import blockers
 from tasuki.place.gate import gate
 from tasuki.place.hosts import Prices, Site
-from tasuki.place.model import Chain, Occupancy, Outage, Placed, Placement, each_copy
+from tasuki.place.model import Chain, Claim, Occupancy, Outage, Placed, Placement, each_copy
 from tasuki.place.network import FAR, Network, View
 from tasuki.place.search import Effort, QuickSearch, search_thoroughly
 
@@ -58,6 +58,8 @@ def search(
         return earlier[1]
     if reasons := (*blockers.of_any_split(site), *blockers.of_segments(site)):
         return Refusal(reasons)
+    if site.must_save_switches and (compact := _take_neighbours_along(site, seed, effort)):
+        return compact
     thorough_effort_ms = min(effort.left_ms, thorough_ms(site.network))
     prices = Prices(site, loosely=loosely)
     quick = QuickSearch(site, prices, seed, Effort(_QUICK_SHARE * thorough_effort_ms, effort))
@@ -73,6 +75,33 @@ def search(
         if placement:
             return placement
     return Refusal(reasons)
+
+
+def _take_neighbours_along(site: Site, seed: int, effort: Effort) -> Placement | None:
+    """Moves every segment off each switch where one retires, if that pins no more switches.
+
+    An only copy pins its switch. If every edit left some behind, in the end no switch could be loaded.
+    """
+    neighbours: set[tuple[str, str]] = set()
+    for switch, segments in site.serving_segments.items():
+        if not site.retiring.isdisjoint(segments):
+            neighbours.update((segment_id, switch) for segment_id in segments.keys() - site.retiring)
+    if site.serving is None or site.claim or site.contest or not neighbours:
+        return None
+    leaving = Site(
+        site.network,
+        site.chain,
+        site.others,
+        previous=site.previous,
+        serving=site.serving,
+        avoid=site.avoid,
+        claim=Claim(Occupancy(), frozenset(neighbours)),
+    )
+    quick = QuickSearch(leaving, Prices(leaving), seed, effort)
+    found = quick.run(next(views_to_try(leaving)), keep=True)
+    if isinstance(found, Refusal) or len(found.hosts()) > len(site.serving[1].hosts()):
+        return None
+    return found
 
 
 def thorough_ms(network: Network) -> float:

@@ -55,7 +55,7 @@ class Planting:
     `fill` is of the fabric's scarcest resource, `link_fill` of the busier links, and `entries_fill` of each
     model's `route_entries` on its busiest switch. `spare_hops` is what `max_hops` allows beyond the planted
     routes. With None there is no limit. Where it is `live`, no copy goes where a running cluster could not
-    load it without dropping traffic.
+    load it without dropping traffic, and the switches that only copies pin count as a resource too.
     """
 
     fill: float = 0.5
@@ -123,7 +123,7 @@ class _Planter:
         only_uplinks = {rack.switches[0] for rack in fabric.endpoints.values() if len(rack.switches) == 1}
         barred = only_uplinks | fabric.cut_switches if planting.live else set()
         self._hosts = [s for s in fabric.switches.values() if s.model.stages and s.name not in barred]
-        self._closed: set[str] = set()
+        self._pinned: set[str] = set()
 
     def draw_model(self) -> SwitchModel:
         return self._random.choice(self._hosts).model
@@ -135,6 +135,11 @@ class _Planter:
         if copies is None or self._fill(stages) > self._planting.fill:
             return None
         hosts = tuple(tuple(copy.switch for copy in row) for row in copies)
+        pinned = set(self._pinned)
+        if self._planting.live and chain.service.copies == 1:
+            pinned.update(row[0] for row in hosts)
+        if len(pinned) > self._planting.fill * len(self._hosts):
+            return None
         primary = self._draw_routes(chain, hosts)
         if self._planting.spare_hops is not None:
             max_hops = max(len(each.path) for each in primary) + self._planting.spare_hops
@@ -144,8 +149,7 @@ class _Planter:
         if gate(self._fabric, chain, placement, Occupancy(stages=self._stages)):
             return None
         self._stages = stages
-        if self._planting.live and chain.service.copies == 1:
-            self._closed.update(row[0] for row in hosts)
+        self._pinned = pinned
         return chain, placement
 
     def _draw_copies(
@@ -155,7 +159,7 @@ class _Planter:
         rows = []
         near = chain.service.ports[0].endpoint
         for segment in chain.segments:
-            hops = {s.name: self._view.hops(s.name, near) for s in self._hosts if s.name not in self._closed}
+            hops = {s.name: self._view.hops(s.name, near) for s in self._hosts if s.name not in self._pinned}
             row: list[Copy] = []
             for switch in sorted(hops, key=lambda name: hops[name] + _WANDER_HOPS * self._random.random()):
                 used = stages.get(switch, ())

@@ -31,6 +31,7 @@ _SCARCE_MODEL = 6.0
 _TIGHT_FIT = 0.5
 _EVICTION = 30.0
 _LOADED_ANYWAY = 0.6
+_PINNING = 12.0
 _DISPLACING = 10.0
 _SAME_DOMAIN = 1.5
 _SPARE_HOP = 0.25
@@ -86,6 +87,8 @@ class Prices:
         tightness = room.in_use() * np.minimum(beside, 1) ** 4
         price = self.base + surcharge + _TIGHT_FIT * tightness + _EVICTION * (beside > 1)
         price[room.being_loaded()] *= _LOADED_ANYWAY
+        if self._site.must_save_switches:
+            price[~room.being_loaded()] += _PINNING
         price = np.where(instead <= 1, price + self._displacing[segment.id], np.inf)
         price[room.serving_hosts(segment)] = 0
         return price

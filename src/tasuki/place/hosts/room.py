@@ -29,6 +29,8 @@ Totals = NDArray[np.float64]
 
 Use = tuple[StageUse, ...]
 
+_MANY_PINNED = 1 / 3
+
 
 def totals(needs: Needs) -> Totals:
     """Adds up what a segment needs of each resource."""
@@ -112,6 +114,12 @@ class Site:
 
     def model(self, switch: str) -> SwitchModel:
         return self.network.fabric.switches[switch].model
+
+    @cached_property
+    def must_save_switches(self) -> bool:
+        """Whether each host of this chain will be pinned by an only copy, and many switches are already."""
+        pinned = self.programmable & self.network.mask(self.others.pinned)
+        return self.chain.service.copies == 1 and pinned.sum() > _MANY_PINNED * self.programmable.sum()
 
     def must_leave(self, segment: ChainSegment, switch: str) -> bool:
         """Whether an existing copy there has to go."""
