@@ -1,9 +1,8 @@
 """A parser that can be undone: it leaves what the source's leaves, and keeps every byte that it took.
 
-Every segment but the last passes the frame on as it arrived, and every segment parses it anew. So
-validity, parser errors and whatever the parser sets never cross a cut, and a frame between segments is
-never longer than it arrived by more than what is carried. For that, skipped bytes are extracted, and a
-header that could not be emitted back in place is extracted into a *shadow* first.
+Every segment but the last passes the frame on with the headers that it arrived with, and every segment
+parses it anew. So parser errors and whatever the parser sets never cross a cut. For that, skipped bytes are
+extracted, and a header that could not be emitted back in place is extracted into a *shadow* first.
 """
 
 from collections import defaultdict

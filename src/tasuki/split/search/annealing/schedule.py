@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import count
+from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
 from tasuki.split.result import Limits
@@ -37,6 +38,7 @@ _MOVES_PER_STRETCH = 6000
 _LEAST_STRETCHES = 6
 _PATIENCE_ROUNDS = 4
 _ROUNDS_BEFORE_A_REFUSAL = 2
+_FAR_OFF_BYTES = 3
 _SEGMENT_WEIGHTS = (1.0, 0.3, 0.5, 1.0, 2.0, 0.3)
 _WEIGHT_IF_TOO_LONG = 16
 _WEIGHT_IF_OVER_BUDGET = 1 / 8
@@ -136,7 +138,7 @@ class _Run(NamedTuple):
 
 
 class _Found(NamedTuple):
-    """A split with its rank, and the part of that rank which is due to its worst cut."""
+    """A split with its rank, and the estimate of its worst cut that the rank was given for."""
 
     assignment: Assignment
     rank: int = 1 << 63
@@ -144,7 +146,7 @@ class _Found(NamedTuple):
 
 
 class _Search:
-    """Holds the best split so far by the problem's prices, and the best that has been measured."""
+    """Holds the best split so far by the problem's prices, and all that have been measured."""
 
     def __init__(
         self, graph: Graph, limits: Limits, effort: Effort, origin: Assignment, start: Start | None = None
@@ -157,31 +159,34 @@ class _Search:
         staged = sum(unit.staged for unit in graph.units)
         self._tables = staged + (len(graph.units) - staged) // _GLUE_PER_TABLE
         self._best = _Found(origin)
-        self._last_measured: _Found | None = None
-        self._answer: tuple[int, Solution] | None = None
+        self._measured: dict[Assignment, tuple[int, Solution]] = {}
 
     def run_until_stale(self, kept: tuple[Kept, ...] | None) -> Solution:
-        """In each round a hot run from the origin looks for a new order, and a warm one polishes the best."""
         clock, stale_rounds = self._effort.clock, 0
         for number in count():
             began_s, rank = clock(), self._best.rank >> TOTAL_RANK_BITS
-            moves_per_table = min(_MOST_MOVES_PER_TABLE, _FIRST_MOVES_PER_TABLE * _GROWTH**number)
-            origin = self._deferring if number % 2 and not kept else self._origin
-            self.run(origin, _Run(moves_per_table, _HOT, self._segment_weight(2 * number)), kept)
-            polishing = _Run(moves_per_table / 2, _WARM, self._segment_weight(2 * number + 1))
-            self.run(self._best.assignment, polishing, kept)
+            newcomer = self._round(number, kept)
             walked_s, solution = clock() - began_s, self.measure_best()
+            # Where the prices are far off, a split that they rank second may well be the better.
+            if number and abs(solution.carried_bytes - solution.worst_bytes) >= _FAR_OFF_BYTES:
+                solution = self._measure(newcomer)
             stale_rounds = 0 if self._best.rank >> TOTAL_RANK_BITS < rank else stale_rounds + 1
             if number + 1 < _ROUNDS_BEFORE_A_REFUSAL and not within(self._limits, solution):
                 continue
             next_ends_s = 2 * clock() - began_s + (_GROWTH - 1) * walked_s
-            if (
-                stale_rounds == _PATIENCE_ROUNDS
-                or next_ends_s > self._effort.deadline_s
-                or self._is_best(solution)
-            ):
+            is_over = stale_rounds == _PATIENCE_ROUNDS or next_ends_s > self._effort.deadline_s
+            if is_over or self._is_best(solution):
                 break
         return solution
+
+    def _round(self, number: int, kept: tuple[Kept, ...] | None) -> _Found:
+        """A hot run from an origin looks for a new order, which it returns. A warm one polishes the best."""
+        moves_per_table = min(_MOST_MOVES_PER_TABLE, _FIRST_MOVES_PER_TABLE * _GROWTH**number)
+        origin = self._deferring if number % 2 and not kept else self._origin
+        newcomer = self.run(origin, _Run(moves_per_table, _HOT, self._segment_weight(2 * number)), kept)
+        polishing = _Run(moves_per_table / 2, _WARM, self._segment_weight(2 * number + 1))
+        self.run(self._best.assignment, polishing, kept)
+        return newcomer
 
     @cached_property
     def _deferring(self) -> Assignment:
@@ -190,45 +195,48 @@ class _Search:
         return deferring if deferring and max(deferring.segment_of) < MAX_SLOTS else self._origin
 
     def measure_best(self) -> Solution:
-        """The best by its real bytes, of the present best and those that were measured before."""
-        best = self._best
-        if self._answer is None or best is not self._last_measured:
-            solution = self._effort.measured(self._graph.solution(best.assignment))
-            rank = self._cost_model.really_ranked(best.rank, best.worst_bits, solution.carried_bytes)
-            if self._answer is None or rank < self._answer[0]:
-                self._answer = rank, solution
-            self._last_measured = best
-        return self._answer[1]
+        return self._measure(self._best)
 
-    def run(self, state: Assignment, run: _Run, kept: tuple[Kept, ...] | None) -> None:
-        """Without `kept`, the segments are spaced out again and again, so that new ones can form between."""
+    def _measure(self, found: _Found) -> Solution:
+        """The best by its real bytes, of this split and all that were measured before."""
+        if found.assignment not in self._measured:
+            solution = self._effort.measured(self._graph.solution(found.assignment))
+            rank = self._cost_model.really_ranked(found.rank, found.worst_bits, solution.carried_bytes)
+            self._measured[found.assignment] = rank, solution
+        return min(self._measured.values(), key=itemgetter(0))[1]
+
+    def run(self, state: Assignment, run: _Run, kept: tuple[Kept, ...] | None) -> _Found:
+        """Returns the best of its coldest stretch.
+
+        Without `kept`, the segments are spaced out again and again, so that new ones can form between.
+        """
         moves = int(run.moves_per_table * self._tables)
         stretches = max(_LEAST_STRETCHES, moves // _MOVES_PER_STRETCH)
         worst_bits = self._checked(state)
         scale = max(1.0, (self._best.worst_bits or worst_bits) / _ORDINARY_CUT_BITS)
-        heat, weights = (
-            run.heat * scale**0.5,
-            Weights(run.segment_weight, min(_MOST_BIT_WEIGHT, _BIT_WEIGHT * scale**2)),
-        )
+        heat = run.heat * scale**0.5
+        weights = Weights(run.segment_weight, min(_MOST_BIT_WEIGHT, _BIT_WEIGHT * scale**2))
         for stretch in range(stretches):
             state, slots = (state, kept) if kept else _spaced_out(state)
             temperature = heat * (_COLD / heat) ** (stretch / (stretches - 1))
             prices = self._cost_model.prices(worst_bits, temperature, weights, slots, self._watchlist.watched)
             walked = self._walk(prices, state, moves // stretches, self._random.getrandbits(64))
-            if walked.best_rank < self._best.rank:
-                self._consider(_Found(walked.best, walked.best_rank, walked.best_worst_bits))
+            found = _Found(walked.best, walked.best_rank, walked.best_worst_bits)
+            if found.rank < self._best.rank:
+                found = self._in_all_classes(found)
+                self._best = min(self._best, found, key=attrgetter("rank"))
             state, worst_bits = walked.last, walked.last_worst_bits
             if not self._watchlist.is_complete:
                 worst_bits = self._checked(state)
+        return found
 
-    def _consider(self, found: _Found) -> None:
+    def _in_all_classes(self, found: _Found) -> _Found:
         """The walk has ranked it by the classes that it watches, and another may be worse."""
-        if not self._watchlist.is_complete:
-            worst_bits = self._checked(found.assignment)
-            rank = self._cost_model.ranked_anew(found.rank, found.worst_bits, worst_bits)
-            found = _Found(found.assignment, rank, worst_bits)
-        if found.rank < self._best.rank:
-            self._best = found
+        if self._watchlist.is_complete:
+            return found
+        worst_bits = self._checked(found.assignment)
+        rank = self._cost_model.ranked_anew(found.rank, found.worst_bits, worst_bits)
+        return _Found(found.assignment, rank, worst_bits)
 
     def _checked(self, state: Assignment) -> int:
         """The worst cut in any class."""
