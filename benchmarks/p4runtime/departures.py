@@ -1,13 +1,13 @@
 """Where simple_switch_grpc departs from the P4Runtime specification. docs/controllers.md lists the same."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from finsy.proto import p4r
 
 from benchmarks.p4runtime.operations import Part
-from tests.support.p4runtime import IDS
+from tests.support.p4runtime import IDS, INSERT
 
 
 class Outcome(NamedTuple):
@@ -20,6 +20,7 @@ class Difference:
     part: Part
     ours: Outcome
     stock: Outcome
+    batch: Sequence[Part] = ()
 
     @property
     def verb(self) -> str:
@@ -72,6 +73,13 @@ def _ignores_priority(d: Difference) -> bool:
         return False
     wanted = _entry_in(d.part.message).priority
     return d.ours.found == tuple(each for each in d.stock.found if _entry_in(each).priority == wanted)
+
+
+def _counts_an_entry_of_its_batch(d: Difference) -> bool:
+    if not _is(d, "direct counter", "OK", "INVALID_ARGUMENT"):
+        return False
+    table_id = d.part.message.table_entry.table_id
+    return any(part.verb == INSERT and getattr(part.message, "table_id", 0) == table_id for part in d.batch)
 
 
 def _has_two_faults(d: Difference) -> bool:
@@ -157,6 +165,7 @@ DEPARTURES = (
         lambda d: d.verb == "DELETE" and "counter" in d.part.subject and _is(d, "", "INVALID_ARGUMENT", "OK"),
     ),
     Departure("Of an update's two faults, each names another", _has_two_faults),
+    Departure("Counters are set after a batch's entries", _counts_an_entry_of_its_batch),
 )
 
 

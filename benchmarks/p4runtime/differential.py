@@ -14,7 +14,7 @@ import subprocess
 import sys
 import tempfile
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
@@ -41,11 +41,11 @@ class Tally:
     unexplained: list[Difference] = field(default_factory=list)
     resets: int = 0
 
-    def note(self, part: Part, ours: Outcome, stock: Outcome) -> bool:
+    def note(self, part: Part, ours: Outcome, stock: Outcome, batch: Sequence[Part] = ()) -> bool:
         """Return whether the two agree."""
         if ours == stock:
             self.agreed[ours.status] += 1
-        elif departure := departure_for(Difference(part, ours, stock)):
+        elif departure := departure_for(Difference(part, ours, stock, batch)):
             self.departures[departure] += 1
         else:
             self.unexplained.append(Difference(part, ours, stock))
@@ -66,7 +66,7 @@ def compare(ours: Controller, stock: Controller, operations: int, random: Random
         for part, our_outcome, stock_outcome in zip(
             parts, _write(ours, parts), _write(stock, parts), strict=True
         ):
-            if not tally.note(part, our_outcome, stock_outcome):
+            if not tally.note(part, our_outcome, stock_outcome, parts):
                 _realign(ours, stock, tally)
                 break
             if part.subject == "group" and our_outcome.status != "OK" and _realign(ours, stock, tally):
