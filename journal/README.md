@@ -25,6 +25,7 @@ while the machine was shared, and rank options rather than measure the system. F
 ## Placement
 
 - [Choosing hosts](choosing-hosts.md)
+- [Making room, and fabrics where everything is known to fit](making-room.md)
 - [Backups that survive any one failure, on few switches](backup-routes.md)
 - [What creeps over a day of edits](what-creeps.md)
 - [A whole workload by the deadline](a-plan-by-the-deadline.md)
