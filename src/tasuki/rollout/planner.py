@@ -4,6 +4,7 @@ It is level-triggered. It looks only at how things are, and never at how they ca
 a crash is therefore the same as carrying on.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import islice
 
@@ -146,7 +147,10 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tupl
     """Yield the deployments that need new routes, and might get them. Those with the oldest go first."""
     state = situation.state
     newest = {name: generation.number for name, generation in state.newest_generations().items()}
+    waiting = _first_versions_that_wait(situation)
     for deployment in sorted(state.deployments.values(), key=lambda each: newest.get(each.id, 0)):
+        if deployment.id in waiting:
+            continue
         need = None
         with situation.containing_faults(deployment.id):
             if only_repairs and not routes.may_need_repair(situation, deployment):
@@ -158,6 +162,27 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tupl
                 need = None
         if need:
             yield deployment.id, need
+
+
+def _first_versions_that_wait(situation: Situation) -> set[str]:
+    """Return those that are part of a crowd from one tenant, of which more are still coming.
+
+    Routes laid now would have to leave the switches of each that comes later, again and again.
+    """
+    state, policy = situation.state, situation.policy
+    acknowledged_s: dict[str, dict[str, float]] = defaultdict(dict)
+    for deployment in state.deployments.values():
+        if deployment.serving is None and deployment.target is not None:
+            acknowledged_s[deployment.tenant][deployment.id] = state.target(deployment).created_s
+    waiting: set[str] = set()
+    for crowd in acknowledged_s.values():
+        ages_s = [situation.now_s - at_s for at_s in crowd.values()]
+        is_growing = (
+            0 <= min(ages_s) < policy.crowd_lull_s and max(ages_s) < policy.longest_wait_for_a_crowd_s
+        )
+        if is_growing and len(crowd) >= policy.fewest_in_a_crowd:
+            waiting.update(crowd)
+    return waiting
 
 
 def _is_repairing(situation: Situation) -> bool:

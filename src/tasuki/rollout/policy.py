@@ -47,6 +47,11 @@ class Policy:
     """A release that could run on one copy waits this many reprogrammings for the others."""
     stop_waits_s: float = 5.0
     """A planned stop waits this long for traffic to come to rest, and then saves what there is."""
+    fewest_in_a_crowd: int = 8
+    """So many rollouts at once keep the leader busy, and work that can wait then does."""
+    crowd_lull_s: float = 1.0
+    longest_wait_for_a_crowd_s: float = 10.0
+    """A crowd of first versions gets its routes together, once no more have come for a while."""
     retry_drain_s: float = 1.0
     """A blocked drain is tried again only once the facts have changed, and no sooner than this."""
     move_after_s: float = 3.0

@@ -382,7 +382,8 @@ def _to_collect(situation: Situation) -> list[str]:
     """Choose stale switches to join a wave: first those that disturb the fewest, then the oldest."""
     state, switches, policy = situation.state, situation.fabric.switches, situation.policy
     wave = _wave_to_join(situation)
-    if not wave or not _is_calm(situation):
+    rollouts = sum(each.target != each.serving for each in state.deployments.values()) if wave else 0
+    if not wave or rollouts >= policy.fewest_in_a_crowd or not _is_calm(situation):
         return []
     stale = sorted(filter(situation.in_service, stale_switches(state)))
     stale.sort(key=lambda switch: state.node(switch).pipeline.number)
