@@ -10,7 +10,7 @@ from tests.simulator.tenants import MODEL
 
 
 def test_with_idle_switches_at_hand_an_edit_detours_nobody():
-    cluster = Scenario(small_clos(pods=6, racks=5, spines=4))
+    cluster = Scenario(small_clos(pods=8, racks=5, planes=4, spines=4))
     for name in "abcdef":
         cluster.deploy(name, "xyz", blocks=8, racks=(0, 5, 10))
     for name in "abcdef":
@@ -48,4 +48,5 @@ def test_a_crowd_of_first_versions_is_routed_once():
         cluster.submit(name, "xy")
         cluster.wait(0.5)
     assert not cluster.leader.state.generations
+    cluster.wait(4)
     cluster.expect_nothing_lost()
