@@ -6,8 +6,8 @@ from dataclasses import replace
 
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
+from tasuki.rollout.indexed import cached_while_alive
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.room import cached_while_alive
 from tasuki.rollout.state import Generation, Release, Stage, State
 
 

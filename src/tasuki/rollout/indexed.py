@@ -1,14 +1,38 @@
-"""A table of the state that keeps what has been derived from it, until it changes."""
+"""Keeps what has been derived from the state, for as long as what it was derived from is unchanged."""
 
+import weakref
+from collections.abc import Callable
 from functools import cached_property
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, TypeVarTuple
 
 Key = TypeVar("Key")
 Record = TypeVar("Record")
+Result = TypeVar("Result")
+Subjects = TypeVarTuple("Subjects")
+
+
+def cached_while_alive(function: Callable[[*Subjects], Result]) -> Callable[[*Subjects], Result]:
+    """Cache by the identity of the arguments. The result must not refer to them, or they would never go."""
+    results: dict[tuple[int, ...], tuple[Result, object]] = {}
+
+    def cached(*subjects: *Subjects) -> Result:
+        key = tuple(map(id, subjects))
+        if key not in results:
+            watches = [weakref.ref(s, lambda _: results.pop(key, None)) for s in subjects if s is not None]
+            results[key] = function(*subjects), watches
+        return results[key][0]
+
+    return cached
 
 
 class Stamp:
     """Stands for the contents of a table, as a key of caches."""
+
+
+@cached_while_alive
+def known_while(_first: Stamp, _second: Stamp) -> dict[object, Any]:
+    """Give a place for what follows from the contents that two stamps stand for."""
+    return {}
 
 
 class IndexedTable(dict[Key, Record]):

@@ -15,8 +15,8 @@ from itertools import pairwise
 
 from tasuki.forwarding import Phase
 from tasuki.rollout.accounts import add_to_totals
+from tasuki.rollout.indexed import cached_while_alive
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.room import cached_while_alive
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Elsewhere, Generation, Stage, State
 

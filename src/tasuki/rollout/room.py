@@ -4,22 +4,20 @@ These are sums over every deployment, and are asked for at each step. Releases a
 so each one's share is worked out once.
 """
 
-import weakref
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, ItemsView, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import lru_cache
-from typing import Any, TypeVar, TypeVarTuple
+from typing import Any, TypeVar
 
 from tasuki.fabric import StageUse, stage_use, sum_stage_use
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import Load, Occupancy, Placement, Routing
-from tasuki.rollout.indexed import Stamp
+from tasuki.rollout.indexed import cached_while_alive, known_while
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Generation, Release, Stage, State
 
-Subjects = TypeVarTuple("Subjects")
 Result = TypeVar("Result")
 Key = TypeVar("Key")
 Amount = TypeVar("Amount", int, float)
@@ -31,35 +29,17 @@ Wanted = Mapping[str, Mapping[str, LoadedSegment]]
 """The segments that each switch should hold, by their ids."""
 
 
-def cached_while_alive(function: Callable[[*Subjects], Result]) -> Callable[[*Subjects], Result]:
-    """Cache by the identity of the arguments. The result must not refer to them, or they would never go."""
-    results: dict[tuple[int, ...], tuple[Result, object]] = {}
-
-    def cached(*subjects: *Subjects) -> Result:
-        key = tuple(map(id, subjects))
-        if key not in results:
-            watches = [weakref.ref(s, lambda _: results.pop(key, None)) for s in subjects if s is not None]
-            results[key] = function(*subjects), watches
-        return results[key][0]
-
-    return cached
-
-
 def cached_by_intent(function: Callable[[State], Result]) -> Callable[[State], Result]:
     """Cache what depends only on the deployments and their releases, which few steps change."""
-    place_for = cached_while_alive(_empty_list)
 
     def cached(state: State) -> Result:
-        place: list[Result] = place_for(state.deployments.stamp, state.releases.stamp)
-        if not place:
-            place.append(function(state))
-        return place[0]
+        known = known_while(state.deployments.stamp, state.releases.stamp)
+        if function not in known:
+            known[function] = function(state)
+        result: Result = known[function]
+        return result
 
     return cached
-
-
-def _empty_list(*_: Stamp) -> list[Any]:
-    return []
 
 
 # Segments

@@ -13,6 +13,7 @@ from cachetools import LRUCache
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import NodeReport, Phase, Progress
 from tasuki.place import Load, Network, Outage
+from tasuki.rollout.indexed import Stamp, known_while
 from tasuki.rollout.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.state import Deployment, Event, Generation, Release, State, link_ends
@@ -49,6 +50,8 @@ class Observed:
     """The generations with a cut link or buffered packets on any node. Most often there are none."""
     latest_revision: int = 0
     """The highest that any node has reported."""
+    pipelines: Stamp = field(default_factory=Stamp)
+    """Stays the same until a node comes, goes, or reports another pipeline."""
 
     def faultless_on(self, generation: int) -> frozenset[str]:
         return self.faultless.get(generation, frozenset())
@@ -71,6 +74,7 @@ class Observer:
         self._faultless: dict[int, frozenset[str]] = {}
         self._troubles: dict[str, set[int]] = {}
         self._latest_revision = 0
+        self._pipelines = Stamp()
         self._news = 0
         self._is_outranked = False
         self._lagging: frozenset[int] = frozenset()
@@ -85,6 +89,7 @@ class Observer:
                 before_restart=dict(self._before_restart),
                 is_complete=not self._unheard,
                 news=self._news,
+                pipelines=self._pipelines,
                 faultless=dict(self._faultless),
                 troubled=frozenset[int]().union(*self._troubles.values()),
                 latest_revision=self._latest_revision,
@@ -99,6 +104,8 @@ class Observer:
         self._unheard.discard(node)
         earlier = self._reports.get(node)
         was_faultless_in = _faultless_in(earlier) if node not in self._down else set()
+        if not (report and earlier and report.pipeline == earlier.pipeline and node not in self._down):
+            self._pipelines = Stamp()
         if report is None:
             is_news = node not in self._down
             self._down.setdefault(node, now_s)
@@ -267,6 +274,17 @@ class Situation:
 
     def hosts(self, release: Release) -> tuple[tuple[str, ...], ...]:
         """Return the copies of each segment that could take traffic now, preferred first."""
+        known = self.known_of_switches()
+        if release not in known:
+            known[release] = self._find_hosts(release)
+        hosts: tuple[tuple[str, ...], ...] = known[release]
+        return hosts
+
+    def known_of_switches(self) -> dict[object, Any]:
+        """Give a cache that lasts until a switch comes, goes, or changes its admin state or pipeline."""
+        return known_while(self.state.nodes.stamp, self.observed.pipelines)
+
+    def _find_hosts(self, release: Release) -> tuple[tuple[str, ...], ...]:
         out_of_service, down, rows = self.state.nodes.out_of_service, self.observed.down, []
         for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True):
             row = []

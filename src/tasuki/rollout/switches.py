@@ -68,6 +68,16 @@ def _lacks_a_segment(situation: Situation, switch: str, wanted: Wanted) -> bool:
     return not situation.loaded(switch).issuperset(wanted.get(switch, ())) and situation.up(switch)
 
 
+def _all_that_lack(situation: Situation, wanted: Wanted) -> list[str]:
+    """List the switches that lack a segment. Few steps change that, so the last answer is kept."""
+    known = situation.known_of_switches()
+    asked, lacking = known.get(_all_that_lack, (None, list[str]()))
+    if asked is not wanted:
+        lacking = [switch for switch in wanted if _lacks_a_segment(situation, switch, wanted)]
+        known[_all_that_lack] = wanted, lacking
+    return list(lacking)
+
+
 def _is_empty(situation: Situation, switch: str) -> bool:
     """Say whether no packet and no register write can be on a switch, or come to it."""
     for generation in situation.state.generations.values():
@@ -148,7 +158,7 @@ def claim(situation: Situation) -> Procedure[Situation]:
     _end_recalls(situation, wanted)
     _recall_for_edits(situation)
     maintained = state.under_maintenance()
-    lacking = [s for s in wanted if s not in maintained and _lacks_a_segment(situation, s, wanted)]
+    lacking = [switch for switch in _all_that_lack(situation, wanted) if switch not in maintained]
     for switch in state.nodes.blocked:
         if switch not in maintained and switch not in lacking:
             situation.update_node(switch, blocked=())
