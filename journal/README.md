@@ -41,6 +41,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [What a pause holds back](pausing-a-rollout.md)
 - [One revision for each packet: writes to entries](one-revision-for-each-packet.md)
 - [Where an edit's time goes](where-an-edits-time-goes.md)
+- [An edit in two seconds](an-edit-in-two-seconds.md)
 
 ## Failures
 

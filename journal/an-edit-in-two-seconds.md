@@ -1,0 +1,77 @@
+# An edit in two seconds
+
+Reprogramming takes one second, so everything else has the other. An edit of tables took 2.1 s at the median and up to 5.6 s.
+[The last look](where-an-edits-time-goes.md) had ended with "no single cause", and had no instrument but the log.
+
+## Two instruments
+
+Each version now keeps when its seven phases ended, from the arrival of its request. That showed which edits were slow, and in what.
+
+Wall times on a shared machine vary by more than any one gain. So designs were compared in a **model**: the real reconciler, placer and
+router on `kestrel`'s real splits, with nodes that answer at once, and a clock that advances by the leader's processor time. It
+counts steps, routings and detours exactly. It is optimistic about time, by half or more, since it has no HTTP, no store and no
+reports to decode. Figures below say which they are.
+
+## A pool, without draining one
+
+The obvious design keeps some switches drained and empty, and refills them in the background. But a switch that no route crosses
+is already claimed, proved empty and ordered to load in one step. `kestrel` has about 260 such switches, and each edit gives back the
+hosts that it replaces. So the pool exists, and needs no admin state: the placer only had to prefer it.
+
+| 290 edits, 2 s apart, in the model | edits that detour another tenant | p99 | worst | hops at the end |
+|---|---|---|---|---|
+| before | 44 | 2.05 s | 2.88 s | 11.15 |
+| three hops for a switch that carries others, 0.6 for one on a bypass, eight for one that must wait | 0 | 1.94 s | 2.01 s | 11.72 |
+
+Over 150 edits, a price for bypasses of 0.3, 0.5 or 1 gave the same hops to within 1%. The slow edits had been those that needed two
+waves: a copy on a switch that was just being emptied, or on both switches of one rack.
+
+At first these prices applied everywhere ("place: an edit's new copies go where no other tenant's traffic has to leave"). On the
+simulator's fabrics of a dozen switches there is nothing to choose from, and they only bought longer routes on tight links. They now
+need 48 unused switches. That first form sent the simulator down other paths, and three of its seeds failed. One was a real fault, and is mended: while
+packets were buffered for one switch, a second that they needed could be claimed, since their deployment had no routes to lose. The
+other two were on code that has changed since, and passed on the next run of that form. They were not traced.
+
+## The leader's own time
+
+An edit waits for about ten steps of the planner, its own or the one under way. A step took 18 ms in the model and did almost
+nothing: it walked every node of every generation three times, and searched all generations once for each deployment. On a fabric
+four times the size the last part takes sixteen times as long.
+
+I considered skipping deployments that are at rest. But "at rest" would be a second statement of every reason to act, and the next
+reason that somebody adds would be skipped in silence. So the questions are the same, and their answers are kept instead: the observer indexes
+reports by generation as they come, and the state's tables keep what was derived from them until they change.
+
+Other steps that went:
+
+- An edit's blobs are saved while it is placed. Only its commit waits for them.
+- The gate is given the room on the placement's own switches, not on all.
+- Workers collect garbage after a job. In one, that took up to 0.25 s of a 0.8 s split.
+- A crowd of first versions gets its routes once. Before, each later one drained the routes of the earlier: 211 routings for 60
+  deployments, and now 60. In a model slowed to match a real run, the last was live after 8.0 s instead of 11.0.
+
+## Half a second of search
+
+| 20 tangled programs, five edits each | bytes, summed | worst | slowest compile |
+|---|---|---|---|
+| first versions | 160 | | |
+| edits with 1 s | 165 | 17 | 1.43 s |
+| edits with 0.5 s | 169 | 21 | 0.90 s |
+
+Half a second was kept. What it loses is on the largest programs, and those are the first that the background search takes.
+
+## A dead leader
+
+The others waited for 3.5 s of silence, which a leader on a busy store needs. But a killed process is not merely silent: its port
+refuses connections. With that word from its machine, 0.3 s of silence is enough. A wrong guess costs an election and no safety,
+since a bid swaps the head that stood still.
+
+## Tried, or weighed, and not kept
+
+- *Twelve placements side by side instead of four.* A burst took 8.6 s against 7.5 in the slowed model: the leader is the limit, and
+  more placements were thrown away. There are six.
+- *Installing the new routes while the switch is reprogrammed.* Its neighbours cannot bind a link to it until it is back, so what
+  could be done early is the routing and one save, perhaps 60 ms. It would take a new state for links. Not built.
+- *Fewer commits.* With no drain an edit takes five, and one generation. Each is a state that a new leader must find.
+- *Keeping a tenant's analysis warm.* The profile of a large edit is flat: parsing is a tenth, analysis a fifth, the search a
+  quarter and writing the segments a fifth. An edit renumbers what all of them share. Not built.
