@@ -49,6 +49,8 @@ Other steps that went:
 - Workers collect garbage after a job. In one, that took up to 0.25 s of a 0.8 s split.
 - A crowd of first versions gets its routes once. Before, each later one drained the routes of the earlier: 211 routings for 60
   deployments, and now 60. In a model slowed to match a real run, the last was live after 8.0 s instead of 11.0.
+- In a large drain, switches that routes cross are claimed together, once nearly all copies have moved. Draining 80 spines took
+  215 to 229 routings and 9 to 10 s in the slowed model, and now 94 to 156 and 7 to 7.5 s. Other drains gain little.
 
 ## Half a second of search
 
@@ -72,6 +74,8 @@ since a bid swaps the head that stood still.
   more placements were thrown away. There are six.
 - *Installing the new routes while the switch is reprogrammed.* Its neighbours cannot bind a link to it until it is back, so what
   could be done early is the routing and one save, perhaps 60 ms. It would take a new state for links. Not built.
+- *Putting other routing off while an edit is about to go live.* Edits during a drain were no faster, since they mostly wait for a
+  step that has already begun, and one drain in four took 3 s longer.
 - *Fewer commits.* With no drain an edit takes five, and one generation. Each is a state that a new leader must find.
 - *Keeping a tenant's analysis warm.* The profile of a large edit is flat: parsing is a tenth, analysis a fifth, the search a
   quarter and writing the segments a fifth. An edit renumbers what all of them share. Not built.

@@ -51,7 +51,7 @@ class Policy:
     """So many rollouts at once keep the leader busy, and work that can wait then does."""
     crowd_lull_s: float = 1.0
     longest_wait_for_a_crowd_s: float = 10.0
-    """A crowd of first versions gets its routes together, once no more have come for a while."""
+    """A crowd of first versions is routed together after such a lull, and one of moves when it has ended."""
     retry_drain_s: float = 1.0
     """A blocked drain is tried again only once the facts have changed, and no sooner than this."""
     move_after_s: float = 3.0

@@ -163,7 +163,7 @@ def claim(situation: Situation) -> Procedure[Situation]:
         if switch not in maintained and switch not in lacking:
             situation.update_node(switch, blocked=())
 
-    to_drain = _due(situation, sorted(maintained - _awaiting_moves(state)))
+    to_drain = _due(situation, _ready_to_drain(situation))
     situation = yield from _claim_harmless(situation, to_drain)
     if not situation.reprogramming():
         refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]
@@ -212,6 +212,22 @@ def _end_recalls(situation: Situation, wanted: Wanted) -> None:
         allows_drops_again = recalled[switch] == "no_path" and switch not in for_flows
         if switch in done or allows_drops_again or switch not in state.requested():
             situation.update_node(switch, recalled=())
+
+
+def _ready_to_drain(situation: Situation) -> list[str]:
+    """List the switches under maintenance that no copy is still to leave.
+
+    While a crowd of deployments is moving, those that routes cross wait for a while too. Otherwise each that
+    became free would have everyone who crosses it routed again.
+    """
+    state, policy = situation.state, situation.policy
+    maintained = state.under_maintenance()
+    ready = maintained - _awaiting_moves(state)
+    if ready and len(maintained - ready) >= policy.fewest_in_a_crowd:
+        age_s = situation.now_s - max(request.created_s for request in state.maintenance.values())
+        if 0 <= age_s < policy.longest_wait_for_a_crowd_s:
+            ready = ready.difference(*(each.routing.lasting for each in state.newest_generations().values()))
+    return sorted(ready)
 
 
 def _awaiting_moves(state: State) -> set[str]:
