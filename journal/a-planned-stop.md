@@ -30,6 +30,8 @@ it against a fabric beforehand.
 - Keeping `serving` set across the stop seemed natural. The planner then routes at once through copies that are not
   loaded, and strands every flow. Starting as a first version does is simpler, but a paused deployment must not come back
   on the version that its pause holds back. It comes back through `interim`, which exists for moving a paused one.
+- The saved cells were dropped as soon as a generation had them. On a loaded machine that generation flipped with one copy,
+  and a crash of it emptied a register that had been confirmed as saved: one run in eight. They now stay until there is a standby too.
 - Our own test harness sent SIGTERM and then closed standard input, which counted as a second signal and cut the stop short.
 
 ## Damage

@@ -43,7 +43,7 @@ def test_the_standby_has_the_saved_registers_too(tmp_path):
         eventually(lambda: rig.client.registers("app") and not rig.client.deployment("app").waiting_for)
         owner = rig.client.registers("app")[0].owner
         rig.cluster.stop(owner)
-        eventually(lambda: rig.client.routes("app").detoured)
+        eventually(lambda: rig.client.registers("app")[0].owner not in (None, owner))
         assert rig.client.registers("app")[0].cells == {3: 7}
 
 

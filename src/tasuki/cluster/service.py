@@ -31,7 +31,7 @@ _POLL_S = 0.1
 _GROWTH_TIMEOUT_S = 120.0
 _TRIM_LOGS_EVERY_S = 60.0
 _LOG_TAIL_LINES = 12
-_PLANNED_STOP_S = 12.0
+_PLANNED_STOP_S = 15.0
 """Long enough to elect a leader, and for that one to wait for traffic to come to rest."""
 
 log = structlog.get_logger()

@@ -4,6 +4,8 @@ A packet is never mixed, because a generation is committed only when all its nod
 tags are freed only when it has closed on every node in reach. See docs/forwarding.md for the rest.
 """
 
+from collections.abc import Collection
+
 from tasuki.forwarding import Phase
 from tasuki.rollout import accounts, losses
 from tasuki.rollout.phases import note_moments
@@ -62,7 +64,7 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
         accounts.book_abandoned_cells(situation, current, pending)
     situation.update_generation(pending, stage=Stage.COMMITTED)
     situation.update_deployment(deployment, serving=pending.release)
-    forget_saved_cells(situation.state, deployment)
+    forget_saved_cells(situation.state, deployment, keeping=_without_a_standby(situation.state, pending))
     release = situation.state.release(pending.release)
     if release and pending.release != deployment.serving:
         moments_s = {"routed_s": pending.created_s, "flipped_s": situation.now_s}
@@ -74,11 +76,23 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
         situation.record("stranded", message, deployment=deployment.id, version=release.version)
 
 
-def forget_saved_cells(state: State, deployment: Deployment) -> None:
+def forget_saved_cells(state: State, deployment: Deployment, *, keeping: Collection[str] = ()) -> None:
     """Drop what a planned stop saved, once the switches have it or the deployment has no more use for it."""
     for register in list(state.saved_cells):
-        if accounts.owner_of(register) == deployment.id:
+        if accounts.owner_of(register) == deployment.id and register not in keeping:
             del state.saved_cells[register]
+
+
+def _without_a_standby(state: State, generation: Generation) -> set[str]:
+    """Return the registers that are still short of a holder, and that one crash would therefore empty."""
+    release, short = state.release(generation.release), set[str]()
+    if release is None:
+        return short
+    for segment in release.chain.segments:
+        for register in segment.registers:
+            if len(generation.routing.holders.get(register.id, ())) < min(2, release.chain.service.copies):
+                short.add(register.id)
+    return short
 
 
 def _has_all_traffic(situation: Situation, current: Generation, older: list[Generation]) -> bool:

@@ -46,7 +46,7 @@ class Policy:
     waves_to_wait_for_a_copy: int = 2
     """A release that could run on one copy waits this many reprogrammings for the others."""
     stop_waits_s: float = 5.0
-    """A planned stop waits this long for traffic to come to rest, and then saves what there is."""
+    """A planned stop waits this long for traffic to come to rest, and as long for registers to be read."""
     fewest_in_a_crowd: int = 8
     """So many rollouts at once keep the leader busy, and work that can wait then does."""
     crowd_lull_s: float = 1.0

@@ -25,8 +25,25 @@ def stop(now: Callable[[], Situation], author: str) -> Procedure[State]:
     yield from commit(lambda situation: _end_all_routes(situation, author))
     deadline_s = now().now_s + now().policy.stop_waits_s
     yield from until(lambda: _is_at_rest(now()) or now().now_s > deadline_s)
-    cells: Mapping[str, Preset] = yield ForJob(ReadCellsJob(_holders(now())))
+    cells = yield from _read_registers(now)
     return (yield from commit(lambda situation: _save(situation, cells)))
+
+
+def _read_registers(now: Callable[[], Situation]) -> Procedure[dict[str, Preset]]:
+    """Read each register from a holder. Keep trying for a while, since a controller may be changing hands."""
+    cells: dict[str, Preset] = {}
+    deadline_s = now().now_s + now().policy.stop_waits_s
+    while True:
+        unread = {register: nodes for register, nodes in _holders(now()).items() if register not in cells}
+        cells |= yield ForJob(ReadCellsJob(unread))
+        if unread.keys() <= cells.keys() or now().now_s > deadline_s:
+            return cells
+        yield from _sleep(now, now().policy.tick_s)
+
+
+def _sleep(now: Callable[[], Situation], duration_s: float) -> Procedure[None]:
+    end_s = now().now_s + duration_s
+    yield from until(lambda: now().now_s >= end_s)
 
 
 def resume(given: Situation, author: str | None = None) -> State:

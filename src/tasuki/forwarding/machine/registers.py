@@ -15,6 +15,7 @@ from tasuki.forwarding.messages import Stamp
 from tasuki.forwarding.node import Preset
 
 UNUSED: Stamp = (0, 0)
+PRESET: Stamp = (0, 1)
 
 
 class Cells(Protocol):
@@ -148,12 +149,12 @@ class Registers:
         return bool(registers) and all(self._arrays[register.id].imported[1] for register in registers)
 
     def _new_array(self, register: Register, generation: Generation) -> _Array:
-        """Owner and standby get the same preset, stamped as older than the generation's first write."""
+        """Owner and standby get the same preset, and any write, of any generation, is newer than that."""
         array = _Array(register, self._new_cells(register.width_bits, register.size))
         if preset := generation.routes.presets.get(register.id):
             array.cells.preset(preset)
             array.cells.take_changes()
-            array.stamp = (2 * generation.number, 0)
+            array.stamp = PRESET
         return array
 
     def _arrays_of(self, vertex: Vertex) -> list[_Array]:
