@@ -10,6 +10,9 @@ enum { EVENTS_AT_ONCE = 64, STACK_BYTES = 2 << 20, MOST_QUIET_UPCALL_BYTES = 256
 /* How long a socket must have had more than one read could take, and how often Python is then told. */
 static const double STANDING_S = 0.1, OVERLOADED_EVERY_S = 0.08;
 
+/* Buffers are kept between batches, since new pages are dear. After this long without one they are given back. */
+static const double IDLE_S = 0.1;
+
 typedef struct {
     u32 kind, subject, length;
 } UpcallHeader;
@@ -79,6 +82,8 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
             serve_intake(self, intake);
     if (self->now >= Py_MIN(self->watch_at, self->silence_at))
         watch_links(self);
+    if (self->loop->outlet_count)
+        self->busy_at = self->now;
     read_clock(self); /* Segments take time, and a neighbour is trusted only if it was heard lately. */
     empty_outlets(self);
 }
@@ -200,6 +205,10 @@ static PyObject *lock(Datapath *self, PyObject *Py_UNUSED(nothing)) {
     Py_END_ALLOW_THREADS
     self->loop->in_thread = self->rang = false;
     read_clock(self);
+    if (self->now - self->busy_at > IDLE_S) {
+        loop_shrink(self->loop);
+        release(&self->spare);
+    }
     Py_RETURN_NONE;
 }
 

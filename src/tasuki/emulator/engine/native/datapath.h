@@ -69,7 +69,7 @@ typedef struct {
     bool running, stopping, wants_python, rang, has_blocked_links, has_new_niceness;
     int niceness;
     unsigned activity, wake_on;
-    double fence_s, now, timer_at, watch_at, silence_at, overloaded_at;
+    double fence_s, now, busy_at, timer_at, watch_at, silence_at, overloaded_at;
     size_t probe_count; /* of those that are neither answered nor reported */
     Buffer upcalls, spare;
     Buffer links, intakes, policers, deliveries; /* arrays of those structures */

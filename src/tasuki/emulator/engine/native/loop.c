@@ -2,8 +2,6 @@
 #include "loop.h"
 
 enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14 };
-/* An outlet that has grown beyond this gives its memory back, so that a node is small again after a burst. */
-enum { LARGEST_KEPT_BYTES = 2 << 20 };
 static const double MOST_EXCESS_S = 0.1;
 
 static inline Rule **find_rule(Loop *self, i64 key) {
@@ -49,13 +47,17 @@ static Outlet *open_outlet(Loop *self, Exit *exit) {
 
 void loop_clear_outlet(Loop *self, Outlet *outlet) {
     Outlet cleared = *outlet;
-    if (cleared.records.room > LARGEST_KEPT_BYTES) {
-        release(&cleared.records);
-        release(&cleared.origins);
-    }
     cleared.records.used = cleared.origins.used = cleared.excess_bytes = 0;
     *outlet = self->outlets[--self->outlet_count];
     self->outlets[self->outlet_count] = cleared;
+}
+
+void loop_shrink(Loop *self) {
+    for (size_t place = self->outlet_count; place < self->outlet_room; place++) {
+        release(&self->outlets[place].records);
+        release(&self->outlets[place].origins);
+    }
+    release(&self->marked);
 }
 
 static inline void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 mark, u32 revision) {

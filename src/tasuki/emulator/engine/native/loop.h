@@ -60,6 +60,9 @@ const Exit *loop_next_hop(Loop *, i64 link, u16 tag);
 /* Forgets an outlet's packets, which have been sent. The last outlet takes its place. */
 void loop_clear_outlet(Loop *, Outlet *);
 
+/* Gives back the memory of the outlets that are empty. */
+void loop_shrink(Loop *);
+
 /* Whether Python may use the loop now. If not, an exception is set. */
 bool loop_is_ours(Loop *);
 
