@@ -66,6 +66,8 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Machine code for segments, and lookups in full tables](machine-code.md)
 - [Bounding the work for one packet, and ending a switch that hangs](work-for-one-packet.md)
 - [When a node wakes up](batching.md)
+- [Taking Python off the packet's path](datapath.md)
+- [Who loses when there is too much traffic](excess-and-overload.md)
 - [Kestrel under its real load](line-rate.md)
 - [Loading a large bank while the switch forwards](loading-a-bank.md)
 - [What a switch process weighs](memory-of-a-switch.md)

@@ -1,5 +1,7 @@
 # When a node wakes up
 
+Hops no longer rest: see [datapath.md](datapath.md). This is why they did.
+
 **Problem.** A hop may add 0.5 ms at light load, and the same processes must carry 1 Mpps over 13 hops.
 A wake-up costs 100 to 250 µs, and a packet in a batch about 0.6 µs. So the question is how long a node
 rests after a wake-up, while a batch forms in its sockets.

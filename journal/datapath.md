@@ -1,0 +1,75 @@
+# Taking Python off the packet's path
+
+**Problem.** `kestrel` carried 1 Mpps of its 3. At 3,000 packets a second its nodes took 9 to 11 cores, and a
+packet took 66 ms to cross. Python woke cold for every batch at every hop, and [hops rested](batching.md) to
+make the batches larger. Rollouts waited out the same rests.
+
+Figures are from `benchmarks/packets/line_rate.py` on `kestrel`, with 3,840 flows and 8 rows a table unless they
+say otherwise. The machine was an otherwise idle one of 32 threads (EPYC, Zen 3), and each figure is one run.
+Final figures are in [results.md](../docs/results.md#packets).
+
+## What goes into C
+
+- *The whole node, queues and backups included.* Not built. Closing, holding and rebinding would then exist twice,
+  and the simulator would check the copy that does not run.
+- *Each call into the loop atomic, and no other lock.* Not built. `Close` is sent once no outbox holds an entry's
+  packets, and the thread could make one between the look and the send.
+- *A thread that does only what needs no decision, and one lock.* Chosen. Whatever it cannot send at once stays in
+  the loop's outlet, where the machine always looked. So the machine needed no new state, and the simulator still runs
+  all of it. The price is that packets stand still during Python's turns, and that the turn to a backup takes one.
+
+A message holds up the packets behind it, since a `Commit` must be seen first. Register writes come twenty times a
+second and need not, so they have a kind of frame of their own.
+
+One race was found by reading, and never seen. Links that had been held up went on while Python still had earlier
+writes in an outbox, of which the thread knew nothing yet. A later write could have passed them, and the standby
+would have ignored the earlier one for good. Outboxes are now flushed before any link goes on.
+
+## Where the time went
+
+| step | rate | cores | what was wrong |
+|---|---|---|---|
+| first version, bytecode, on a shared machine | 1 Mpps | 17 | 1.3 cores of page faults; 2.7 in the generator |
+| machine code, one spare buffer, a native generator | 2 Mpps | 26 | the largest tenant's sender, and its switches, starved |
+| that sender spread out, writes relayed, slow ports read every 20 ms | 2 Mpps | 24 | |
+| slips counted natively, notices taken once a step | 2.4 Mpps | 26 | 3 Mpps delivered 2.8 |
+
+**Page faults.** A Unix socket wakes its reader after the first 32 KB of a write, so most large frames arrive cut
+short. Each got a fresh buffer. Now links pass one round.
+
+**Python's share** at 3,000 packets a second was half of 3.1 cores. Nodes on the routes of register writes woke it
+twenty times a second to change one number. With the thread swapping that tag, nodes take 2.7 cores. Most of what
+is left is reports, and the owners' and standbys' own ticks.
+
+**The kernel's share** is the largest. Hosts' datagrams alone cost 2.7 µs each: 1.2 to split a train in the sender,
+and 1.5 to read the pieces on another core.
+
+## Trains at the endpoints
+
+With `UDP_GRO` on the endpoints' sockets (`trains=True` in `intake.py`), that cost nearly goes: reading fell from 4.2
+cores to 0.5, and the senders' part from 3.8 to 0.7. It is still off. The kernel counts a dropped train as one
+datagram, so an endpoint that was paused under load could not say what it had lost. No way round that was found: a
+socket filter has neither a clock nor state, so it cannot tell that the reader has stopped. It is the one large saving left.
+
+## Scheduling
+
+At 2.4 Mpps, 15 s each on one cluster. All carried it.
+
+| datapath threads | machine's cores | switches' wake-ups a second | median delay |
+|---|---|---|---|
+| `SCHED_BATCH`, off three cores (chosen) | 27.5 | 98,000 | 14 to 16 ms |
+| ordinary, off three cores | 27.7 | 123,000 | 16 ms |
+| `SCHED_BATCH`, on all cores | 27.6 | 103,000 | 14 to 16 ms |
+| `SCHED_BATCH`, slices of 10 ms | 27.8 | 106,000 | 14 to 16 ms |
+| ordinary, slices of 0.5 ms | 28.0 | 122,000 | 16 ms |
+
+So keeping three cores for the control plane costs nothing, since the generator uses them meanwhile.
+
+WEIGHTS
+
+## Registers
+
+Cells were collected and applied one by one in Python, which took 4.4 cores with a million flows. Two C functions
+now do it. The reservation had seemed to be 8 bytes a packet against a measured 10 to 29. It was really 8 for each
+register, and `kestrel`'s programs have up to eight. It was wrong in three other ways: a packet can write several
+cells of one register, each message has a header, and a cell is sent at most once a tick however often it changes.

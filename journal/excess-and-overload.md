@@ -1,0 +1,53 @@
+# Who loses when there is too much traffic
+
+**Problem.** A tenant that declared 10 packets a second and sent 170,000 cost its neighbour 40% of its packets. And
+offered 3 Mpps, a fabric that could carry 1 delivered under 0.8, the rest standing in queues for 30 to 90 s.
+
+## Telling excess from demand
+
+- *Drop it at the ingress.* Simplest, but idle capacity would go unused, and a deployment with no `demand` would
+  carry nothing.
+- *A meter for each deployment on each link, at the rate reserved there.* Not built. It needs no bit on the wire, and
+  would also stop a tenant that sends its demand to the wrong port. But a tenant with one large flow sends all its demand
+  down one of two paths, and one on a backup uses links where little is reserved. Both would be taken for excess.
+- *Mark it at the ingress, and drop marked packets first.* Chosen, as in DiffServ. The mark is the tag's top bit, so
+  packets grow no larger, and a node has 32,768 tags and not 65,536.
+
+Marked and unmarked packets share one queue, since a flow has both and must stay in order. A link lets excess use half of
+its credit and queue. With the same flood, of 200,000 packets a second of 1,400 bytes, the neighbour lost none of 7,500, at a
+p99 of 30 ms. The flood still delivered 82,000 a second, which is the link's gigabit.
+
+A flood can also take a switch's time and not its links: an accepted program may need 0.9 ms a packet, and a burst of
+60,000 then blocked its switch for 24 s. Excess now gets 100 ms of each round. The neighbour lost nothing, at a p99 of 132 ms.
+
+## Getting word to the ingress
+
+- *Drop what has stood too long, where it stands.* The hops before have then worked for nothing, on the same full machine.
+- *Have the endpoint watch its machine.* It cannot see one overloaded switch, or another machine.
+- *Push back hop by hop.* Word would wait for the same starved processes, and wake every node upstream.
+- *A datagram straight to the deployment's endpoints.* Chosen, as in QCN.
+
+Overload is judged without comparing clocks: a socket has had more than one read's worth for 100 ms. That cannot happen
+at a low rate, so a machine that is merely slow sheds nothing. Traffic within demand waits 2 s more, so that a stall or
+a hand-over costs delay and not loss. The price is that the start of a real overload builds a queue of that length.
+
+A model of one queue, offered twice what it can carry, chose the law. Steps are of 50 ms here.
+
+| lowered by | raised by, in the k-th step | carried | longest delay |
+|---|---|---|---|
+| 8% | 0.4% × k | 88% | 70 ms |
+| 4% | 0.2% × k | 93% | 60 ms |
+| 2%, and 1% more each step | 0.2% × k | 87% | 80 ms |
+
+The second is used, in steps twice as long. With steps of 50 ms, and a wake-up for each notice, endpoints spent 1.5 cores on
+notices just when cores were short.
+
+**The first measurements blamed the fabric wrongly.** Under overload it seemed to deliver a third of what it could carry.
+Every shed packet made a register slip, each slip sent a batch to Python in the generator, and its sockets overflowed.
+
+OVERLOAD
+
+## What remains
+
+Only the deployments that cross an overloaded node are told. If one tenant's excess fills the whole machine, and it is
+another's switch that falls behind, the other is shed after 2 s though it is within its demand.
