@@ -8,16 +8,12 @@ Niceness only shares a core out, and a process that wakes still waits for its tu
 a few cores altogether. That takes no privilege, and leaves the control plane a core to wake on.
 """
 
-import contextlib
-import math
 import os
 
 _CONTROL_AHEAD_BY = 15
 _NODES_BEHIND_BY = 5
 _SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
 _COMPILER_NICENESS = 19
-_BUSY_NODES_AHEAD_BY = 10
-_ORDINARY_MBPS, _WEIGHT_PER_STEP = 100, 1.25
 # One core in so many is kept from the nodes, up to a number that a control plane can use.
 _CORES_FOR_EACH_KEPT, _MOST_KEPT_CORES = 12, 4
 
@@ -43,23 +39,6 @@ def cores_for_nodes(cores: set[int]) -> set[int]:
     """Returns all but the first few. Everything else may run on any core, so none of them is wasted."""
     kept = min(round(len(cores) / _CORES_FOR_EACH_KEPT), _MOST_KEPT_CORES)
     return set(sorted(cores)[kept:])
-
-
-def datapath_ahead_by(reserved_mbps: float) -> int:
-    """Returns how far a node's datapath goes ahead of an ordinary one's, where it may.
-
-    The kernel shares a full core equally, so the busiest switch starves first, while those that need little
-    get all they ask for. Had they waited instead, their batches would have grown, and cost less. So a
-    datapath's weight follows the demand that is routed through it. Excess earns no weight.
-    """
-    steps = math.log(max(reserved_mbps / _ORDINARY_MBPS, 1), _WEIGHT_PER_STEP)
-    return min(round(steps), _BUSY_NODES_AHEAD_BY)
-
-
-def become_host() -> None:
-    """For the traffic generator, which stands for hosts that would have cores of their own."""
-    with contextlib.suppress(PermissionError):
-        os.nice(-_BUSY_NODES_AHEAD_BY)
 
 
 def become_solver() -> None:

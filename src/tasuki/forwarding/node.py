@@ -72,8 +72,6 @@ class NodeRoutes:
     """By register. One that the node has already is left as it is."""
     demand: tuple[Demand, ...] = ()
     ingresses: tuple[str, ...] = ()
-    reserved_mbps: float = 0
-    """How much of the demand comes into this node while nothing fails."""
 
 
 @dataclass(frozen=True, slots=True)

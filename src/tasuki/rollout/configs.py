@@ -114,5 +114,4 @@ def _share(fabric: Fabric, release: Release, generation: Generation, node: str) 
         waits=tuple((wait.entry, wait.group) for wait in generation.waits if wait.node == node),
         demand=tuple(row for row in chain.service.demand if row.from_port in ports),
         ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),
-        reserved_mbps=sum(generation.routing.load.get((peer, node), 0) for peer in fabric.neighbours[node]),
     )

@@ -60,9 +60,6 @@ class Datapath(Protocol):
     def take_upcalls(self) -> list[tuple[int, int, bytes]]:
         """Handle what it returns, and call again until it returns nothing. That lets held-up links go on."""
 
-    def set_niceness(self, niceness: int, /) -> None:
-        """Has the thread take this niceness when it next wakes, if it is allowed to."""
-
     def poll(self) -> None:
         """Serves the sockets that are ready now, on the caller's thread."""
 

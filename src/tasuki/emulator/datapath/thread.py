@@ -27,7 +27,6 @@ class PythonDatapath:
         self._watch_at = math.inf
         self._wake_on = 0
         self._stopping = False
-        self._new_niceness: int | None = None
         # Whoever waits for the lock holds the gate, so the other thread cannot take it twice running.
         self._gate, self._lock = threading.Lock(), threading.Lock()
         # One wakes Python, and the other the thread, whose next deadline Python may have moved.
@@ -70,22 +69,12 @@ class PythonDatapath:
             waiter.register(descriptor, select.POLLIN)
         while not self._stopping:
             self.lock()
-            self._follow_niceness()
             self.poll()
             wait_s = max(self._next_deadline() - self._shared.now, 0)
             self._give_lock()
             waiter.poll(None if wait_s == math.inf else wait_s * 1000)
             with contextlib.suppress(BlockingIOError):
                 os.eventfd_read(self._nudge)
-
-    def set_niceness(self, niceness: int, /) -> None:
-        self._new_niceness = niceness
-
-    def _follow_niceness(self) -> None:
-        if self._new_niceness is not None:
-            with contextlib.suppress(PermissionError):
-                os.setpriority(os.PRIO_PROCESS, 0, self._new_niceness)  # On Linux, only of this thread.
-            self._new_niceness = None
 
     def _next_deadline(self) -> float:
         silences = [link.silence_at for link in self._links.values()]

@@ -12,7 +12,6 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from typing import cast
 
-from tasuki import priorities
 from tasuki.emulator.datapath import NewDatapath, Upcall, native_datapath
 from tasuki.emulator.engine import Cells
 from tasuki.emulator.node.capacity import CATCH_UP_S
@@ -140,12 +139,12 @@ class Node:
         """Raises InputError, and changes nothing, if the routes cannot be followed here."""
         with self.exclusive():
             self._machine.install(routes)
-            self._follow_routes()
+            self._follow_ports()
 
     def remove(self, generation: int) -> None:
         with self.exclusive():
             self._machine.remove(generation)
-            self._follow_routes()
+            self._follow_ports()
 
     def commit(self, deployment: str, generations: tuple[int, ...]) -> None:
         with self.exclusive():
@@ -164,7 +163,7 @@ class Node:
         with self.exclusive():
             self._links.in_service = False
             self._machine.reset()
-            self._follow_routes()
+            self._follow_ports()
 
     def bring_up(self) -> None:
         self._links.in_service = True
@@ -249,8 +248,7 @@ class Node:
             self._hosts.collect_counts()
         return self._machine.counts()
 
-    def _follow_routes(self) -> None:
-        self._datapath.set_niceness(os.nice(0) - priorities.datapath_ahead_by(self._machine.reserved_mbps()))
+    def _follow_ports(self) -> None:
         if self._hosts:
             self._hosts.follow_ports()
 

@@ -342,11 +342,6 @@ class NodeMachine:
             if port.endpoint == self._name and not port.is_cpu
         }
 
-    def reserved_mbps(self) -> float:
-        """Returns the demand that comes into this node, by each deployment's newest routes."""
-        newest = {g.routes.deployment: g.routes for _, g in sorted(self._generations.items())}
-        return sum(routes.reserved_mbps for routes in newest.values())
-
     def take_arrivals(self) -> list[tuple[NodeRoutes, int]]:
         """Returns each generation that has had packets here since the last call, and how many."""
         self._closing.account()

@@ -2,7 +2,6 @@
 #include "datapath.h"
 #include <signal.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 #include <sys/timerfd.h>
 
 enum { EVENTS_AT_ONCE = 64, STACK_BYTES = 2 << 20, MOST_QUIET_UPCALL_BYTES = 256 << 10 };
@@ -146,9 +145,6 @@ static void *run_thread(void *datapath) {
             take_lock(self);
             count = epoll_wait(self->epoll, events, EVENTS_AT_ONCE, 0); /* A session may have ended meanwhile. */
         }
-        if (self->has_new_niceness)
-            setpriority(PRIO_PROCESS, 0, self->niceness); /* On Linux, only of this thread. */
-        self->has_new_niceness = false;
         if (!(stopping = self->stopping))
             serve_round(self, events, count);
         give_lock(self);
@@ -292,12 +288,6 @@ static PyObject *take_upcalls(Datapath *self, PyObject *arguments) {
     release(&self->upcalls);
     self->activity = self->wants_python = 0;
     return taken;
-}
-
-static PyObject *set_niceness(Datapath *self, PyObject *arguments) {
-    PARSE("i", &self->niceness);
-    self->has_new_niceness = true;
-    Py_RETURN_NONE;
 }
 
 static PyObject *poll_once(Datapath *self, PyObject *arguments) {
@@ -455,7 +445,6 @@ PyTypeObject DatapathType = {
         METHOD("unlock", unlock, METH_VARARGS),
         METHOD("stop", stop, METH_NOARGS),
         METHOD("take_upcalls", take_upcalls, METH_VARARGS),
-        METHOD("set_niceness", set_niceness, METH_VARARGS),
         METHOD("poll", poll_once, METH_VARARGS),
         METHOD("add_link", add_link, METH_VARARGS),
         METHOD("set_session", set_session, METH_VARARGS),

@@ -66,8 +66,7 @@ typedef struct {
     pthread_t thread;
     pthread_mutex_t gate, lock;
     int epoll, timer, doorbell;
-    bool running, stopping, wants_python, rang, has_blocked_links, has_new_niceness;
-    int niceness;
+    bool running, stopping, wants_python, rang, has_blocked_links;
     unsigned activity, wake_on;
     double fence_s, now, busy_at, timer_at, watch_at, silence_at, overloaded_at;
     size_t probe_count; /* of those that are neither answered nor reported */
