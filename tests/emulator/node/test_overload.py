@@ -83,6 +83,22 @@ def test_a_short_overload_limits_only_the_excess():
     assert (within.pps, beyond.pps is None) == (None, False)
 
 
+def test_excess_is_out_of_the_way_before_traffic_within_demand_is_limited():
+    policer = Policer("tenant", Rate(1, 1), Rate(1, 1), (Limit(admitted_pps=1e5), Limit(admitted_pps=1e6)))
+    for step in range(1, round(LONG_OVERLOAD_S / STEP_S)):
+        policer.step(step * STEP_S)
+    within, beyond = policer.limits
+    assert (within.pps, beyond.pps < 1000) == (None, True)
+
+
+def test_brief_overloads_do_not_keep_traffic_within_demand_limited():
+    within = Limit(pps=5000)
+    policer = Policer("tenant", Rate(1, 1), Rate(1, 1), (within, Limit()))
+    within.has_shed = True
+    policer.step(STEP_S)
+    assert within.pps > 5000
+
+
 def test_only_the_deployments_that_load_a_node_are_told():
     assert heaviest([("large", 900), ("medium", 300), ("small", 10)]) == ["large", "medium"]
 

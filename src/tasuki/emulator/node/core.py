@@ -315,6 +315,8 @@ class Node:
         if self._machine.counts_moved and not self._has_announced_traffic:
             self._has_announced_traffic = True
             self._on_traffic()
+            if self._hosts:
+                self._hosts.note_traffic()
         if self._machine.needs_turn and not self._next_turn:
             self._next_turn = self._loop.call_soon(self._go_on)
         if not self._next_tick and self._machine.needs_tick:

@@ -24,6 +24,8 @@ from tasuki.forwarding import NO_DEPLOYMENT, Delivery, NodeMachine, SenderRule, 
 from tasuki.forwarding.packets import record, split_records, vxlan_header
 from tasuki.wire.directory import Address
 
+_LULL_S, _FIRST_LOOK_S = 1.0, 0.21
+
 _socket_to = functools.lru_cache(maxsize=256)(connected_socket)
 
 
@@ -50,13 +52,15 @@ class Hosts:
         self._measured_at = time.monotonic()
         self._admitted: dict[int, list[int]] = {}
         self._next_step: asyncio.TimerHandle | None = None
+        self._next_look: asyncio.TimerHandle | None = None
         self._notices, self._loop = notices, asyncio.get_running_loop()
         self._loop.add_reader(notices.socket, self._step)
         self._watch_intake()
 
     def close(self) -> None:
-        if self._next_step:
-            self._next_step.cancel()
+        for pending in (self._next_step, self._next_look):
+            if pending:
+                pending.cancel()
         self._loop.remove_reader(self._notices.socket)
         for sock in (self._notices.socket, *self._intake.sockets):
             sock.close()
@@ -120,6 +124,17 @@ class Hosts:
                     self._machine.count_outside(self._deployments[vni], DROP_REASONS[kind], shed[kind])
                     self._policers[vni].limits[kind].has_shed = True
         self._measure_rates()
+
+    def note_traffic(self) -> None:
+        """Packets have come. After a lull that may be a surge, so the load is looked at soon."""
+        if time.monotonic() - self._measured_at > _LULL_S and not self._next_look:
+            self.collect_counts()
+            self._next_look = self._loop.call_later(_FIRST_LOOK_S, self._look)
+
+    def _look(self) -> None:
+        with self._turn():
+            self._next_look = None
+            self.collect_counts()
 
     def _measure_rates(self) -> None:
         """Counts are collected twice a second while packets flow, which is often enough for this too."""

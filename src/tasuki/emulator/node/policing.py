@@ -14,12 +14,15 @@ from tasuki.forwarding import NodeRoutes
 STEP_S = 0.1
 """A limit is lowered or raised once in this time."""
 LONG_OVERLOAD_S = 2.0
+"""How long a queue must stand before traffic within its demand is first limited."""
+LASTING_OVERLOAD_S = 0.4
+"""Shorter ones come from excess that tries its limit, or from a stall. They never lower the other limit."""
 DROP_REASONS = {TrafficClass.WITHIN_DEMAND: "fabric_overload", TrafficClass.BEYOND_DEMAND: "over_demand"}
 
 # Hosts are processes too, and one that runs late sends a burst.
 _DEMAND_BURST_S, _SMALLEST_BURST_PACKETS = 1.0, 16
 _LIMIT_BURST_S = 0.05
-_LOWERED_TO, _RAISED_BY = 0.92, 0.005
+_LOWERED_TO, _SLASHED_TO, _RAISED_BY = 0.92, 0.6, 0.005
 _LOWEST_LIMIT_PPS = 200
 _LIFTED_AFTER_STEPS = 20
 _UNLIMITED = Rate(1e18, 1e18)
@@ -41,11 +44,11 @@ class Limit:
             return _UNLIMITED
         return Rate(self.pps, max(self.pps * _LIMIT_BURST_S, _SMALLEST_BURST_PACKETS))
 
-    def lower(self) -> None:
+    def lower(self, share: float = _LOWERED_TO) -> None:
         present_pps = self.admitted_pps if self.pps is None else self.pps
         if not present_pps:
             return
-        self.pps = max(present_pps * _LOWERED_TO, _LOWEST_LIMIT_PPS)
+        self.pps = max(present_pps * share, _LOWEST_LIMIT_PPS)
         self._steps_raised = self._steps_unused = 0
 
     def relax(self) -> None:
@@ -77,11 +80,13 @@ class Policer:
     def step(self, stood_s: float) -> None:
         """Moves the limits. `stood_s` is the longest standing queue that notices have told of, or 0."""
         within, beyond = self.limits
-        if stood_s:
+        if stood_s >= LASTING_OVERLOAD_S:
+            beyond.lower(_SLASHED_TO)  # It must be out of the way before the overload is long.
+        elif stood_s:
             beyond.lower()
         else:
             beyond.relax()
-        if stood_s >= LONG_OVERLOAD_S or (stood_s and within.pps is not None):
+        if stood_s >= (LONG_OVERLOAD_S if within.pps is None else LASTING_OVERLOAD_S):
             within.lower()
         else:
             within.relax()
