@@ -65,7 +65,12 @@ At 2.4 Mpps, 15 s each on one cluster. All carried it.
 
 So keeping three cores for the control plane costs nothing, since the generator uses them meanwhile.
 
-WEIGHTS
+**Weights made it worse.** On a full machine the busiest switch got a sixth of a core and needed a third. So each
+datapath was given a niceness by the demand routed through it, and the generator too ("priorities: a datapath's weight
+follows the demand routed through it"). Offered 2.4 Mpps, the fabric then delivered 1.3 to 1.6, and a run of five minutes at
+2.3 Mpps shed 26%. Ordinary threads waited 80% of the time while cores stood idle, most likely because the kernel
+balances cores by weight. The host was also taking 5 to 7% of the time in those two runs, but a third on a quiet host still shed
+7%. The next commit on `priorities.py` takes it out.
 
 ## Registers
 

@@ -45,7 +45,9 @@ notices just when cores were short.
 **The first measurements blamed the fabric wrongly.** Under overload it seemed to deliver a third of what it could carry.
 Every shed packet made a register slip, each slip sent a batch to Python in the generator, and its sockets overflowed.
 
-OVERLOAD
+**A limit that stuck.** At first, once traffic within demand had been limited, every notice lowered it again. Under edits,
+stalls of 100 ms are common, so tenants stayed shed for minutes. Now only a queue that has stood for 400 ms lowers that
+limit. Such a queue also slashes the excess, which at 8% a step would not have been gone before the 2 s were up.
 
 ## What remains
 
