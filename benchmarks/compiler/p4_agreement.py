@@ -3,6 +3,7 @@
     python -m benchmarks.compiler.p4_agreement PROGRAM.json... [--seeds N]
 
 Each program runs twice on simple_switch with drawn entries and packets: as it is, and as we write it.
+Where it makes copies or passes, which simple_switch does not do for what we write, only the first is run.
 A difference is excused where the program has no single answer: it reads the clock, a queue or a random
 number, or has registers in egress, which simple_switch runs on other threads.
 """
@@ -17,35 +18,8 @@ from pathlib import Path
 
 from tasuki import p4
 from tasuki.errors import InputError
-from tests.support.programs.drawing import draw
-from tests.support.simple_switch import SwitchExitedError, interpret, run_document, with_const_entries
-
-
-def _with_entries_of(source: bytes, written: bytes, entries: p4.Entries) -> bytes:
-    """The source as p4c wrote it, with the entries that are built into our copy of it."""
-    document = json.loads(source)
-    ours = {t["name"]: t for pipeline in json.loads(written)["pipelines"] for t in pipeline["tables"]}
-    ids = {action["name"]: action["id"] for action in document["actions"]}
-    for table in (
-        t for pipeline in document["pipelines"] for t in pipeline["tables"] if t["name"] in entries.tables
-    ):
-        filled, held = ours[table["name"]], entries.of(table["name"])
-        own_ids = table.get("action_ids") or [ids[name] for name in table["actions"]]
-        renumbered = dict(zip(filled["action_ids"], own_ids, strict=True))
-        table["type"] = "simple"
-        table.pop("action_profile", None)
-        if held.rows:
-            table["entries"], table["key"] = filled["entries"], filled["key"]
-            for meter in document.get("meter_arrays", []):
-                if meter["name"] == table.get("direct_meters"):
-                    meter["size"] = len(held.rows)
-        calls = [row["action_entry"] for row in filled["entries"]] if held.rows else []
-        if held.default:
-            table["default_entry"] = filled["default_entry"]
-            calls.append(table["default_entry"])
-        for call in calls:
-            call["action_id"] = renumbered[call["action_id"]]
-    return json.dumps(document).encode()
+from tests.support.programs.drawing import draw, with_replicas
+from tests.support.simple_switch import SwitchExitedError, interpret, run_program, run_source
 
 
 def has_one_answer(program: p4.Program) -> bool:
@@ -68,11 +42,20 @@ def compare(path: Path, seed: int) -> tuple[str, str, int]:
     except InputError as error:
         return type(error).__name__, str(error), 0
     entries, packets = draw(program, seed)
-    expected = interpret(program, entries, packets)
-    written = p4.dump_program(with_const_entries(program, entries))
-    for label, document in (("source", _with_entries_of(source, written, entries)), ("written", written)):
+    entries = with_replicas(program, entries, packets, seed)
+    outcomes = [
+        each for sent in packets for each in p4.Interpreter(program, entries).process_passes(*sent, 8)
+    ]
+    if any(outcome.port == p4.PASS_PORT for outcome in outcomes):
+        return "goes round for ever", "", 0
+    expected = sorted(interpret(program, entries, packets, max_passes=8))
+    ports = {0, 1, 2, 3, *(port for port, _ in expected)}
+    runs = {"source": lambda: run_source(source, entries, packets, ports)}
+    if not p4.envelope_bytes(program) and not entries.restrict(p4.FAN_OUT_TABLES).tables:
+        runs["written"] = lambda: run_program(program, entries, packets, ports)
+    for label, run in runs.items():
         try:
-            found = run_document(document, packets, {0, 1, 2, 3, *(port for port, _ in expected)})
+            found = sorted(run())
         except SwitchExitedError as error:
             return f"simple_switch exits on the {label}", " ".join(str(error).split())[-200:], 0
         if found != expected:

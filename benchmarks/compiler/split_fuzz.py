@@ -31,7 +31,7 @@ from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.split import ALL_PASSES, Split
 from tests.support.chains import differences, on_simple_switch, split_at_random
-from tests.support.programs.drawing import draw
+from tests.support.programs.drawing import draw, with_replicas
 from tests.support.programs.ordinary import ordinary_program
 from tests.support.programs.reshaping import reshaping_program
 from tests.support.programs.strange import strange_tenant_program
@@ -102,10 +102,11 @@ def compare(run: Run, *, interpreter_only: bool) -> tuple[str, str]:
     except Exception as error:  # one run's crash must not hide the others' verdicts
         return "differs: the compiler crashes", repr(error)[:200]
     packets = sorted(packets, key=lambda packet: packet[0])
+    entries = with_replicas(program, entries, packets, run.seed)
     draws = any(isinstance(s, p4.Random) for node in program.nodes() for s in p4.statements_in(node))
     if found := differences(program, split, entries, packets):
         return "draws random numbers" if draws else "differs in the interpreter", found[0][:200]
-    if interpreter_only:
+    if interpreter_only or p4.envelope_bytes(program) or entries.restrict(p4.FAN_OUT_TABLES).tables:
         return "agrees in the interpreter", ""
     return compare_on_simple_switch(program, split, entries, packets)
 

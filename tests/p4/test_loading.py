@@ -125,15 +125,14 @@ def test_a_stack_can_be_read_and_written_by_a_variable_index():
 
 
 def test_what_has_no_effect_without_a_controller_is_left_out():
-    clone = primitive("clone_ingress_pkt_to_egress", number(1), number(1))
-    assert body(clone, primitive("assign", A, number(1))) == (Assign(A, Const(1)),)
+    digest = primitive("generate_digest", number(1), number(1))
+    assert body(digest, primitive("assign", A, number(1))) == (Assign(A, Const(1)),)
 
 
 @pytest.mark.parametrize(
     ("primitives", "named"),
     [
-        ([primitive("resubmit", number(1))], "resubmit"),
-        ([primitive("recirculate", number(1))], "recirculate"),
+        ([primitive("recirculate", A)], "a constant field list"),
         ([primitive("_Cipher_encrypt")], "_Cipher_encrypt"),
         ([add(1), primitive("_jump", number(0))], "a loop"),
     ],

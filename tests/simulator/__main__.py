@@ -5,6 +5,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
+from tests.simulator.copies import CopyingWorld
 from tests.simulator.world import World
 from tests.simulator.writes import WritingWorld
 
@@ -25,8 +26,11 @@ def main() -> None:
     parser.add_argument("--replay", type=int, metavar="SEED")
     parser.add_argument("--kind", choices=World.KINDS, help="by default the seeds take turns")
     parser.add_argument("--writes", action="store_true", help="tenants also write entries")
+    parser.add_argument(
+        "--copies", action="store_true", help="they write, and programs make copies and passes"
+    )
     args = parser.parse_args()
-    world = WritingWorld if args.writes else World
+    world = CopyingWorld if args.copies else WritingWorld if args.writes else World
     if args.replay is not None:
         return world.of(args.replay, args.kind, log=print).run()
     seeds = range(args.first, args.first + args.seeds)

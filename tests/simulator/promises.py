@@ -54,6 +54,7 @@ class Packet:
     had_port: bool = False  # Its endpoint knew its VNI then.
     at_endpoint: Sighting | None = None
     at_first_switch: Sighting | None = None
+    is_copy: bool = False
 
 
 @dataclass
@@ -61,9 +62,10 @@ class Runner:
     """Leaves a note with the checker of each packet that it runs."""
 
     process: Callable[[int, bytes], tuple[int, bytes, int]]
+    waiting_copies = 0
 
     @staticmethod
-    def meet(revision: int) -> int:
+    def meet(revision: int, _stamps: bool) -> int:
         return revision
 
 
@@ -187,10 +189,12 @@ class Promises:
             demands = {(each.from_port, each.to_port): each for each in chain.service.demand}
             for route in generation.routing.routes:
                 if demand := demands.get((route.from_port, route.to_port)):
-                    for link in pairwise(route.path):
-                        load[link] += (
-                            route.share * demand.pps * (demand.packet_bytes + chain.metadata_bytes) * 8e-6
-                        )
+                    pps = route.share * demand.pps * demand.fan_out
+                    again = (
+                        list(pairwise(route.path[route.runs[0] : route.runs[-1] + 1])) if route.share else []
+                    )
+                    for link in [*pairwise(route.path), *again * (chain.passes - 1)]:
+                        load[link] += pps * (demand.packet_bytes + chain.metadata_bytes) * 8e-6
             self._loads[generation.number] = load
         return self._loads[generation.number]
 
@@ -220,7 +224,9 @@ class Promises:
             if not nodes_failed:
                 self._check_only_allowed_drops(name, lost[name], counts)
             missed = lost[name] - reported
-            never_entered = sum(packet.deployment == name for packet in self.packets) - counts["entered"]
+            never_entered = (
+                sum(p.deployment == name and not p.is_copy for p in self.packets) - counts["entered"]
+            )
             expect(endpoints_died or missed <= never_entered, NO_DROPS, f"{name} lost {lost[name]}: {counts}")
             unexplained += never_entered
             uncounted[name] = max(0, missed - excused[name])

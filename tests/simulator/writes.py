@@ -72,8 +72,10 @@ class Runner:
     stamp: int = 0
     revision: int = 0
 
-    def meet(self, revision: int) -> int | None:
-        self.revision = choose_revision(revision, self)
+    waiting_copies = 0
+
+    def meet(self, revision: int, stamps: bool) -> int | None:
+        self.revision = choose_revision(revision, self, stamps=stamps)
         return self.revision
 
     def process(self, _port: int, frame: bytes) -> tuple[int, bytes, int]:

@@ -1,10 +1,12 @@
 """Cuts a program at random, and holds the chain of its segments against the program itself."""
 
-from collections.abc import Collection
+import math
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from random import Random
 
 from tasuki import p4
+from tasuki.emulator.engine import Result, Runner
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.split import Limits, Pass, Segment, Split, search, segment_entries
@@ -13,6 +15,7 @@ from tasuki.split.dataflow import lower
 from tasuki.split.packaging import compiled_split, plain_split
 from tasuki.split.plain import PlainSplitter
 from tasuki.workload import RMT
+from tests.support.programs.drawing import MOST_PASSES
 from tests.support.simple_switch import Packets, run_program
 
 
@@ -71,33 +74,42 @@ def loaded(program: p4.Program, split: Split, entries: p4.Entries) -> list[tuple
 
 
 def differences(program: p4.Program, split: Split, entries: p4.Entries, packets: Packets) -> list[str]:
-    """In the interpreter: in what leaves, in registers, in packets counted, and in the bytes on a link."""
+    """In the interpreter: in what leaves, in registers, in packets counted, and in the bytes on a link.
+
+    Each pass is compared by itself, envelopes included, and each copy of a packet.
+    """
     whole, state = p4.Interpreter(program, entries), p4.State()
     chain = [p4.Interpreter(segment, bank, state=state) for segment, bank in loaded(program, split, entries)]
     found = []
-    for number, (port, frame) in enumerate(packets):
-        expected, arrived_bytes = whole.process(port, frame, now_us=number), len(frame)
+    pending = [(number, port, frame, 1) for number, (port, frame) in reversed(list(enumerate(packets)))]
+    while pending:
+        number, port, frame, passes = pending.pop()
+        outcomes = whole.process_copies(port, frame, now_us=number)
+        expected = [(each.port, each.frame) for each in outcomes if not each.dropped]
+        # A packet may use the room by which it will have grown. One that is dropped has no such length.
+        lengths = [len(frame), *(len(each) for _, each in expected)]
+        longest_bytes = max(lengths) if len(expected) == len(outcomes) else math.inf
+        left = [(port, frame)]
         for segment, switch in zip(split.segments, chain, strict=True):
-            outcome = switch.process(port, frame, now_us=number)
-            port, frame = outcome.port, outcome.frame
-            if outcome.dropped:
-                break
-            if switch is not chain[-1] and (fault := _link_fault(segment, outcome, arrived_bytes, expected)):
-                return [f"packet {number} {fault}"]
-        if port != expected.port or (port is not None and frame != expected.frame):
-            found.append(f"packet {number} left as {port, frame}, not as {expected.port, expected.frame}")
+            outcomes = [each for sent in left for each in switch.process_copies(*sent, now_us=number)]
+            left = [(each.port, each.frame) for each in outcomes if not each.dropped]
+            for outcome in outcomes if switch is not chain[-1] else ():
+                if not outcome.dropped and (fault := _link_fault(segment, outcome, longest_bytes)):
+                    return [f"packet {number} {fault}"]
+        if left != expected:
+            found.append(f"packet {number} left as {left}, not as {expected}")
+        for port, frame in expected if passes < MOST_PASSES else ():
+            pending += [(number, port, frame, passes + 1)] * (port == p4.PASS_PORT)
     if _cells(state) != _cells(whole.state):
         found.append("the registers differ")
     return found + ["the counters differ"] * (state.packets != whole.state.packets)
 
 
-def _link_fault(
-    segment: Segment, outcome: p4.Outcome, arrived_bytes: int, expected: p4.Outcome
-) -> str | None:
+def _link_fault(segment: Segment, outcome: p4.Outcome, longest_bytes: float) -> str | None:
     if outcome.port != 0:
         return f"was sent on by port {outcome.port}"
     declared = sum(size for name, size in outcome.emitted if name.startswith(CARRIED_HEADER_PREFIX))
-    added = len(outcome.frame) - max(arrived_bytes, len(expected.frame)) if expected.port is not None else 0
+    added = len(outcome.frame) - longest_bytes
     return f"carried {declared} and grew by {added}" if max(declared, added) > segment.carried_bytes else None
 
 
@@ -114,3 +126,23 @@ def on_simple_switch(
     for segment, bank in loaded(program, split, entries):
         packets = run_program(segment, bank, packets, {0, *ports}, clear_headers=False)
     return packets
+
+
+def copies_from(runner: Runner, port: int, frame: bytes, now_us: int = 0) -> list[Result]:
+    """All that the engine makes of one packet in one segment."""
+    results = [runner.process(port, frame, now_us)]
+    while runner.waiting_copies:
+        results.append(runner.next_copy(frame))
+    return results
+
+
+def through_engines(runners: Sequence[Runner], port: int, frame: bytes, max_passes: int) -> Packets:
+    """What leaves a chain of segments, with every copy followed through all its passes."""
+    left = [(port, frame)]
+    for runner in runners:
+        results = [each for sent in left for each in copies_from(runner, *sent)]
+        left = [(each.port, each.frame) for each in results if each.port is not None]
+    finished = [sent for sent in left if sent[0] != p4.PASS_PORT]
+    for sent in left if max_passes > 1 else ():
+        finished += through_engines(runners, *sent, max_passes - 1) if sent[0] == p4.PASS_PORT else []
+    return finished

@@ -73,7 +73,9 @@ class SigningSegment:
     def __init__(self, binding, cells, *, last):
         self._binding, self._cells, self._last = binding, cells, last
 
-    def meet(self, revision):
+    waiting_copies = 0
+
+    def meet(self, revision, _stamps):
         return revision
 
     def process(self, _port, data):

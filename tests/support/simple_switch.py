@@ -9,11 +9,23 @@ import tempfile
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from itertools import count
 from pathlib import Path
 
 import pytest
 
-from tasuki.p4 import Entries, Interpreter, Pipeline, Program, Table, dump_program
+from tasuki.p4 import (
+    FAN_OUT_TABLES,
+    Entries,
+    Interpreter,
+    MulticastGroup,
+    Pipeline,
+    Program,
+    Table,
+    dump_program,
+    entity_in,
+    load_program,
+)
 
 Packets = Sequence[tuple[int, bytes]]
 
@@ -25,6 +37,7 @@ _ISOLATED = ["unshare", "--map-root-user", "--net"]
 _FILE_HEADER = struct.pack("=IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 1 << 16, 1)
 _RECORD = struct.Struct("=IIII")
 _POLL_S, _QUIET_POLLS, _TIMEOUT_S = 0.03, 8, 120
+_CONTROLLER_S = 8
 
 
 def _can_run() -> bool:
@@ -50,10 +63,65 @@ def run_program(
     return run_document(document, packets, ports, clear_headers=clear_headers)
 
 
-def interpret(program: Program, entries: Entries, packets: Packets) -> Packets:
+def run_source(source: bytes, entries: Entries, packets: Packets, ports: Iterable[int]) -> Packets:
+    """Runs a program as p4c wrote it. Groups and sessions are set by simple_switch's own controller."""
+    program = load_program(source)
+    own = entries.restrict(program.tables().keys() - FAN_OUT_TABLES)
+    document = _with_entries_of(source, dump_program(with_const_entries(program, own)), own)
+    return run_document(document, packets, ports, commands=_replication_commands(entries))
+
+
+def _replication_commands(entries: Entries) -> list[str]:
+    """Each session gets a group of its own, as under P4Runtime. simple_switch cannot truncate a clone."""
+    entities = {entity_in(name, row): None for name in FAN_OUT_TABLES for row in entries.of(name).rows}
+    taken = {each.multicast_group_id for each in entities if isinstance(each, MulticastGroup)}
+    free_groups, nodes, commands = (n for n in count(1) if n not in taken), count(), []
+    for entity in entities:
+        group = entity.multicast_group_id if isinstance(entity, MulticastGroup) else next(free_groups)
+        commands.append(f"mc_mgrp_create {group}")
+        for replica in entity.replicas:
+            commands.append(f"mc_node_create {replica.instance} {replica.egress_port}")
+            commands.append(f"mc_node_associate {group} {next(nodes)}")
+        if not isinstance(entity, MulticastGroup):
+            commands.append(f"mirroring_add_mc {entity.clone_session_id} {group}")
+    return commands
+
+
+def _with_entries_of(source: bytes, written: bytes, entries: Entries) -> bytes:
+    """The source as p4c wrote it, with the entries that are built into our copy of it."""
+    document = json.loads(source)
+    ours = {t["name"]: t for pipeline in json.loads(written)["pipelines"] for t in pipeline["tables"]}
+    ids = {action["name"]: action["id"] for action in document["actions"]}
+    for table in (t for pipeline in document["pipelines"] for t in pipeline["tables"]):
+        table.setdefault("support_timeout", False)  # Its controller needs the key.
+    for table in (
+        t for pipeline in document["pipelines"] for t in pipeline["tables"] if t["name"] in entries.tables
+    ):
+        filled, held = ours[table["name"]], entries.of(table["name"])
+        own_ids = table.get("action_ids") or [ids[name] for name in table["actions"]]
+        renumbered = dict(zip(filled["action_ids"], own_ids, strict=True))
+        table["type"] = "simple"
+        table.pop("action_profile", None)
+        if held.rows:
+            table["entries"], table["key"] = filled["entries"], filled["key"]
+            for meter in document.get("meter_arrays", []):
+                if meter["name"] == table.get("direct_meters"):
+                    meter["size"] = len(held.rows)
+        calls = [row["action_entry"] for row in filled["entries"]] if held.rows else []
+        if held.default:
+            table["default_entry"] = filled["default_entry"]
+            calls.append(table["default_entry"])
+        for call in calls:
+            call["action_id"] = renumbered[call["action_id"]]
+    return json.dumps(document).encode()
+
+
+def interpret(program: Program, entries: Entries, packets: Packets, *, max_passes: int = 1) -> Packets:
     """What `run_program` should return, if it is given every port."""
     interpreter = Interpreter(program, entries)
-    outcomes = [interpreter.process(port, frame) for port, frame in packets]
+    outcomes = [
+        each for port, frame in packets for each in interpreter.process_passes(port, frame, max_passes)
+    ]
     return sorted(((o.port, o.frame) for o in outcomes if o.port is not None), key=lambda sent: sent[0])
 
 
@@ -77,8 +145,14 @@ def with_const_entries(program: Program, entries: Entries) -> Program:
 
 
 def run_document(
-    document: bytes, packets: Packets, ports: Iterable[int], *, clear_headers: bool = True
+    document: bytes,
+    packets: Packets,
+    ports: Iterable[int],
+    *,
+    clear_headers: bool = True,
+    commands: Sequence[str] = (),
 ) -> Packets:
+    """`commands` are for simple_switch_CLI, which gives them before the first packet."""
     if len(packets) > MOST_PACKETS:
         raise ValueError(f"one run takes at most {MOST_PACKETS} packets")
     inputs = dict.fromkeys(sorted({*ports, *(port for port, _ in packets)}), _FILE_HEADER)
@@ -92,7 +166,7 @@ def run_document(
         (folder / "program.json").write_bytes(written)
         for port, capture in inputs.items():
             (folder / f"{port}_in.pcap").write_bytes(capture)
-        run_until_quiet(folder, [f"--interface={port}@{port}" for port in inputs])
+        run_until_quiet(folder, [f"--interface={port}@{port}" for port in inputs], commands)
         return [(port, frame) for port in inputs for frame in _frames(folder / f"{port}_out.pcap")]
 
 
@@ -117,15 +191,18 @@ def _with_cleared_headers(document: dict) -> dict:
     return document
 
 
-def run_until_quiet(folder: Path, interfaces: list[str]) -> None:
+def run_until_quiet(folder: Path, interfaces: list[str], commands: Sequence[str] = ()) -> None:
     """It does not exit at the end of its input. It is done when its workers are up and all stay asleep."""
-    command = [*_ISOLATED, BINARY, "--use-files=0", *interfaces, "program.json"]
+    wait_s = _CONTROLLER_S if commands else 0
+    command = [*_ISOLATED, BINARY, f"--use-files={wait_s}", *interfaces, "program.json"]
     log = folder / "log"
     with (
         log.open("wb") as output,
         subprocess.Popen(command, cwd=folder, stdout=output, stderr=output) as switch,
     ):
         try:
+            if commands:
+                _control(switch.pid, commands, time.monotonic() + wait_s)
             quiet, deadline = 0, time.monotonic() + _TIMEOUT_S
             while quiet < _QUIET_POLLS:
                 time.sleep(_POLL_S)
@@ -134,6 +211,28 @@ def run_until_quiet(folder: Path, interfaces: list[str]) -> None:
                 quiet = quiet + 1 if _is_asleep(switch.pid) else 0
         finally:
             switch.kill()
+
+
+def _control(pid: int, commands: Sequence[str], deadline_s: float) -> None:
+    """Gives commands inside the switch's network, and then waits until it has begun to read its input."""
+    inside = ["nsenter", f"--target={pid}", "--user", "--net", "--preserve-credentials"]
+    script = f"ip link set lo up && exec /usr/bin/python3 {Path(BINARY).with_name('simple_switch_CLI')}"
+    while True:
+        time.sleep(_POLL_S)
+        given = subprocess.run(
+            [*inside, "sh", "-c", script],
+            input="\n".join(commands),
+            text=True,
+            capture_output=True,
+            check=False,
+        )
+        if time.monotonic() > deadline_s:
+            raise SwitchExitedError(
+                f"Its controller was too late: {given.stdout[-300:]}{given.stderr[-300:]}"
+            )
+        if "RuntimeCmd" in given.stdout:
+            break
+    time.sleep(deadline_s + 1 - time.monotonic())
 
 
 def _is_asleep(pid: int) -> bool:

@@ -24,6 +24,8 @@ class Demand(Input):
     to_port: int = Field(alias="to")
     pps: float = Field(ge=0, le=1e12)
     packet_bytes: int = Field(ge=1, lt=1 << 31)
+    fan_out: float = Field(default=1, ge=1, le=1e6)
+    """How many packets each of these becomes, by multicast or cloning."""
 
 
 class DeploymentRequest(Input):
@@ -40,6 +42,8 @@ class DeploymentRequest(Input):
     demand: list[Demand] = Field(default_factory=list)
     max_hops: int | None = Field(default=None, ge=1)
     copies: int = Field(default=2, ge=1)
+    max_passes: int | None = Field(default=None, ge=1, le=16)
+    """Of one packet through the program. It is 2 for one that resubmits, recirculates or clones in egress."""
     cpu_port: int | None = Field(default=None, ge=0, lt=511)
     """The port number by which the program reaches its controller."""
     p4info: str | None = None
@@ -76,6 +80,8 @@ class Deployment(Document):
     lost_copies: int = 0
     """The copies of the serving version that are on a switch that is down, or has come back empty."""
     entered: int
+    replicated: int = 0
+    """The packets that multicast and cloning added. Each is delivered or dropped like one that entered."""
     delivered: int
     drops: dict[str, int]
     register_losses: int

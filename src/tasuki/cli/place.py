@@ -94,7 +94,7 @@ def _report(plan: "Plan", switches: int) -> None:
     if plan.deployments:
         Console(markup=False).print(table)
     for deployment in plan.deployments:
-        for warning in deployment.placement.warnings:
+        for warning in (*deployment.chain.warnings, *deployment.placement.warnings):
             typer.echo(f"{typer.style('warning:', fg='yellow')} {deployment.chain.name}: {warning.message}")
     for name, refusal in plan.refused.items():
         typer.echo(f"{typer.style('refused:', fg='red', bold=True)} {name}")

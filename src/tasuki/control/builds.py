@@ -10,13 +10,21 @@ from tasuki.control.request import Request, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
 from tasuki.errors import UnsupportedError
-from tasuki.fabric import TAG_BYTES, Reason, Refusal
+from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Register
-from tasuki.p4 import Program, fit_together, load_entries, load_profiles, load_program
+from tasuki.p4 import (
+    EGRESS_SESSIONS,
+    Entries,
+    Program,
+    fit_together,
+    load_entries,
+    load_profiles,
+    load_program,
+)
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build, Compiled, CompileJob
-from tasuki.split import RegisterShape, Segment, Split, segment_entries, split
+from tasuki.split import RegisterShape, Segment, Split, segment_entries, split, split_with_what_fits
 from tasuki.writes import Kept
 
 TargetCompiler = Callable[[Program], object]
@@ -47,19 +55,27 @@ def compile_version(
 
     `written_rows` counts, by table, the rows that writes have put beside the earlier builds' banks.
     """
-    try:
-        program = load_program(request.program)
+    source = digest(request.program)
+    previous = decode_split(blobs[job.earlier[-1].split]) if job.earlier else None
+
+    def load(egress_clones: bool) -> tuple[Program, Entries]:
+        program = load_program(request.program, egress_clones=egress_clones)
         entries = load_entries(request.entries, program)
         if kept and kept.catalog:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
         if request.p4info is not None:
             load_pipeline(program, Schema.of(program, load_profiles(request.program)), request.p4info)
-        result = _split(job, program, digest(request.program), blobs, target_compiler)
+        return program, entries
+
+    try:
+        found = split_with_what_fits(
+            load, lambda p: _split(job, p, source, previous, target_compiler), previous
+        )
     except UnsupportedError as error:
         return Refusal((Reason("unsupported", str(error), proven=True),))
-    if isinstance(result, Refusal):
-        return result
-    source = digest(request.program)
+    if isinstance(found, Refusal):
+        return found
+    program, entries, result = found
     banks = segment_entries(program, result, entries)
     segments = tuple(
         ChainSegment(
@@ -69,7 +85,7 @@ def compile_version(
         )
         for segment, bank in zip(result.segments, banks, strict=True)
     )
-    chain = Chain(request.name, request.service, TAG_BYTES + result.carried_bytes, segments)
+    chain = Chain.with_segments(request.name, request.service, result, segments)
     programs, stored = [segment.program for segment in result.segments], msgspec.msgpack.encode(result)
     catalog = Catalog.of(program, Schema.of(program, load_profiles(request.program)), entries).encode()
     build = Build(
@@ -105,12 +121,13 @@ def _split(
     job: CompileJob,
     program: Program,
     source: str,
-    blobs: Mapping[str, bytes],
+    previous: Split | None,
     target_compiler: TargetCompiler,
 ) -> Split | Refusal:
-    previous = decode_split(blobs[job.earlier[-1].split]) if job.earlier else None
     if previous and job.may_keep_split and not job.improve and job.earlier[-1].source == source:
-        return previous
+        cloned_in_egress = any(EGRESS_SESSIONS in segment.tables for segment in previous.segments)
+        if cloned_in_egress == (EGRESS_SESSIONS in program.tables()):
+            return previous
     result = split(
         program,
         job.limits,

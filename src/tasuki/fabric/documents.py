@@ -10,7 +10,7 @@ import yaml
 
 from tasuki.addresses import host_and_port
 from tasuki.errors import InputError
-from tasuki.fabric.service import NO_VNI, Demand, Port, Service
+from tasuki.fabric.service import MOST_PASSES, NO_VNI, Demand, Port, Service
 from tasuki.fabric.topology import Endpoint, Fabric, Link, Switch, SwitchModel
 
 _DROP_PORT = 511
@@ -67,11 +67,12 @@ class _Port(msgspec.Struct, omit_defaults=True):
     deliver_to: str | None = None
 
 
-class _Demand(msgspec.Struct):
+class _Demand(msgspec.Struct, omit_defaults=True):
     from_port: int = msgspec.field(name="from")
     to_port: int = msgspec.field(name="to")
     pps: Annotated[float, msgspec.Meta(ge=0, le=1e12)]
     packet_bytes: _Positive
+    fan_out: Annotated[float, msgspec.Meta(ge=1, le=1e6)] = 1.0
 
 
 class _Service(msgspec.Struct):
@@ -80,6 +81,7 @@ class _Service(msgspec.Struct):
     max_hops: _Positive | None = None
     copies: _Positive = 2
     cpu_port: _PortNumber | None = None
+    max_passes: Annotated[int, msgspec.Meta(ge=1, le=MOST_PASSES)] | None = None
 
 
 _NESTED: Mapping[str, type[msgspec.Struct]] = {
@@ -181,18 +183,21 @@ def read_service(document: Mapping[str, Any]) -> Service:
         ports.append(Port(read.cpu_port, ports[0].endpoint, NO_VNI))
     return Service(
         tuple(ports),
-        tuple(Demand(d.from_port, d.to_port, d.pps, d.packet_bytes) for d in read.demand),
+        tuple(Demand(d.from_port, d.to_port, d.pps, d.packet_bytes, d.fan_out) for d in read.demand),
         read.max_hops,
         read.copies,
+        read.max_passes,
     )
 
 
 def dump_service(service: Service) -> dict[str, Any]:
     """The keys that `load_service` reads back to an equal service."""
     ports = [_Port(p.port, p.endpoint, p.vni, p.deliver_to) for p in service.host_ports]
-    demand = [_Demand(d.from_port, d.to_port, d.pps, d.packet_bytes) for d in service.demand]
+    demand = [_Demand(d.from_port, d.to_port, d.pps, d.packet_bytes, d.fan_out) for d in service.demand]
     cpu_port = service.cpu_port.port if service.cpu_port else None
-    keys = msgspec.to_builtins(_Service(ports, demand, service.max_hops, service.copies, cpu_port))
+    keys = msgspec.to_builtins(
+        _Service(ports, demand, service.max_hops, service.copies, cpu_port, service.max_passes)
+    )
     return {key: value for key, value in keys.items() if value is not None}
 
 

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 
 NO_VNI = -1
+MOST_PASSES = 16
+_USUAL_PASSES = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,6 +27,12 @@ class Demand:
     to_port: int
     pps: float
     packet_bytes: int
+    fan_out: float = 1.0
+    """How many packets each becomes. Room for them all is reserved along the whole route."""
+
+    def mbps(self, added_bytes: int) -> float:
+        """Return the load of its packets and their copies, with so many bytes added to each."""
+        return self.pps * self.fan_out * (self.packet_bytes + added_bytes) * 8e-6
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,6 +43,7 @@ class Service:
     demand: tuple[Demand, ...] = ()
     max_hops: int | None = None
     copies: int = 2
+    max_passes: int | None = None
 
     @property
     def host_ports(self) -> tuple[Port, ...]:
@@ -44,3 +53,7 @@ class Service:
     def cpu_port(self) -> Port | None:
         """The port by which the program reaches its controller."""
         return next((port for port in self.ports if port.is_cpu), None)
+
+    def passes(self, *, can_ask_for_more: bool) -> int:
+        """Return how often a packet may go through a program, given whether that can send it back."""
+        return (self.max_passes or _USUAL_PASSES) if can_ask_for_more else 1

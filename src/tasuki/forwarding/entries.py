@@ -47,11 +47,15 @@ class Forward(_Action, frozen=True):
 
 
 class Run(_Action, frozen=True):
-    """Runs a segment as if the packet came in on `in_port`, and takes the group of its output port."""
+    """Runs a segment as if the packet came in on `in_port`, and takes the group of its output port.
+
+    Each pass through the program has entries of its own, so the graph stays acyclic and counts the passes.
+    """
 
     segment: int
     in_port: int = 0
     standby: bool = False
+    earlier_passes: int = 0
 
 
 class Deliver(_Action, frozen=True):

@@ -78,10 +78,10 @@ class Stamping(Protocol):
     def replica(self) -> Replica: ...
 
 
-def choose_revision(carried: int, runner: Stamping) -> int | None:
+def choose_revision(carried: int, runner: Stamping, *, stamps: bool = True) -> int | None:
     """Return the revision that a packet meets, given the one it has. None if that has been forgotten."""
     through, half = runner.replica.through, REVISIONS // 2
-    revision = through + (carried - through + half) % REVISIONS - half if carried else runner.stamp
+    revision = through + (carried - through + half) % REVISIONS - half if carried else stamps * runner.stamp
     return revision if revision >= runner.replica.floor else None
 
 

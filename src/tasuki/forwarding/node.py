@@ -10,7 +10,7 @@ from tasuki.forwarding.entries import Entry, Register
 TICK_S = 0.05
 """How often a node sends its registers' changes, and so how far a standby may trail the owner."""
 
-NOT_DROPS = ("entered", "delivered")
+NOT_DROPS = ("entered", "replicated", "delivered")
 """All other counts in a report are of drops."""
 
 Preset = Mapping[int, bytes]
@@ -58,6 +58,8 @@ class NodeRoutes:
     `first_tags` holds this node and those it sends to. `ports` are those of this endpoint. `waits` has the
     entry and the group of each group with no hops that buffers its packets for a later generation.
     `demand` has the rows that start at `ports`, and `ingresses` the endpoints of all the deployment's ports.
+    `copiers` are the switches that may make copies of packets. For each segment that does so here,
+    `allowances` has the packets and the bytes a second that are reserved behind it.
     """
 
     deployment: str
@@ -72,6 +74,8 @@ class NodeRoutes:
     """By register. One that the node has already is left as it is."""
     demand: tuple[Demand, ...] = ()
     ingresses: tuple[str, ...] = ()
+    copiers: frozenset[str] = frozenset()
+    allowances: Mapping[int, tuple[float, float]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -119,10 +123,11 @@ class Progress:
     They stay there even if the link has come back, since packets and register writes may have been lost.
     `restored` has those whose link carries the generation again, with the packets that it lost both ways.
 
-    `balance` is the packets that entered the fabric here, less those delivered or dropped here.
+    `balance` is the packets that entered or were copied here, less those delivered or dropped here.
     `took_over` names registers that a standby here has used, and `incomplete` those that were used
     here although their last writes never arrived. `admitted` is the packets that went from each endpoint
-    to its switches. Both ends count them, so that the number outlives either. `buffered` has the entry and
+    to its switches, and from each copier to its neighbours. Both ends count them, so that the number
+    outlives either. `buffered` has the entry and
     the group of each place where packets are buffered. `severed` has each neighbour whose link is dead,
     with the packets sent to it less those received from it.
     """
@@ -147,7 +152,7 @@ class Progress:
 class NodeReport:
     """`boot` is drawn at random when the process starts, and `sequence` rises within a boot.
 
-    `counts` are totals since boot, by deployment: `entered`, `delivered`, and each drop reason.
+    `counts` are totals since boot, by deployment: `entered`, `replicated`, `delivered`, and each drop reason.
     `idle_counters` has the nonzero (packets, bytes) cells of each loaded segment that no open entry
     runs, by segment and array, so that they can be saved before the switch is touched.
     `rejected` says why the switch refused the config of `rejected_revision`, until it applies a later one.

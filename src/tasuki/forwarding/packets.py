@@ -10,6 +10,7 @@ the packet's tag, and a marker is sent only when that changes. So packets carry 
 """
 
 import enum
+import itertools
 import struct
 from array import array
 from bisect import bisect_right
@@ -20,6 +21,7 @@ from typing import NamedTuple, Protocol
 
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.flows import flow_hash
+from tasuki.p4 import PASS_PORT
 
 RECORD_HEADER = struct.Struct("<HH")
 LARGEST_PACKET_BYTES = 0xFFFF
@@ -41,6 +43,7 @@ REVISIONS = 1 << 32
 NO_TAG = -1
 # All other packets wait while segments run. So excess gets this long at a time, and no more.
 MOST_EXCESS_S = 0.1
+_BURST_S = 1.0
 
 Records = bytes | bytearray | memoryview
 
@@ -48,15 +51,25 @@ Records = bytes | bytearray | memoryview
 class Runner(Protocol):
     """A segment, with its entries and cells."""
 
-    def meet(self, revision: int, /) -> int | None:
-        """Get ready for a packet of this revision. Gives the one that it leaves with, or None if too old."""
+    def meet(self, revision: int, stamps: bool, /) -> int | None:
+        """Get ready for a packet of this revision. Gives the one that it leaves with, or None if too old.
+
+        Only where it `stamps` may a packet that has none be given one, and that is not on a later pass.
+        """
 
     def process(self, port: int, frame: bytes, /) -> tuple[int | None, bytes, int]:
         """Gives the output port, or None for a drop, the frame, and how many of its bytes are carried."""
 
+    @property
+    def waiting_copies(self) -> int:
+        """How many copies of the last packet are known to be still to make. The next packet ends the wait."""
+
+    def next_copy(self, frame: bytes, /) -> tuple[int | None, bytes, int]:
+        """Makes one of those, from the same frame."""
+
 
 class Event(enum.IntEnum):
-    """What the loop counts. All but the first two and the last two are drops, reported in lower case.
+    """What the loop counts. All but the first two and the last three are drops, reported in lower case.
 
     A packet that arrives over link n is counted as `ARRIVED + n`, and one that takes a group to outlet n as
     `DEPARTED + n`.
@@ -74,7 +87,9 @@ class Event(enum.IntEnum):
     MALFORMED = 9
     OVER_DEMAND = 10
     TOO_LATE = 11
-    ARRIVED = 12
+    TOO_MANY_PASSES = 12
+    REPLICATED = 13
+    ARRIVED = 14
     DEPARTED = ARRIVED + EXCESS
 
 
@@ -86,17 +101,42 @@ class Exit(NamedTuple):
     most_bytes: int = LARGEST_PACKET_BYTES
 
 
+class Allowance:
+    """What may leave a segment that makes copies, before further copies count as excess.
+
+    It is a rate, and not a number for each packet, so that copies of copies do not multiply it.
+    """
+
+    def __init__(self, pps: float, bytes_per_s: float) -> None:
+        self.pps, self.bytes_per_s = pps, bytes_per_s
+        self._packets = self._bytes = 0.0
+        self._refilled_s = -_BURST_S
+
+    def spend(self, size_bytes: int, now_s: float) -> bool:
+        """Takes a packet off, and says whether there was enough left for it."""
+        elapsed_s, self._refilled_s = now_s - self._refilled_s, now_s
+        self._packets = min(self._packets + elapsed_s * self.pps, _BURST_S * self.pps)
+        self._bytes = min(self._bytes + elapsed_s * self.bytes_per_s, _BURST_S * self.bytes_per_s)
+        if self._packets < 1 or self._bytes < size_bytes:
+            return False
+        self._packets -= 1
+        self._bytes -= size_bytes
+        return True
+
+
 @dataclass(frozen=True, slots=True)
 class Rule:
     """For packets from the links in `sources`: run, and take the output port's group, or else take group 0.
 
-    A group whose exit is None has no path.
+    A group whose exit is None has no path. All the rules of one runner share its `allowance`, without
+    which every further copy is excess.
     """
 
     sources: frozenset[int]
     exits: Mapping[int, Exit | None]
     runner: Runner | None = None
     in_port: int = 0
+    allowance: Allowance | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -159,10 +199,12 @@ class _Packet(NamedTuple):
 
 
 class PacketLoop:
-    """`cpu_clock` gives the thread's processor time. The default never moves, so segments take no time."""
+    """`cpu_clock` gives the thread's processor time. The default clocks never move."""
 
-    def __init__(self, budget_bytes: int, cpu_clock: Callable[[], float] = float) -> None:
-        self._cpu_clock = cpu_clock
+    def __init__(
+        self, budget_bytes: int, cpu_clock: Callable[[], float] = float, clock: Callable[[], float] = float
+    ) -> None:
+        self._cpu_clock, self._clock = cpu_clock, clock
         self.excess_s = 0.0  # The time that segments have spent on excess since the outlets were emptied.
         self._most_carried_bytes = budget_bytes - TAG_BYTES
         self._rules: dict[int, Rule | None] = {}
@@ -247,7 +289,7 @@ class PacketLoop:
     def _pass(self, tag: int, rule: Rule, packet: _Packet) -> None:
         if rule.runner is None:
             self._leave(tag, 0, rule.exits.get(0), packet)
-        elif (revision := rule.runner.meet(packet.revision)) is None:
+        elif (revision := rule.runner.meet(packet.revision, rule.in_port != PASS_PORT)) is None:
             self._counts[tag, Event.TOO_LATE] += 1
         elif packet.mark and self.excess_s > MOST_EXCESS_S:
             self._counts[tag, Event.OVER_DEMAND] += 1
@@ -255,19 +297,38 @@ class PacketLoop:
             self._run(tag, rule, rule.runner, packet._replace(revision=revision))
 
     def _run(self, tag: int, rule: Rule, runner: Runner, packet: _Packet) -> None:
-        self._counts[tag, Event.RAN] += 1
-        self.ran, started_s = True, self._cpu_clock()
+        """Runs a packet and each of its copies. From the first copy beyond the allowance, they are excess."""
+        self.ran, started_s, mark = True, self._cpu_clock(), packet.mark
         port, frame, carried_bytes = runner.process(rule.in_port, packet.frame)
-        if packet.mark:
+        for number in itertools.count():
+            if not mark and port is not None:
+                is_allowed = rule.allowance is not None and rule.allowance.spend(len(frame), self._clock())
+                if number and not is_allowed:
+                    mark, started_s = EXCESS, self._cpu_clock()
+            self._leave_segment(tag, rule, port, carried_bytes, _Packet(frame, mark, packet.revision))
+            if not runner.waiting_copies:
+                break
+            if mark and self.excess_s + self._cpu_clock() - started_s > MOST_EXCESS_S:
+                self._counts[tag, Event.REPLICATED] += runner.waiting_copies
+                self._counts[tag, Event.OVER_DEMAND] += runner.waiting_copies
+                break
+            port, frame, carried_bytes = runner.next_copy(packet.frame)
+            self._counts[tag, Event.REPLICATED] += 1
+        if mark:
             self.excess_s += self._cpu_clock() - started_s
+
+    def _leave_segment(
+        self, tag: int, rule: Rule, port: int | None, carried_bytes: int, packet: _Packet
+    ) -> None:
+        self._counts[tag, Event.RAN] += 1
         if port is None:
             self._counts[tag, Event.PROGRAM] += 1
         elif port not in rule.exits:
-            self._counts[tag, Event.NO_SUCH_PORT] += 1
+            self._counts[tag, Event.TOO_MANY_PASSES if port == PASS_PORT else Event.NO_SUCH_PORT] += 1
         elif carried_bytes > self._most_carried_bytes:
             self._counts[tag, Event.OVER_BUDGET] += 1
         else:
-            self._leave(tag, port, rule.exits[port], packet._replace(frame=frame))
+            self._leave(tag, port, rule.exits[port], packet)
 
     def _leave(self, tag: int, group: int, exit_: Exit | None, packet: _Packet) -> None:
         if exit_ is None:

@@ -2,7 +2,7 @@
 
 import time
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 from pathlib import Path
 
 from tasuki.errors import TasukiError, UnsupportedError
@@ -10,7 +10,7 @@ from tasuki.fabric import Reason, Refusal, parse_document
 from tasuki.offline.workload import Deployment, naming
 from tasuki.p4 import Entries, Program, load_entries, load_program
 from tasuki.place import Chain
-from tasuki.split import Limits, Solver, Split, segment_entries, split
+from tasuki.split import Limits, Solver, Split, segment_entries, split, split_with_what_fits
 
 Cost = tuple[int, int]
 """Carried bytes, and then segments."""
@@ -75,19 +75,23 @@ def run_job(job: Job) -> Done:
 
 
 def _compile(job: Job) -> Compiled | Refusal | None:
-    program, entries = _load(job.deployment.program, job.deployment.entries)
-    found = split(
-        program,
-        job.limits,
-        time_limit_s=max(0.0, min(job.slice_s, job.deadline_s - time.monotonic())),
-        clock=time.monotonic,
-        seed=job.seed,
-        solver=job.solver,
-        previous=job.previous,
-        improve=job.previous is not None,
-    )
-    if isinstance(found, Refusal):
-        return found
+    def split_program(program: Program) -> Split | Refusal:
+        return split(
+            program,
+            job.limits,
+            time_limit_s=max(0.0, min(job.slice_s, job.deadline_s - time.monotonic())),
+            clock=time.monotonic,
+            seed=job.seed,
+            solver=job.solver,
+            previous=job.previous,
+            improve=job.previous is not None,
+        )
+
+    load = partial(_load, job.deployment.program, job.deployment.entries)
+    outcome = split_with_what_fits(load, split_program, job.previous)
+    if isinstance(outcome, Refusal):
+        return outcome
+    program, entries, found = outcome
     if job.to_beat and job.to_beat <= _cost(found):
         return None
     return Compiled(
@@ -98,8 +102,10 @@ def _compile(job: Job) -> Compiled | Refusal | None:
 
 
 @lru_cache(maxsize=8)
-def _load(program_source: Path | bytes, entries_source: Path | bytes | None) -> tuple[Program, Entries]:
-    program = load_program(_read(program_source))
+def _load(
+    program_source: Path | bytes, entries_source: Path | bytes | None, egress_clones: bool
+) -> tuple[Program, Entries]:
+    program = load_program(_read(program_source), egress_clones=egress_clones)
     document = None if entries_source is None else parse_document(_read(entries_source), "entries")
     return program, load_entries(document, program)
 

@@ -81,5 +81,5 @@ def _write_deployment(deployment: PlannedDeployment, folder: Path) -> dict[str, 
             {"from": r.from_port, "to": r.to_port, "share": r.share, "path": r.path, "runs": r.runs}
             for r in placement.routes
         ],
-        "warnings": placement.warnings,
+        "warnings": (*deployment.chain.warnings, *placement.warnings),
     }

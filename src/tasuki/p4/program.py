@@ -4,12 +4,16 @@ A packet goes through these steps:
 
 1. Every field is 0 and every header invalid. ingress_port, packet_length and the timestamp are set.
 2. The parser runs. An error only stops it and sets parser_error. Checksums are then verified.
-3. Ingress runs. The packet is dropped if mcast_grp is not 0 (there are no groups), if egress_spec is
-   `DROP_PORT`, or if priority is not 0 (a port has one queue).
+3. Ingress runs. The packet is dropped if egress_spec is `DROP_PORT`, if priority is not 0 (a port has one
+   queue), or if mcast_grp is not 0, which it never is once `tasuki.p4.replication` has rewritten the program.
 4. egress_port takes egress_spec's value. egress_spec and instance_type become 0, and packet_length
    the length on arrival as changed by `SetValid` and `SetInvalid`. Queue times and depths are set.
 5. Egress runs. The packet is dropped if egress_spec is `DROP_PORT`. It can no longer change port.
 6. Checksums are updated. The valid headers of `deparser` and the payload leave, truncated if asked.
+7. A packet that leaves with an `OUTGOING_ENVELOPE` goes to `PASS_PORT`, and comes in again by that port.
+
+At a table that `fans_out`, the packet becomes one copy for each call of the row that it hit. Each copy runs
+its call and all the remaining steps before the next copy begins.
 """
 
 import typing
@@ -21,6 +25,19 @@ from tasuki.p4.expressions import VALID, Expression, Field, LastField, Lookahead
 from tasuki.p4.statements import Calculation, Statement
 
 DROP_PORT = 511
+PASS_PORT = DROP_PORT
+"""The way from one pass to the next. No deployment can have this port, and no program can choose it."""
+
+ADDED_PREFIX = "tasuki."
+"""Begins the name of every header, state and node that the loader adds."""
+MULTICAST_GROUPS = f"{ADDED_PREFIX}multicast_groups"
+INGRESS_SESSIONS = f"{ADDED_PREFIX}ingress_clone_sessions"
+EGRESS_SESSIONS = f"{ADDED_PREFIX}egress_clone_sessions"
+FAN_OUT_TABLES = (INGRESS_SESSIONS, MULTICAST_GROUPS, EGRESS_SESSIONS)
+# The prefixes of the headers in which a packet takes values to its next pass, and finds them there.
+OUTGOING_ENVELOPE = f"{ADDED_PREFIX}again."
+INCOMING_ENVELOPE = f"{ADDED_PREFIX}resumed."
+
 STANDARD_METADATA = "standard_metadata"
 INGRESS_PORT = Field(STANDARD_METADATA, "ingress_port")
 EGRESS_SPEC = Field(STANDARD_METADATA, "egress_spec")
@@ -30,6 +47,7 @@ INSTANCE_TYPE = Field(STANDARD_METADATA, "instance_type")
 
 # What else the switch reads or sets, if the program has it: see `Program.intrinsic`.
 MCAST_GRP = "intrinsic_metadata.mcast_grp"
+EGRESS_RID = "intrinsic_metadata.egress_rid"
 PRIORITY = "intrinsic_metadata.priority"
 ARRIVAL_TIME = "intrinsic_metadata.ingress_global_timestamp"
 EGRESS_TIME = "intrinsic_metadata.egress_global_timestamp"
@@ -46,6 +64,12 @@ CORE_ERRORS = (
     "NoError", "PacketTooShort", "NoMatch", "StackOutOfBounds", "HeaderTooShort", "ParserTimeout",
     "ParserInvalidArgument",
 )  # fmt: skip
+
+
+def is_added(name: str) -> bool:
+    """Say whether a header, state or node is the loader's, and not in the source."""
+    return name.startswith(ADDED_PREFIX)
+
 
 MatchKind = typing.Literal["exact", "lpm", "ternary", "range"]
 ArrayKind = typing.Literal["register", "counter", "meter"]
@@ -231,6 +255,11 @@ class Table:
     @property
     def has_priorities(self) -> bool:
         return any(key.kind in ("ternary", "range") for key in self.keys)
+
+    @property
+    def fans_out(self) -> bool:
+        """Whether every call of a row runs, and not only the one that the selector picks."""
+        return self.selector is not None and self.name in FAN_OUT_TABLES
 
     def action(self, name: str) -> Action:
         return {action.name: action for action in self.actions}[name]

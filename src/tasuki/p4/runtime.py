@@ -3,16 +3,17 @@
 import ipaddress
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Annotated, Any
 
 import msgspec
 
-from tasuki.errors import InputError, UnsupportedError
+from tasuki.errors import InputError
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence
 from tasuki.p4.faults import Document, Place, by_name, decode, find, shown, unknown
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE, words
 from tasuki.p4.program import Program, Table
+from tasuki.p4.replication.groups import CloneSession, MulticastGroup, rows_for
 from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
 
 _Value = int | bool | str
@@ -40,8 +41,8 @@ class _File(msgspec.Struct, forbid_unknown_fields=True):
     """The tutorials' files also say which program they are for. Here the deployment says that."""
 
     table_entries: list[WrittenRow] = []
-    multicast_group_entries: list[Any] = []
-    clone_session_entries: list[Any] = []
+    multicast_group_entries: list[MulticastGroup] = []
+    clone_session_entries: list[CloneSession] = []
     target: Any = None
     p4info: Any = None
     bmv2_json: Any = None
@@ -51,11 +52,9 @@ def load_entries(document: Document | None, program: Program) -> Entries:
     """Checks every name and width. None stands for a deployment that gives no entries."""
     with Place("entries"):
         file = _File() if document is None else decode(document, _File)
-        if file.multicast_group_entries or file.clone_session_entries:
-            raise UnsupportedError("multicast groups and clone sessions are not supported")
         tables = program.tables()
         grouped: dict[str, list[tuple[int, WrittenRow]]] = defaultdict(list)
-        for number, row in enumerate(file.table_entries):
+        for number, row in enumerate([*file.table_entries, *_replication_rows(file, program)]):
             if row.table not in tables:
                 raise InputError(f"entry {number}: {unknown('table', row.table, tables)}")
             grouped[row.table].append((number, row))
@@ -71,6 +70,18 @@ def load_entries(document: Document | None, program: Program) -> Entries:
             with Place("table", name):
                 loaded[name] = _read_table(tables[name], program, rows)
         return Entries(loaded)
+
+
+def _replication_rows(file: _File, program: Program) -> Iterator[WrittenRow]:
+    """Yield groups and sessions as rows. One that the program cannot ask for would never be used."""
+    tables = program.tables()
+    entities: list[MulticastGroup | CloneSession] = [
+        *file.multicast_group_entries,
+        *file.clone_session_entries,
+    ]
+    for entity in entities:
+        for name, entry in rows_for(entity, tables).items():
+            yield msgspec.convert(dump_entry(entry, signature_of(tables[name], program)), WrittenRow)
 
 
 def dump_entries(entries: Entries, program: Program) -> bytes:

@@ -1,7 +1,7 @@
 """What an action or a parser state does. Each statement means what its primitive means on simple_switch.
 
-Primitives without effect on a switch that has no mirror session or digest listener (clones, digests,
-logging, assertions) have no statement: the loader leaves them out.
+Primitives without effect on a switch that has no digest listener (digests, logging, assertions) have no
+statement: the loader leaves them out. Clones and further passes are asked for by `Assign`: see `replication`.
 """
 
 from collections.abc import Callable, Iterable, Iterator

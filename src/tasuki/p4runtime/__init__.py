@@ -5,6 +5,7 @@ p4info        reads a P4Info, or derives one from the program
 pipeline      a P4Info tied to its program: what each id stands for
 tables        table entries, to and from the `entries` package's
 profiles      the same for members and groups
+replication   the same for multicast groups and clone sessions
 arrays        which cells of a counter or a register a message is about
 packets       packet-in and packet-out, with their metadata
 arbitration   which controller is the primary

@@ -63,7 +63,7 @@ def _is_compilers_own(table: p4.Table) -> bool:
     """p4c makes tables of the statements between two tables, and of a `switch`, and hides both."""
     wraps_statements = not table.keys and table.name.startswith("tbl_")
     is_a_switch = bool(table.const_entries) and re.fullmatch(r"switch_\d+_table", table.name) is not None
-    return table.const_default and (wraps_statements or is_a_switch)
+    return p4.is_added(table.name) or (table.const_default and (wraps_statements or is_a_switch))
 
 
 def _describe_table(

@@ -107,6 +107,8 @@ class Pipeline:
     registers: Mapping[int, Array]
     packet_in: ControllerHeader
     packet_out: ControllerHeader
+    fan_out_tables: tuple[str, ...] = ()
+    """The names of those that the program has, which hold its groups and sessions."""
 
 
 def by_id(things: Mapping[int, Thing], number: int, noun: str) -> Thing:
@@ -162,6 +164,7 @@ def _bind(info: p4i.P4Info, program: p4.Program, schema: Schema) -> Pipeline:
         },
         packet_in=ControllerHeader.of(headers.get(PACKET_IN)),
         packet_out=ControllerHeader.of(headers.get(PACKET_OUT)),
+        fan_out_tables=tuple(name for name in p4.FAN_OUT_TABLES if name in schema.tables),
     )
 
 

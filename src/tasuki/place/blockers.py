@@ -76,7 +76,7 @@ def _of_demand(site: Site) -> Iterator[Reason]:
     network = site.network
     uplinks = {port.port: network.fabric.endpoints[port.endpoint].switches for port in chain.service.ports}
     for demand in chain.service.demand:
-        mbps = demand.pps * (demand.packet_bytes + TAG_BYTES) * 8e-6
+        mbps = demand.mbps(TAG_BYTES)
         sources, sinks = uplinks[demand.from_port], uplinks[demand.to_port]
         # A demand that a typical link could carry is left to the search, which is cheaper than this.
         if mbps > network.typical_mbps and set(sources).isdisjoint(sinks):

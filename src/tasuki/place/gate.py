@@ -218,20 +218,23 @@ def _capacity_faults(
 
 
 def _loads(placed: Placed | None) -> dict[_Link, defaultdict[int | None, float]]:
-    """Each link's load by ingress port. What is reserved beyond that, for register writes, is under None."""
+    """Each link's load by ingress port. What is reserved beyond that is under None.
+
+    That is for register writes, and for the way back from the last segment to the first.
+    """
     loads: dict[_Link, defaultdict[int | None, float]] = defaultdict(lambda: defaultdict(float))
     if placed is None:
         return loads
     chain, placement = placed
     mbps: dict[tuple[int, int], float] = defaultdict(float)
     for demand in chain.service.demand:
-        mbps[demand.from_port, demand.to_port] += (
-            demand.pps * (demand.packet_bytes + chain.metadata_bytes) * 8e-6
-        )
+        mbps[demand.from_port, demand.to_port] += demand.mbps(chain.metadata_bytes)
     for link, reserved in placement.load.items():
         loads[link][None] = reserved
     for route in placement.routes:
-        for link, times in Counter(pairwise(route.path) if route.share else ()).items():
+        links = list(pairwise(route.path))
+        links += links[route.runs[0] : route.runs[-1]] * (chain.passes - 1)
+        for link, times in Counter(links if route.share else ()).items():
             carried = times * route.share * mbps[route.from_port, route.to_port]
             loads[link][route.from_port] += carried
             loads[link][None] -= carried

@@ -17,6 +17,7 @@ from tasuki.fabric import (
     sum_stage_use,
 )
 from tasuki.forwarding import Deliver, Entry, Register, Resume, Run
+from tasuki.p4 import FAN_OUT_TABLES
 from tasuki.split.result import Split
 
 Load = Mapping[tuple[str, str], float]
@@ -40,15 +41,24 @@ class ChainSegment:
     needs: Needs
     registers: tuple[Register, ...] = ()
 
+    @property
+    def makes_copies(self) -> bool:
+        return any(table.name in FAN_OUT_TABLES for table in self.needs.tables)
+
 
 @dataclass(frozen=True, slots=True)
 class Chain:
-    """A split deployment, as placement sees it. `metadata_bytes` includes the tag."""
+    """A split deployment, as placement sees it. `metadata_bytes` includes the tag.
+
+    Where it has several `passes`, any packet may go through all the segments that many times.
+    """
 
     name: str
     service: Service
     metadata_bytes: int
     segments: tuple[ChainSegment, ...]
+    passes: int = 1
+    warnings: tuple[Reason, ...] = ()
 
     @classmethod
     def of(cls, name: str, service: Service, split: Split) -> "Chain":
@@ -61,7 +71,16 @@ class Chain:
             ]
             segment_id = f"{name}:{index}:{digest(segment.program)}"
             segments.append(ChainSegment(segment_id, segment.needs, tuple(registers)))
-        return cls(name, service, TAG_BYTES + split.carried_bytes, tuple(segments))
+        return cls.with_segments(name, service, split, tuple(segments))
+
+    @classmethod
+    def with_segments(
+        cls, name: str, service: Service, split: Split, segments: tuple[ChainSegment, ...]
+    ) -> "Chain":
+        """Describes a split whose segments have been named."""
+        passes = service.passes(can_ask_for_more=split.envelope_bytes > 0)
+        metadata_bytes = TAG_BYTES + split.carried_bytes + split.envelope_bytes
+        return cls(name, service, metadata_bytes, segments, passes, split.warnings)
 
 
 @dataclass(frozen=True, slots=True)
@@ -244,7 +263,7 @@ class Routing:
     `lasting` are the nodes that it needs for as long as it serves, and `carrying` those of them that
     carry packets while nothing fails; other nodes only take part in a hand-over or a pick-up. `holders`
     gives each register's owner and then its standby. `stranded` has a reason for each pair of ports with
-    no way.
+    no way. `copiers` are the switches that may make copies of packets.
     """
 
     entries: Mapping[str, tuple[Entry, ...]]
@@ -256,3 +275,4 @@ class Routing:
     spare_load: Load
     stranded: tuple[Reason, ...] = ()
     warnings: tuple[Reason, ...] = ()
+    copiers: frozenset[str] = frozenset()

@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from tasuki.forwarding import TO_STANDBY, Deliver, Hop, Ingress, Phase, Resume, Run
+from tasuki.p4 import PASS_PORT
 from tasuki.place import FAR, Outage, PickUp, Routing
 from tasuki.rollout.room import wanted_segments
 from tasuki.rollout.situation import Situation
@@ -154,7 +155,7 @@ def _goal(generation: Generation, group: _Group) -> Run | Deliver:
     while True:
         entry = entries[hop.node][hop.entry]
         if isinstance(entry.action, Run):
-            return Run(entry.action.segment, entry.action.in_port)
+            return Run(entry.action.segment, entry.action.in_port, earlier_passes=entry.action.earlier_passes)
         if isinstance(entry.action, Deliver):
             return entry.action
         hop = entry.groups[0][0]
@@ -167,8 +168,13 @@ def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
     """
     if begun.build == release.build:
         return True
-    is_whole = isinstance(goal, Deliver) or goal.segment == 0
+    is_whole = isinstance(goal, Deliver) or _is_new(goal)
     return is_whole and begun.chain.service.ports == release.chain.service.ports
+
+
+def _is_new(goal: Run) -> bool:
+    """Say whether no segment has run yet on the packets that are headed there."""
+    return goal.segment == 0 and not goal.earlier_passes
 
 
 # Waiting for a switch that is being reprogrammed, or a link in hold-down
@@ -201,10 +207,12 @@ def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[P
                 match entry.action:
                     case Ingress(port=port):
                         yield Wait(node, index, group, Run(0, port))
+                    case Run(earlier_passes=earlier) if group == PASS_PORT:
+                        yield Wait(node, index, group, Run(0, PASS_PORT, earlier_passes=earlier + 1))
                     case Run(segment=segment) if segment == last_segment:
                         yield Wait(node, index, group, Deliver(group))
-                    case Run(segment=segment):
-                        yield Wait(node, index, group, Run(segment + 1))
+                    case Run(segment=segment, earlier_passes=earlier):
+                        yield Wait(node, index, group, Run(segment + 1, earlier_passes=earlier))
                     case Resume() as resume if goal := goals[node, resume]:
                         yield Wait(node, index, group, goal)
 
@@ -268,7 +276,7 @@ class _Outlook:
         if isinstance(goal, Deliver):
             yield [endpoints[goal.port]]
             return
-        yield list(endpoints.values()) if goal.segment else [endpoints[goal.in_port]]
+        yield [endpoints[goal.in_port]] if _is_new(goal) else list(endpoints.values())
         for segment, hosts in zip(self._chain.segments, self._hosts, strict=True):
             owners = [self._holders[each.id][0] for each in segment.registers if each.id in self._holders]
             coming = [switch for switch in returning if segment.id in self._wanted.get(switch, ())]

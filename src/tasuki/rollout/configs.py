@@ -1,11 +1,12 @@
 """What each node should hold, derived from the stored state alone."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
+from tasuki.place import Chain, Route
 from tasuki.rollout.indexed import cached_while_alive
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.state import Generation, Release, Stage, State
@@ -114,4 +115,24 @@ def _share(fabric: Fabric, release: Release, generation: Generation, node: str) 
         waits=tuple((wait.entry, wait.group) for wait in generation.waits if wait.node == node),
         demand=tuple(row for row in chain.service.demand if row.from_port in ports),
         ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),
+        copiers=generation.routing.copiers,
+        allowances={
+            index: _allowance(chain, generation.routing.routes, index, node)
+            for index in bindings
+            if chain.segments[index].makes_copies
+        },
     )
+
+
+def _allowance(chain: Chain, routes: Sequence[Route], segment: int, host: str) -> tuple[float, float]:
+    """Add up the packets and the bytes a second, copies included, that are reserved behind one host."""
+    shares: dict[tuple[int, int], float] = defaultdict(float)
+    for route in routes:
+        if route.share and route.path[route.runs[segment]] == host:
+            shares[route.from_port, route.to_port] += route.share
+    pps = bytes_per_s = 0.0
+    for row in chain.service.demand:
+        row_pps = shares[row.from_port, row.to_port] * row.pps * row.fan_out * chain.passes
+        pps += row_pps
+        bytes_per_s += row_pps * (row.packet_bytes + chain.metadata_bytes)
+    return pps, bytes_per_s

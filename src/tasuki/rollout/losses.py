@@ -6,6 +6,9 @@ one figure, `Generation.lost`, which `count_losses` keeps up to date. It may be 
 What crossed into the dead part is read where it is final soonest. While the generation is open, that is at
 the dead links, since nothing crosses them any more. Once it has closed, nothing is in flight anywhere, so it
 is the sum of every node's balance. That also covers a dead endpoint, where packets enter on no link.
+
+Copies also enter on no link, at the *copier* that makes them. Nobody knows of those that it had not reported
+when it failed. So a packet of which such copies are lost counts once, however many they were.
 """
 
 from collections import defaultdict
@@ -70,7 +73,7 @@ def _was_emptied(situation: Situation, switch: str, generation: Generation) -> b
 def _read_dead_links(situation: Situation, generation: Generation) -> int | None:
     """Add up what went into the dead links, less what was dropped behind them with a reason.
 
-    That is unknown while the live end of one has yet to report, or while an endpoint is silent.
+    That is unknown while the live end of one has yet to report, or while an endpoint or a copier is silent.
     """
     live, silent = {}, set()
     for node in generation.routing.entries:
@@ -78,7 +81,7 @@ def _read_dead_links(situation: Situation, generation: Generation) -> int | None
             live[node] = progress
         else:
             silent.add(node)
-    if not silent.isdisjoint(situation.fabric.endpoints):
+    if not silent.isdisjoint(situation.fabric.endpoints) or not silent.isdisjoint(generation.routing.copiers):
         return None
     for node in generation.routing.entries:
         far_ends = live[node].severed if node in live else _neighbours(generation).get(node, ())
@@ -128,18 +131,21 @@ def has_buffered_at_endpoints(situation: Situation, closed: Generation) -> bool:
     return any(progress and progress.buffered for progress in heard)
 
 
-def _unreported(situation: Situation, closed: Generation, endpoint: str) -> int:
-    """Count what switches got from an endpoint beyond its last report, and its balance therefore lacks."""
+def _unreported(situation: Situation, closed: Generation, source: str) -> int:
+    """Count what others got from an endpoint beyond its last report, and its balance therefore lacks.
+
+    All that they got so from a copier may have been copies, which its balance lacks too.
+    """
     state = situation.state
-    reported = state.tallies[endpoint].admitted.get(closed.number, {}).get(endpoint, 0)
-    if situation.up(endpoint) and not situation.holds(endpoint, closed):
+    reported = state.tallies[source].admitted.get(closed.number, {}).get(source, 0)
+    if source in closed.routing.copiers or (situation.up(source) and not situation.holds(source, closed)):
         # It will never say more. Some of what it did report may have died on a link, and hide later packets.
-        reported = min(reported, _at_last_report(state, closed, endpoint).received)
-    return max(0, _elsewhere(state, closed, endpoint).received - reported)
+        reported = min(reported, _at_last_report(state, closed, source).received)
+    return max(0, _elsewhere(state, closed, source).received - reported)
 
 
 def unseen_entries(situation: Situation, closed: Generation) -> int:
-    """Bound what entered at endpoints that failed along with a switch of theirs, so that none can tell.
+    """Bound the unreported copies, and what entered where a source failed along with a neighbour.
 
     Those packets cancel real losses as they leave elsewhere, but only those that left since the last report.
     """
@@ -148,12 +154,22 @@ def unseen_entries(situation: Situation, closed: Generation) -> int:
     if not any(progress and progress.cut for progress in heard):
         return 0
     silent = {node for node in nodes if not situation.holds(node, closed)}
+    witnesses = {name: situation.fabric.endpoints[name].switches for name in situation.endpoints_of(closed)}
+    copiers = _failed_copiers(situation, closed)
+    for copier in copiers:
+        neighbours = _neighbours(closed).get(copier, ())
+        witnesses[copier] = tuple(name for name in neighbours if not _was_emptied(situation, name, closed))
     most = 0
-    for endpoint in situation.endpoints_of(closed):
-        if endpoint in silent and not silent.isdisjoint(situation.fabric.endpoints[endpoint].switches):
-            now, then = _elsewhere(state, closed, endpoint), _at_last_report(state, closed, endpoint)
+    for source, names in witnesses.items():
+        if source in silent and not silent.isdisjoint(names):
+            now, then = _elsewhere(state, closed, source), _at_last_report(state, closed, source)
             most = max(most, now.exits - then.exits)
-    return most
+    return most + sum(_unreported(situation, closed, copier) for copier in copiers)
+
+
+def _failed_copiers(situation: Situation, closed: Generation) -> list[str]:
+    gone = (name for name in closed.routing.copiers if not situation.holds(name, closed))
+    return [name for name in gone if not _was_emptied(situation, name, closed)]
 
 
 def is_final(situation: Situation, endpoint: str, closed: Generation) -> bool:
@@ -167,16 +183,19 @@ def is_final(situation: Situation, endpoint: str, closed: Generation) -> bool:
 
 
 def date_reports(situation: Situation, before: State) -> None:
-    """Note beside each endpoint's new report what the others had said, in case it proves to be its last."""
+    """Note beside an endpoint's or a copier's new report what the others had said, in case it is its last."""
     state, reports = situation.state, situation.observed.reports
-    for endpoint in situation.fabric.endpoints.keys() & reports.keys():
-        tally = state.tallies[endpoint]
-        if tally is before.tallies.get(endpoint):
+    sources = set(situation.fabric.endpoints).union(
+        *(each.routing.copiers for each in state.generations.values())
+    )
+    for source in sources & reports.keys():
+        tally = state.tallies[source]
+        if tally is before.tallies.get(source):
             continue
         dates = dict(tally.elsewhere)
-        for number in reports[endpoint].generations.keys() & state.generations.keys():
-            dates[number] = _elsewhere(before, state.generations[number], endpoint)
-        state.tallies[endpoint] = replace(tally, elsewhere=dates)
+        for number in reports[source].generations.keys() & state.generations.keys():
+            dates[number] = _elsewhere(before, state.generations[number], source)
+        state.tallies[source] = replace(tally, elsewhere=dates)
 
 
 def _elsewhere(state: State, generation: Generation, endpoint: str) -> Elsewhere:

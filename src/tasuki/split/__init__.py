@@ -6,6 +6,7 @@ whole story.
 """
 
 from tasuki.split.graph import DependencyGraph, Edge, GraphTable, dependency_graph
+from tasuki.split.optional import split_with_what_fits
 from tasuki.split.result import ALL_PASSES, CarriedValue, Limits, Pass, RegisterShape, Segment, Solver, Split
 from tasuki.split.splitter import segment_entries, split
 
@@ -24,4 +25,5 @@ __all__ = [
     "dependency_graph",
     "segment_entries",
     "split",
+    "split_with_what_fits",
 ]

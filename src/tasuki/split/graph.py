@@ -66,7 +66,7 @@ def dependency_graph(program: p4.Program, split: Split | None = None) -> Depende
     access = {
         i: _Access(node, {key.field for key in node.keys}, p4.reads(node, program), p4.writes(node, program))
         for i, node in enumerate(nodes)
-        if isinstance(node, p4.Table)
+        if isinstance(node, p4.Table) and (node.fans_out or not p4.is_added(node.name))
     }
     edges: list[Edge] = []
     for b, later in access.items():
@@ -77,9 +77,11 @@ def dependency_graph(program: p4.Program, split: Split | None = None) -> Depende
     held = [set(segment.tables) for segment in split.segments] if split else []
     tables = (
         GraphTable(
-            name, *table_blocks(table, program), tuple(k for k, names in enumerate(held) if name in names)
+            table.name,
+            *table_blocks(table, program),
+            tuple(k for k, names in enumerate(held) if table.name in names),
         )
-        for name, table in program.tables().items()
+        for table in (each.table for each in access.values())
     )
     return DependencyGraph(tuple(tables), tuple(edges))
 

@@ -40,11 +40,16 @@ def segment_of(program: p4.Program, carried: Sequence[CarriedValue] = (), carrie
     return Segment(
         p4.dump_program(program),
         needs_of(program),
-        tuple(name for name in program.tables() if not name.startswith(PREFIX)),
+        tuple(name for name, table in program.tables().items() if _has_entries(table)),
         tuple(RegisterShape(a.name, a.bits, a.size, p4.most_writes(program, a.name)) for a in registers),
         tuple(carried),
         carried_bytes,
     )
+
+
+def _has_entries(table: p4.Table) -> bool:
+    """Whether it is one of the source's tables, or holds its groups or sessions."""
+    return table.fans_out or not (table.name.startswith(PREFIX) or p4.is_added(table.name))
 
 
 def _chain(segments: Sequence[Segment]) -> Split:

@@ -66,6 +66,8 @@ def over_budget(cut: WorstCut, limits: Limits) -> Reason:
         f"The best split found carries {needed} bytes into segment {cut.segment}, "
         f"and the budget leaves {available} beside the tag."
     )
+    if envelope_bytes := p4.envelope_bytes(cut.program):
+        message += f" That is less the {envelope_bytes} bytes which a packet takes to its next pass."
     tables, subjects = cut.program.tables(), []
 
     def where(name: str) -> str:
@@ -83,6 +85,15 @@ def over_budget(cut: WorstCut, limits: Limits) -> Reason:
         f"Save {needed - available} bytes: narrow some of these, or read them nearer to where they are made."
     )
     return Reason("metadata_budget", message, needed, available, subjects=tuple(subjects), remedy=remedy)
+
+
+def envelope_over_budget(program: p4.Program, limits: Limits) -> Reason:
+    needed, available = p4.envelope_bytes(program), limits.carried_budget_bytes
+    message = (
+        f"A packet takes {needed} bytes to its next pass, and the budget leaves {available} beside the tag."
+    )
+    remedy = "Preserve fewer fields. A clone from egress also keeps the headers that are not emitted."
+    return Reason("metadata_budget", message, needed, available, proven=True, remedy=remedy)
 
 
 def _described(abstraction: Abstraction, later: Sequence[Part]) -> dict[Term, CarriedValue]:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Literal, get_args
 
-from tasuki.fabric import Needs, SwitchModel, pack
+from tasuki.fabric import Needs, Reason, SwitchModel, pack
 from tasuki.p4 import Field
 
 Solver = Literal["default", "plain", "exact", "hermes", "source-order"]
@@ -77,7 +77,7 @@ class Segment:
 
 @dataclass(frozen=True, slots=True)
 class Split:
-    """`carried_bytes` is the worst cut.
+    """`carried_bytes` is the worst cut. On a later pass a packet also has an envelope, on every link.
 
     `memo` is private to the splitter: what it needs to start the next edit from this split.
     """
@@ -85,3 +85,5 @@ class Split:
     segments: tuple[Segment, ...]
     carried_bytes: int
     memo: bytes = b""
+    envelope_bytes: int = 0
+    warnings: tuple[Reason, ...] = ()

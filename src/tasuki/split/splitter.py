@@ -22,7 +22,13 @@ from tasuki.split.dataflow import lower
 from tasuki.split.packaging import compiled_split, plain_split, segment_of
 from tasuki.split.parsing import PREFIX
 from tasuki.split.plain import PlainSplitter
-from tasuki.split.report import WorstCut, over_budget, worst_compiled_cut, worst_plain_cut
+from tasuki.split.report import (
+    WorstCut,
+    envelope_over_budget,
+    over_budget,
+    worst_compiled_cut,
+    worst_plain_cut,
+)
 from tasuki.split.result import ALL_PASSES, Limits, Pass, Solver, Split
 from tasuki.split.verifier import verify, without_unused_arrays
 
@@ -66,6 +72,24 @@ def split(
 
     After `previous` it changes as few segments as it can, unless it is asked to `improve` on it.
     """
+    if (envelope_bytes := p4.envelope_bytes(program)) > limits.carried_budget_bytes:
+        return Refusal((envelope_over_budget(program, limits),))
+    limits = replace(limits, carried_budget_bytes=limits.carried_budget_bytes - envelope_bytes)
+    found = _split(program, limits, time_limit_s, clock, seed, previous, improve, solver, passes)
+    return found if isinstance(found, Refusal) else replace(found, envelope_bytes=envelope_bytes)
+
+
+def _split(
+    program: p4.Program,
+    limits: Limits,
+    time_limit_s: float,
+    clock: Callable[[], float],
+    seed: int,
+    previous: Split | None,
+    improve: bool,
+    solver: Solver,
+    passes: Collection[Pass],
+) -> Split | Refusal:
     deadline_s = clock() + time_limit_s
     if settled := _reserved_names(program) or verify(program) or _unsplit(program, limits, previous):
         return settled

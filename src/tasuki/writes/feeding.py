@@ -29,11 +29,13 @@ FEED_BYTES = 128 << 10
 class _Host:
     """One copy of one segment, in one generation, as far as its answers have shown.
 
+    The first segment meets packets that another copy has stamped only on their later passes.
     `through` is None until it has answered. `covered` may be later: nothing in between concerns it.
     """
 
     node: str
     segment: int
+    meets_stamped_packets: bool
     tables: frozenset[str] = frozenset()
     through: int | None = None
     covered: int = 0
@@ -60,7 +62,7 @@ class _Audience:
 
     def __post_init__(self) -> None:
         self.firsts = [host for host in self.hosts.values() if host.segment == 0]
-        self.laters = [host for host in self.hosts.values() if host.segment > 0]
+        self.laters = [host for host in self.hosts.values() if host.meets_stamped_packets]
 
     def prepared(self) -> float:
         """Return the last revision that every later segment could look up."""
@@ -116,11 +118,11 @@ class Feeding:
         self.is_idle &= known.keys() == self._audiences.keys()
 
     def _audience(self, generation: Generation, lineage: int) -> _Audience:
-        hosts = {}
+        hosts: dict[tuple[str, int], _Host] = {}
         for node, entries in generation.routing.entries.items():
-            for entry in entries:
-                if isinstance(entry.action, Run):
-                    hosts[node, entry.action.segment] = _Host(node, entry.action.segment)
+            for run in (entry.action for entry in entries if isinstance(entry.action, Run)):
+                host = hosts.setdefault((node, run.segment), _Host(node, run.segment, run.segment > 0))
+                host.meets_stamped_packets |= run.earlier_passes > 0
         log = self._logs[lineage]
         is_lagging = generation.stage is Stage.PENDING and not log.is_empty
         return _Audience(generation, lineage, log, hosts, None if is_lagging else 0, is_lagging)

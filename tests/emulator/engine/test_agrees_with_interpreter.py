@@ -17,8 +17,9 @@ from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.forwarding.packets import Exit, PacketLoop, Rule, record
 from tasuki.split import Limits, Split, segment_entries, split
 from tasuki.workload import RMT
+from tests.support.chains import copies_from
 from tests.support.machine_code import machine_code_of
-from tests.support.programs import samples
+from tests.support.programs import replicating, samples
 from tests.support.programs.drawing import draw, draw_entries
 from tests.support.programs.strange import strange_program
 
@@ -52,15 +53,20 @@ def check_one_by_one(program, entries, packets, *, machine_code):
     cells = {a.name: Cells(a.bits, a.size) for a in program.arrays.values() if a.kind == "register"}
     runner, sent = segment.bind(segment.add_bank(bank_image), cells), []
     for port, frame in packets:
-        expected = interpreter.process(port, frame, now_us=NOW_US)
-        carried = sum(size for name, size in expected.emitted if name.startswith(CARRIED_HEADER_PREFIX))
-        assert runner.process(port, frame, NOW_US) == (expected.port, expected.frame, carried)
-        sent += [] if expected.dropped else [(expected.port, expected.frame)]
+        outcomes = interpreter.process_copies(port, frame, now_us=NOW_US)
+        expected = [(each.port, each.frame, carried_bytes(each)) for each in outcomes]
+        assert copies_from(runner, port, frame, NOW_US) == expected
+        sent += [(each.port, each.frame) for each in outcomes if not each.dropped]
     state = interpreter.state
     for name, held in cells.items():
         assert held.nonzero() == {i: value for i, value in state.registers.get(name, {}).items() if value}
     assert segment.counters() == expected_counters(program, state)
     return sent
+
+
+def carried_bytes(outcome):
+    ours = (CARRIED_HEADER_PREFIX, p4.INCOMING_ENVELOPE, p4.OUTGOING_ENVELOPE)
+    return sum(size for name, size in outcome.emitted if name.startswith(ours))
 
 
 def check_side_by_side(program, entries, packets):
@@ -116,8 +122,19 @@ def test_every_construct_means_the_same(seed):
     assert check_agreement(program, *draw(program, seed))
 
 
+@pytest.mark.parametrize("seed", range(3 * EFFORT))
+def test_copies_and_passes_mean_the_same(seed):
+    program = p4.load_program(replicating.everything())
+    entries, packets = draw(program, seed, groups=True)
+    sent = check_agreement(program, entries, packets)
+    again = [packet for packet in sent if packet[0] == p4.PASS_PORT]
+    assert again and check_agreement(program, entries, again)
+
+
 def check_whole_and_split(program, seed):
-    entries, packets = draw(program, seed, ports=PORTS)
+    """A program that draws random numbers gets no sessions, since the draw may choose what to clone."""
+    draws = any(isinstance(s, p4.Random) for node in program.nodes() for s in p4.statements_in(node))
+    entries, packets = draw(program, seed, ports=PORTS, groups=not draws)
     check_agreement(program, entries, packets)
     for stages in (3, 6, 12):
         limits = Limits(replace(RMT, stages=stages), carried_budget_bytes=999)

@@ -132,7 +132,9 @@ def test_a_slow_segment_spends_only_so_long_on_excess_while_others_wait():
     class Slow:
         cpu_s = 0
 
-        def meet(self, revision):
+        waiting_copies = 0
+
+        def meet(self, revision, _stamps):
             return revision
 
         def process(self, _port, frame):

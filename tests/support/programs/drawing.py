@@ -20,15 +20,16 @@ Span = tuple[int, int]  # offset and width, in bits of the frame
 _FRAME_BYTES = 320
 _MOST_STATES = 40
 _ATTEMPTS = 6
+MOST_PASSES = 3
 
 
 def draw(
-    program: p4.Program, seed: int, *, count: int = 48, ports: Sequence[int] = (1, 2, 3)
+    program: p4.Program, seed: int, *, count: int = 48, ports: Sequence[int] = (1, 2, 3), groups: bool = False
 ) -> tuple[p4.Entries, Packets]:
     """Entries, and (port, frame) pairs that hit them."""
     random = Random(seed)
     packets = draw_packets(program, random, count=count, ports=ports)
-    return draw_entries(program, packets, random, ports=ports), packets
+    return draw_entries(program, packets, random, ports=ports, groups=groups), packets
 
 
 def draw_packets(program: p4.Program, random: Random, *, count: int, ports: Sequence[int]) -> Packets:
@@ -49,11 +50,44 @@ def draw_packets(program: p4.Program, random: Random, *, count: int, ports: Sequ
 def draw_entries(
     program: p4.Program, packets: Packets, random: Random, *, ports: Sequence[int], groups: bool = False
 ) -> p4.Entries:
-    """`groups` puts several actions behind a selector, which `simple_switch.run_program` cannot load."""
+    """`groups` draws what `simple_switch.run_program` cannot load: replicas, and several actions in a row."""
     learner = _Learner(program, random, ports, groups=groups)
     for port, frame in packets:
-        learner.process(port, frame)
+        learner.process_passes(port, frame, MOST_PASSES)
     return learner.entries
+
+
+def with_replicas(program: p4.Program, entries: p4.Entries, packets: Packets, seed: int) -> p4.Entries:
+    """Adds most of the groups and sessions that these packets ask for, with clones that stay whole."""
+    tables, random = dict(entries.tables), Random(seed)
+
+    class Learner(p4.Interpreter):
+        def look_up(self, table: p4.Table, key: tuple[int, ...]) -> p4.Entry | None:
+            if table.fans_out and super().look_up(table, key) is None and random.random() < 0.8:
+                _add_replicas(tables, program, _draw_replicas(table, key[0], (1, 2, 3), random, lengths=[0]))
+            return super().look_up(table, key)
+
+    learner = Learner(program, p4.Entries(tables))
+    for port, frame in packets if program.tables().keys() & p4.FAN_OUT_TABLES else ():
+        learner.process_passes(port, frame, MOST_PASSES)
+    return learner.entries
+
+
+def _draw_replicas(
+    table: p4.Table, number: int, ports: Sequence[int], random: Random, *, lengths: Sequence[int]
+) -> p4.MulticastGroup | p4.CloneSession:
+    chosen = random.sample(ports, random.randint(0, len(ports)))
+    replicas = tuple(p4.Replica(port, random.randrange(4)) for port in chosen)
+    if table.name == p4.MULTICAST_GROUPS:
+        return p4.MulticastGroup(number, replicas)
+    return p4.CloneSession(number, replicas, random.choice(lengths))
+
+
+def _add_replicas(
+    tables: dict[str, p4.TableEntries], program: p4.Program, entity: p4.MulticastGroup | p4.CloneSession
+) -> None:
+    for name, row in p4.rows_for(entity, program.tables()).items():
+        tables[name] = p4.TableEntries((*tables.get(name, p4.TableEntries()).rows, row))
 
 
 class _Values:
@@ -181,11 +215,16 @@ class _Learner(p4.Interpreter):
         self._draws, self._ports, self._groups = random, ports, groups
         self._values = _Values(program, random)
         for table in program.tables().values():
-            if table.actions and not table.const_default and random.random() < 0.3:
+            if table.actions and not (table.const_default or table.fans_out) and random.random() < 0.3:
                 self._held[table.name] = p4.TableEntries(default=self._call(table))
 
     def look_up(self, table: p4.Table, key: tuple[int, ...]) -> p4.Entry | None:
         held, random = self.entries.of(table.name), self._draws
+        if table.fans_out:
+            if self._groups and super().look_up(table, key) is None and random.random() < 0.8:
+                entity = _draw_replicas(table, key[0], self._ports, random, lengths=[0, 0, 20])
+                _add_replicas(self._held, self.program, entity)
+            return super().look_up(table, key)
         has_room = (
             table.keys and table.actions and not table.const_entries and len(held.rows) < table.max_size
         )
@@ -224,6 +263,10 @@ class _Learner(p4.Interpreter):
     def _argument(self, target: Field | None, bits: int) -> int:
         if target == p4.EGRESS_SPEC:
             return self._draws.choice(self._ports) % (1 << bits)
-        if target and target == self.program.intrinsic(p4.MCAST_GRP) and self._draws.random() < 0.8:
+        if (
+            target
+            and target == self.program.intrinsic(p4.MCAST_GRP)
+            and self._draws.random() < (0.4 if self._groups else 0.8)
+        ):
             return 0
         return self._values.of(target, bits)

@@ -22,6 +22,7 @@ from tasuki.client.changes import Change
 
 _MEANINGS = {
     "program": "the program's own verdict",
+    "too_many_passes": "it needed more passes through the program than max_passes allows",
     "no_such_port": "the program chose a port that the deployment lacks",
     "too_big": "longer than the tenant's MTU",
     "no_path": "no path with all the program's segments was left",
@@ -123,7 +124,10 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
         ("adds", f"{shown.metadata_bytes} bytes, so frames may have {shown.tenant_mtu_bytes}"),
         ("runs as", f"{counted(shown.segments, 'segment')}, on {', '.join(shown.hosts)}"),
         ("ports", ", ".join(f"{port.port} at {port.endpoint} (VNI {port.vni})" for port in routes.ports)),
-        ("packets", f"{shown.entered:,} entered, {shown.delivered:,} delivered"),
+        (
+            "packets",
+            f"{shown.entered:,} entered, {shown.replicated:,} replicated, {shown.delivered:,} delivered",
+        ),
         ("dropped", ", ".join(f"{count:,} {reason}" for reason, count in shown.drops.items())),
         (
             "registers",

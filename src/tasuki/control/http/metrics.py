@@ -34,6 +34,7 @@ _DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
 }
 _DEPLOYMENT_COUNTERS: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
     "packets_entered": ("Packets that entered the fabric.", lambda d: d.entered),
+    "packets_replicated": ("Packets that multicast and cloning added.", lambda d: d.replicated),
     "packets_delivered": ("Packets that left by a port.", lambda d: d.delivered),
     "register_losses": ("Failures that may have cost register writes.", lambda d: d.register_losses),
 }

@@ -94,7 +94,7 @@ async def _plan(request: p4r.WriteRequest, pipeline: Pipeline) -> _Batch:
             batch.reject(position, error.with_traceback(None))
         if (position + 1) % _PARTS_IN_A_STEP == 0:
             await asyncio.sleep(0)
-    if batch.is_atomic and any(plan.update is None for plan in batch.plans.values()):
+    if batch.is_atomic and any(plan.update is None and plan != Plan() for plan in batch.plans.values()):
         raise GRPCError(Status.UNIMPLEMENTED, "Counters and registers cannot be set in an atomic batch.")
     return batch
 
@@ -115,17 +115,20 @@ async def _check(switch: Switch, batch: _Batch, checks: Mapping[int, Callable[[V
 
 
 async def _write_entries(switch: Switch, batch: _Batch, key: str) -> None:
-    updates = {position: plan.update for position, plan in batch.plans.items() if plan.update}
+    positions, updates = [], []
+    for position, plan in batch.plans.items():
+        for update in filter(None, (plan.update, plan.twin)):
+            positions.append(position)
+            updates.append(update)
     if not updates:
         return
     written = await switch.leader.entries.write(
         switch.deployment.name,
-        list(updates.values()),
+        updates,
         atomic=batch.is_atomic,
         tenant=switch.context.tenant,
         idempotency_key=key or None,
     )
-    positions = list(updates)
     for index, rejection in written.rejections.items():
         batch.reject(positions[index], GRPCError(Status(rejection.code.value), rejection.message))
 

@@ -18,7 +18,7 @@ from tasuki.control.inspection import arrays as cells
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
 from tasuki.errors import UnavailableError
-from tasuki.p4runtime import arrays, profiles, tables
+from tasuki.p4runtime import arrays, profiles, replication, tables
 from tasuki.p4runtime.pipeline import Pipeline, Table, by_id, chosen
 from tasuki.p4runtime.values import invalid
 
@@ -30,6 +30,7 @@ class Plan:
     """What one update is to do, in this order.
 
     `before` and `after` look at the entries on either side of the batch's write, and raise to reject it.
+    A `twin` is the same update to a second table, which always has the same rows, and so the same outcome.
     """
 
     before: Callable[[View], None] | None = None
@@ -37,6 +38,7 @@ class Plan:
     after: Callable[[View], None] | None = None
     counter: cells.CounterWrite | None = None
     register: cells.RegisterWrite | None = None
+    twin: Update | None = None
 
 
 class Reader:
@@ -217,6 +219,31 @@ def _one_or_all(kind: Kind, like: Member | Group, view: View) -> Iterable[Entity
     return [view.find(like)] if like.id else view.all_in(Space(kind, like.profile))
 
 
+# Multicast groups and clone sessions
+
+
+def _plan_replicas(pipeline: Pipeline, verb: Verb, message: p4r.PacketReplicationEngineEntry) -> Plan:
+    """One that the program cannot ask for has no row, and so nothing is done."""
+    updates = (Update(verb, row) for row in replication.read_rows(message, pipeline.fan_out_tables))
+    return Plan(update=next(updates, None), twin=next(updates, None))
+
+
+async def _read_replicas(
+    reader: Reader, wanted: p4r.PacketReplicationEngineEntry
+) -> AsyncIterator[p4r.Entity]:
+    held, kind = reader.pipeline.fan_out_tables, wanted.WhichOneof("type")
+    numbers = {}
+    if kind != "clone_session_entry" and p4.MULTICAST_GROUPS in held:
+        numbers[p4.MULTICAST_GROUPS] = wanted.multicast_group_entry.multicast_group_id
+    sessions = [name for name in held if name != p4.MULTICAST_GROUPS]
+    if kind != "multicast_group_entry" and sessions:
+        numbers[sessions[0]] = wanted.clone_session_entry.session_id
+    for table, number in numbers.items():
+        for row in await reader.pick(partial(View.all_in, space=Space(Kind.ROW, table))):
+            if isinstance(row, TableEntry) and (not number or row.match[0].matches(number)):
+                yield p4r.Entity(packet_replication_engine_entry=replication.write_row(row))
+
+
 # Counters and registers
 
 
@@ -290,7 +317,7 @@ KINDS: Mapping[str, EntityKind] = {
     "action_profile_group": EntityKind(_plan_group, _read_groups),
     "counter_entry": EntityKind(_plan_counter, _read_counters),
     "register_entry": EntityKind(_plan_register, _read_registers),
-    "packet_replication_engine_entry": _unsupported("Multicast groups and clone sessions"),
+    "packet_replication_engine_entry": EntityKind(_plan_replicas, _read_replicas),
     "meter_entry": _unsupported("Meters' rates"),
     "direct_meter_entry": _unsupported("Meters' rates"),
     "digest_entry": _unsupported("Digests"),

@@ -61,11 +61,12 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         hosts=tuple(hosts_of(situation, shown)),
         lost_copies=lost_copies(situation, shown),
         entered=packets["entered"],
+        replicated=packets["replicated"],
         delivered=packets["delivered"],
         drops=_dropped(packets),
         register_losses=state.totals.get(shown.id, Totals()).register_losses,
         stranded=reasons(current.routing.stranded if current else ()),
-        warnings=reasons((*target.placement.warnings, *shown.stuck)),
+        warnings=reasons((*target.chain.warnings, *target.placement.warnings, *shown.stuck)),
     )
 
 

@@ -39,7 +39,7 @@ def native_datapath(budget_bytes: int, fence_s: float) -> tuple[Datapath, Loop]:
 
 
 def python_datapath(budget_bytes: int, fence_s: float) -> tuple[Datapath, Loop]:
-    loop = PacketLoop(budget_bytes, time.thread_time)
+    loop = PacketLoop(budget_bytes, time.thread_time, time.monotonic)
     return PythonDatapath(loop, fence_s), loop
 
 

@@ -35,7 +35,16 @@ class Machine:
     def process(self, port: int, frame: bytes, now_us: int, /) -> tuple[int, bytes, int]:
         """The port, the frame and its carried bytes."""
 
-    def meet(self, revision: int, /) -> int | None:
+    def keep_copies_in(self, region: int, /) -> None:
+        """Names the region whose first word is `waiting_copies`. See `codegen/forks.py`."""
+
+    @property
+    def waiting_copies(self) -> int: ...
+    def next_copy(self, frame: bytes, /) -> tuple[int, bytes, int]: ...
+    def set_allowance(self, pps: float, bytes_per_s: float, /) -> None:
+        """See `tasuki.forwarding.packets.Allowance`."""
+
+    def meet(self, revision: int, stamps: bool = True, /) -> int | None:
         """See `tasuki.forwarding.packets.Runner`."""
 
     def set_revisions(self, floor: int, through: int, stamp: int, /) -> None: ...

@@ -71,6 +71,8 @@ class Opcode(enum.IntEnum):
     IDENTITY = enum.auto()  # d = its first eight bytes; this and the three above empty the output
     RANDOM = enum.auto()
     ESCAPE = enum.auto()  # d = Python function #b of the output, which is emptied
+    SAVE = enum.auto()  # the #d words of region #b from word a on = the slots from PORT on
+    RESTORE = enum.auto()  # the reverse
 
 
 Escape = Callable[[bytes], int]

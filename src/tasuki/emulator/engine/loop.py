@@ -29,6 +29,8 @@ class NativeLoop:
         if not isinstance(rule.runner, Runner | None):
             raise TypeError("The native loop runs only compiled segments.")
         machine = rule.runner.machine if rule.runner else None
+        if machine and rule.allowance:
+            machine.set_allowance(rule.allowance.pps, rule.allowance.bytes_per_s)
         self._loop.add(
             tag, tag, _words(rule.sources), _exits(rule.exits), machine, rule.in_port, _NO_OUTLET, 0
         )

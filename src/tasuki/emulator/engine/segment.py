@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from tasuki.emulator.engine._native import LANES, WORKSPACE_BYTES, Machine, MachineCode
 from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT
+from tasuki.emulator.engine.codegen.forks import FORKS
 from tasuki.emulator.engine.codegen.program import Compiled, compile_program
 from tasuki.emulator.engine.codegen.statements import Region
 from tasuki.emulator.engine.direct import DirectCounter
@@ -37,14 +38,24 @@ class Runner:
     replica: Replica
     stamp: int = 0
 
-    def meet(self, revision: int, /) -> int | None:
-        return self.machine.meet(revision)
+    def meet(self, revision: int, stamps: bool = True, /) -> int | None:
+        return self.machine.meet(revision, stamps)
 
     def process(self, port: int, frame: bytes, now_us: int | None = None) -> Result:
         """Timestamps are those of the monotonic clock, unless `now_us` is given."""
         now_us = time.monotonic_ns() // 1000 if now_us is None else now_us
-        out_port, out, carried_bytes = self.machine.process(port, frame, now_us)
-        return Result(None, b"", 0) if out_port == NO_PORT else Result(out_port, out, carried_bytes)
+        return _result(*self.machine.process(port, frame, now_us))
+
+    @property
+    def waiting_copies(self) -> int:
+        return self.machine.waiting_copies
+
+    def next_copy(self, frame: bytes, /) -> Result:
+        return _result(*self.machine.next_copy(frame))
+
+
+def _result(port: int, frame: bytes, carried_bytes: int) -> Result:
+    return Result(None, b"", 0) if port == NO_PORT else Result(port, frame, carried_bytes)
 
 
 @dataclass(frozen=True, slots=True)
@@ -136,6 +147,8 @@ class RunningSegment:
             seed,
             self.machine_code,
         )
+        if FORKS in compiled.regions:
+            machine.keep_copies_in(compiled.regions.index(FORKS))
         runner = Runner(machine, replica)
         replica.attach(runner)
         return runner
@@ -164,6 +177,8 @@ class RunningSegment:
                 return cells[region.name].marks
             case "counter":
                 return self._counters[region.name].values
+            case "forks":
+                return zeroed(self.image.compiled.fork_words)
             case "direct":
                 return replica.counters[region.name].values
 

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import astuple, dataclass, field
 
 LATENCY_BUCKETS_PER_DOUBLING = 4
-_PROGRAMS_VERDICTS = ("program", "no_such_port")
+_PROGRAMS_VERDICTS = ("program", "no_such_port", "too_many_passes")
 
 
 @dataclass(frozen=True, slots=True)

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from tasuki.forwarding.entries import Entry, Export, Hop, Import, Ingress, Register, Resume, Run
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
-from tasuki.forwarding.packets import Runner
+from tasuki.forwarding.packets import Allowance, Runner
 
 
 class Recovery(enum.Enum):
@@ -120,6 +120,7 @@ class Generation:
         self.number = routes.generation
         self.vertices = [Vertex(self, entry, i, first_tag + i) for i, entry in enumerate(routes.entries)]
         self.runners: dict[int, Runner] = {}
+        self.allowances = {segment: Allowance(*rates) for segment, rates in routes.allowances.items()}
         self.open_vertices = len(self.vertices)
         self.dead: set[str] = set()
         self.recovering: dict[str, Recovery] = {}

@@ -101,8 +101,11 @@ class Traffic:
             self.deliveries[_HOSTS + vertex.tag] = _port(vertex, action.port)
             self.loop.set_rule(vertex.tag, Rule(sources, {0: Exit(_HOSTS + vertex.tag, vertex.tag)}))
         elif not isinstance(action, Export | Import):
-            in_port = action.in_port if isinstance(action, Run) else 0
-            self.loop.set_rule(vertex.tag, Rule(sources, self._exits(vertex), vertex.runner, in_port))
+            rule = Rule(sources, self._exits(vertex))
+            if isinstance(action, Run):
+                allowance = vertex.generation.allowances.get(action.segment)
+                rule = Rule(sources, rule.exits, vertex.runner, action.in_port, allowance)
+            self.loop.set_rule(vertex.tag, rule)
 
     def stop_entering(self, generation: Generation) -> None:
         """To be called once the generation is superseded."""
@@ -236,16 +239,24 @@ class Traffic:
                 self._book(self.vertices[tag], count)
                 self.counts[self.vertices[tag].generation.routes.deployment]["entered"] += count
                 self.vertices[tag].generation.arrivals += count
+            elif event == Event.REPLICATED:
+                self._book(self.vertices[tag], count)
+                self.counts[self.vertices[tag].generation.routes.deployment]["replicated"] += count
             elif event - Event.DEPARTED in self.deliveries:
                 self._count_out(tag, "delivered", count)
             elif event >= Event.DEPARTED:
                 if neighbour := self._neighbours.get(event - Event.DEPARTED):
                     self._cross(tag, neighbour, count)
+                    if self._node in self.vertices[tag].generation.routes.copiers:
+                        self.vertices[tag].generation.admitted[self._node] += count
             elif event >= Event.ARRIVED:
                 if neighbour := self._neighbours.get(event - Event.ARRIVED):
                     self._cross(tag, neighbour, -count)
                     self.vertices[tag].generation.arrivals += count
-                    if neighbour in self.endpoints:
+                    if (
+                        neighbour in self.endpoints
+                        or neighbour in self.vertices[tag].generation.routes.copiers
+                    ):
                         self.vertices[tag].generation.admitted[neighbour] += count
             else:
                 self._count_out(tag, Event(event).name.lower(), count)

@@ -25,16 +25,21 @@ from tasuki.p4.program import (
     Header,
     Program,
 )
+from tasuki.p4.replication.rewriting import rewrite_replication
 from tasuki.p4.statements import Calculation, Literal
 
 
-def load_program(document: Document) -> Program:
-    """Raises `InputError` with the place at fault, or `UnsupportedError` with the feature's name."""
+def load_program(document: Document, *, egress_clones: bool = True) -> Program:
+    """Raises `InputError` with the place at fault, or `UnsupportedError` with the feature's name.
+
+    Without `egress_clones`, the program behaves as if none that egress asks for had a session.
+    """
     with Place("program"):
         raw = decode(document, schema.Program)
         _refuse_unsupported(raw)
         headers = _headers(raw)
         scope = Scope(headers, _stacks(raw, headers), _arrays(raw))
+        scope.raw_field_lists = {each.id: each for each in raw.field_lists}
         for calculation in by_name(raw.calculations, "calculation").values():
             with Place("calculation", calculation.name):
                 scope.calculations[calculation.name] = scope.calculation(calculation)
@@ -54,7 +59,7 @@ def load_program(document: Document) -> Program:
         by_name(program.nodes(), "table or conditional")
         _check_standard_metadata(program, scope)
         scope.spend(0)
-        return program
+        return rewrite_replication(program, list(scope.field_lists), egress_clones=egress_clones)
 
 
 def _refuse_unsupported(raw: schema.Program) -> None:

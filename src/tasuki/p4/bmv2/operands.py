@@ -71,6 +71,8 @@ class Scope:
     ) -> None:
         self.headers, self.stacks, self.arrays = headers, stacks, arrays
         self.calculations: dict[str, Calculation] = {}
+        self.raw_field_lists: Mapping[int, schema.FieldList] = {}
+        self.field_lists: dict[tuple[Field, ...], int] = {}
         self.parameter_count = 0
         self.in_parser = False
         self.parts = 0
@@ -92,6 +94,16 @@ class Scope:
         raise unknown(
             "field", f"{header}.{name}", map(str, find(self.headers, header, "header").all_fields())
         )
+
+    def field_list(self, raw: Operand | int) -> int:
+        """Number the list of fields that a copy preserves, from 1. Lists with the same fields are one."""
+        list_id = self.expression(raw)
+        if self.in_parser or not isinstance(list_id, Const):
+            raise UnsupportedError("a clone or a further pass needs a constant field list, and an action")
+        elements = self.raw_field_lists.get(list_id.value, schema.FieldList(0)).elements
+        self.spend(len(elements))
+        fields = {self.field(_of_type(each, "field").value) for each in elements if each.type != "hexstr"}
+        return self.field_lists.setdefault(tuple(sorted(fields)), len(self.field_lists) + 1)
 
     def stack(self, raw: Operand | int | None) -> str:
         name = _of_type(raw, "header_stack").value

@@ -9,6 +9,7 @@ from tasuki.p4.bmv2.schema import Operand
 from tasuki.p4.expressions import VALID, Const, Expression, Field, LastField, Op, Operator
 from tasuki.p4.faults import find, shown
 from tasuki.p4.program import DROP_PORT, STANDARD_METADATA
+from tasuki.p4.replication.requests import RECIRCULATE, RESUBMIT, ask_for_clone
 from tasuki.p4.statements import (
     Assign,
     CopyHeader,
@@ -34,10 +35,7 @@ T = TypeVar("T")
 Body = tuple[Statement, ...]
 Parameters = Sequence[Operand | int]
 
-_WITHOUT_EFFECT = frozenset({
-    "no_op", "log_msg", "generate_digest", "assert", "assume",
-    "clone_ingress_pkt_to_egress", "clone_egress_pkt_to_egress",
-})  # fmt: skip
+_WITHOUT_EFFECT = frozenset({"no_op", "log_msg", "generate_digest", "assert", "assume"})
 _ARITHMETIC: dict[str, Operator] = {
     "add": "+", "subtract": "-", "bit_and": "&", "bit_or": "|", "bit_xor": "^",
     "shift_left": "<<", "shift_right": ">>", "add_to_field": "+", "subtract_from_field": "-",
@@ -176,6 +174,15 @@ def _meter(_: str, given: Parameters, scope: Scope) -> Body:
     return _store(given[2], scope, lambda field: Meter(field, array, index))
 
 
+def _clone(_: str, given: Parameters, scope: Scope) -> Body:
+    """As on simple_switch, the pipeline that runs it decides which kind of clone it is."""
+    return ask_for_clone(scope.expression(given[0]), scope.field_list(given[1]))
+
+
+def _another_pass(name: str, given: Parameters, scope: Scope) -> Body:
+    return (Assign(RESUBMIT if name == "resubmit" else RECIRCULATE, Const(scope.field_list(given[0]))),)
+
+
 _READERS: dict[str, tuple[int, Callable[[str, Parameters, Scope], Body]]] = {
     **dict.fromkeys(_ARITHMETIC, (3, _assign)),
     **dict.fromkeys(
@@ -184,6 +191,8 @@ _READERS: dict[str, tuple[int, Callable[[str, Parameters, Scope], Body]]] = {
     **dict.fromkeys(["add_header", "remove_header"], (1, _set_validity)),
     **dict.fromkeys(["assign_header", "copy_header"], (2, _copy_header)),
     **dict.fromkeys(["push", "pop"], (2, _shift_stack)),
+    **dict.fromkeys(["clone_ingress_pkt_to_egress", "clone_egress_pkt_to_egress"], (2, _clone)),
+    **dict.fromkeys(["resubmit", "recirculate"], (1, _another_pass)),
     "assign_header_stack": (2, _copy_stack),
     "mark_to_drop": (1, _mark_to_drop),
     "modify_field_with_hash_based_offset": (4, _hash),

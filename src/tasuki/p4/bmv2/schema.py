@@ -191,6 +191,11 @@ class Pipeline(Struct):
     action_calls: list[ActionCall] = []
 
 
+class FieldList(Struct):
+    id: int
+    elements: list[Operand] = []
+
+
 class Declared(Struct):
     """Something that is only ever refused."""
 
@@ -213,5 +218,6 @@ class Program(Struct):
     checksums: list[Checksum] = []
     errors: list[tuple[Name, Size]] = []
     field_aliases: list[tuple[Name, tuple[Name, Name]]] = []
+    field_lists: list[FieldList] = []
     header_unions: list[Declared] = []
     extern_instances: list[Declared] = []

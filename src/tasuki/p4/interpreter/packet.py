@@ -1,5 +1,6 @@
 """One packet on its way through a program: its fields, and what statements do to them."""
 
+import copy
 from collections.abc import Iterable, Sequence
 from random import Random as RandomSource
 
@@ -52,6 +53,12 @@ class Packet:
         self.length_bytes = len(frame)  # what egress will see as packet_length
         self.most_bytes: int | None = None
         self.exited = False
+
+    def copy(self) -> "Packet":
+        twin = copy.copy(self)
+        twin.values, twin.varbit_bits = dict(self.values), dict(self.varbit_bits)
+        twin.next_index = dict(self.next_index)
+        return twin
 
     def get(self, field: Field) -> int:
         return self.values.get(field, 0)

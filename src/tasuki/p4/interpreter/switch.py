@@ -1,7 +1,7 @@
 """Takes a packet through the steps that `tasuki.p4.program` lists."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, replace
 from random import Random
 
 from tasuki.p4.entries import Call, Entries, Entry, row_id
@@ -19,8 +19,10 @@ from tasuki.p4.program import (
     INGRESS_PORT,
     INSTANCE_TYPE,
     MCAST_GRP,
+    OUTGOING_ENVELOPE,
     PACKET_LENGTH,
     PARSER_ERROR,
+    PASS_PORT,
     PRIORITY,
     Conditional,
     Pipeline,
@@ -38,6 +40,9 @@ class Step:
     key: tuple[int, ...]
     call: Call | None
     values: Mapping[Field, int]
+
+
+_Steps = list[Step] | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,15 +79,37 @@ class Interpreter:
         self._random = random or Random(0)
 
     def process(self, port: int, frame: bytes, *, now_us: int = 0, trace: bool = False) -> Outcome:
-        """The switch takes no time and its queues are empty, so every timestamp is `now_us`."""
-        steps: list[Step] | None = [] if trace else None
-        packet = self._arrive(port, frame, now_us)
-        self._run(self.program.ingress, packet, steps)
-        out_port = packet.unsigned(EGRESS_SPEC)
-        if out_port == DROP_PORT or packet.get_intrinsic(MCAST_GRP) or packet.get_intrinsic(PRIORITY):
-            return Outcome(None, trace=tuple(steps or ()))
-        self._queue(packet, out_port, now_us)
-        self._run(self.program.egress, packet, steps)
+        """Run one pass, and return what becomes of the packet itself, or of its first copy."""
+        return self.process_copies(port, frame, now_us=now_us, trace=trace)[0]
+
+    def process_copies(
+        self, port: int, frame: bytes, *, now_us: int = 0, trace: bool = False
+    ) -> list[Outcome]:
+        """Run one pass. The switch takes no time and its queues are empty, so every timestamp is `now_us`."""
+        outcomes = []
+        ingress, egress = self.program.ingress, self.program.egress
+        arrived = self._arrive(port, frame, now_us)
+        for packet, steps in self._run(ingress, ingress.start, arrived, [] if trace else None):
+            out_port = packet.unsigned(EGRESS_SPEC)
+            if out_port == DROP_PORT or packet.get_intrinsic(MCAST_GRP) or packet.get_intrinsic(PRIORITY):
+                outcomes.append(Outcome(None, trace=tuple(steps or ())))
+                continue
+            self._queue(packet, out_port, now_us)
+            for leaving, all_steps in self._run(egress, egress.start, packet, steps):
+                outcomes.append(self._leave(leaving, out_port, all_steps))
+        return outcomes
+
+    def process_passes(self, port: int, frame: bytes, max_passes: int, *, now_us: int = 0) -> list[Outcome]:
+        """Follow every copy to its end. One that would need more passes is left at `PASS_PORT`."""
+        outcomes = []
+        for outcome in self.process_copies(port, frame, now_us=now_us):
+            if outcome.port == PASS_PORT and max_passes > 1:
+                outcomes += self.process_passes(PASS_PORT, outcome.frame, max_passes - 1, now_us=now_us)
+            else:
+                outcomes.append(outcome)
+        return outcomes
+
+    def _leave(self, packet: Packet, out_port: int, steps: _Steps) -> Outcome:
         if packet.unsigned(EGRESS_SPEC) == DROP_PORT:
             return Outcome(None, trace=tuple(steps or ()))
         for checksum in self.program.checksums:
@@ -92,6 +119,8 @@ class Interpreter:
             (name, packet.header_bytes(name)) for name in self.program.deparser if packet.is_valid(name)
         ]
         out = (b"".join(data for _, data in headers) + packet.payload())[: packet.most_bytes]
+        if any(name.startswith(OUTGOING_ENVELOPE) for name, _ in headers):
+            out_port = PASS_PORT
         return Outcome(out_port, out, tuple((name, len(data)) for name, data in headers), tuple(steps or ()))
 
     def _arrive(self, port: int, frame: bytes, now_us: int) -> Packet:
@@ -121,21 +150,28 @@ class Interpreter:
         for position, field in enumerate(self.program.queue_fields()):
             packet.put(field, 0 if position else now_us)
 
-    def _run(self, pipeline: Pipeline, packet: Packet, steps: list[Step] | None) -> None:
-        name = pipeline.start
+    def _run(
+        self, pipeline: Pipeline, name: str | None, packet: Packet, steps: _Steps
+    ) -> Iterator[tuple[Packet, _Steps]]:
+        """Run from a node to the pipeline's end, and yield each copy as it gets there."""
         while name is not None and not packet.exited:
             node = pipeline.nodes[name]
-            key: tuple[int, ...] = ()
             if isinstance(node, Conditional):
-                hit, call = bool(packet.evaluate(node.condition)), None
-                name = node.true_next if hit else node.false_next
-            else:
-                key = tuple(map(packet.key, node.keys))
-                entry = self.look_up(node, key)
-                hit, call = entry is not None, self._apply(node, entry, packet)
-                name = node.next_after(call.action if call else None, hit=hit)
-            if steps is not None:
-                steps.append(Step(node.name, hit, key, call, dict(packet.values)))
+                holds = bool(packet.evaluate(node.condition))
+                name = node.true_next if holds else node.false_next
+                if steps is not None:
+                    steps.append(Step(node.name, holds, (), None, dict(packet.values)))
+                continue
+            key = tuple(map(packet.key, node.keys))
+            entry = self.look_up(node, key)
+            if entry and node.fans_out:
+                for call in entry.calls:
+                    twin, own_steps = packet.copy(), None if steps is None else list(steps)
+                    following = self._apply(node, key, replace(entry, calls=(call,)), twin, own_steps)
+                    yield from self._run(pipeline, following, twin, own_steps)
+                return
+            name = self._apply(node, key, entry, packet, steps)
+        yield packet, steps
 
     def look_up(self, table: Table, key: tuple[int, ...]) -> Entry | None:
         """The entry that a key hits."""
@@ -144,7 +180,10 @@ class Interpreter:
                 return entry
         return None
 
-    def _apply(self, table: Table, entry: Entry | None, packet: Packet) -> Call | None:
+    def _apply(
+        self, table: Table, key: tuple[int, ...], entry: Entry | None, packet: Packet, steps: _Steps
+    ) -> str | None:
+        """Run an entry's action, or the default one, and return the next node."""
         if entry is None:
             call = self.entries.of(table.name).default or table.default
         else:
@@ -157,4 +196,6 @@ class Interpreter:
                 packet.put(table.direct_meter.target, GREEN)
         if call:
             packet.run(table.action(call.action).body, call.arguments)
-        return call
+        if steps is not None:
+            steps.append(Step(table.name, entry is not None, key, call, dict(packet.values)))
+        return table.next_after(call.action if call else None, hit=entry is not None)

@@ -17,6 +17,7 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 
 from tasuki.forwarding import TO_STANDBY, Deliver, Ingress, Run
+from tasuki.p4 import PASS_PORT
 from tasuki.place.routes.graph import Graph, NextHopGroups, NextHops
 from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Obstacles, Path, Pathfinder, add_load
 from tasuki.place.routes.registers import Hosts
@@ -39,12 +40,17 @@ class _Failure:
 
 @dataclass(frozen=True, slots=True)
 class _Course:
-    """An path that is being built. `runs` has the vertex of each segment that is done, the last first."""
+    """An ECMP path that is being built. `runs` has the vertex of each segment that is done, the last first.
+
+    Each pass through the program has a course of its own, which leads on to that of the `next_pass`.
+    """
 
     ecmp_path: EcmpPath
     mbps: float
     tail_mbps: Mapping[int, float]
     runs: dict[int, int]
+    earlier_passes: int = 0
+    next_pass: "_Course | None" = None
 
 
 class Protector:
@@ -62,31 +68,44 @@ class Protector:
         self._closest: dict[tuple[str, str, Obstacles], Path | None] = {}
         self._idle_tails: dict[tuple[str, int, _Failure | None], NextHops] = {}
 
-    def add_port(self, port: int, ecmp_paths: Sequence[EcmpPath]) -> list[NextHops]:
+    def add_port(
+        self, port: int, ecmp_paths: Sequence[EcmpPath], ways_back: Sequence[Path | None]
+    ) -> list[NextHops]:
         """Adds a port's `Ingress`, and returns its way into each ECMP path."""
-        groups = [self._add_path(ecmp_path) for ecmp_path in ecmp_paths]
+        groups = [self._add_path(*pair) for pair in zip(ecmp_paths, ways_back, strict=True)]
         if (endpoint := self._traffic.endpoints[port]) not in self._finder.view.absent:
             ingress = Ingress(port, tuple(ecmp_path.share for ecmp_path in ecmp_paths) or (1.0,))
             self._graph.add(endpoint, ingress, tuple(enumerate(groups or [()])))
         return groups
 
-    def _add_path(self, ecmp_path: EcmpPath) -> NextHops:
+    def _add_path(self, ecmp_path: EcmpPath, way_back: Path | None) -> NextHops:
+        """Adds the passes from the last to the first. `way_back` leads from the last host to the first."""
         tail_mbps = {
             port: ecmp_path.share * mbps for port, mbps in self._traffic.mbps[ecmp_path.port].items()
         }
-        course = _Course(ecmp_path, sum(tail_mbps.values()), tail_mbps, {})
-        groups = self._tails(course, ecmp_path.legs[-1][-1], None)
-        for segment, leg in reversed(list(enumerate(ecmp_path.legs))):
-            groups += self._owner_to_standby(course, segment, leg[-1])
-            course.runs[segment] = self._run(course, segment, leg[-1], groups)
-            groups = ((0, self._protected_leg(course, segment, leg)),)
-        return groups[0][1]
+        course: _Course | None = None
+        entrance: NextHops = ()
+        for earlier_passes in reversed(range(self._traffic.passes)):
+            # A packet leaves only once, so the tails' load is the first pass's.
+            leaving_mbps = dict.fromkeys(tail_mbps, 0.0) if earlier_passes else tail_mbps
+            course = _Course(ecmp_path, sum(tail_mbps.values()), leaving_mbps, {}, earlier_passes, course)
+            groups = self._tails(course, ecmp_path.legs[-1][-1], None)
+            if course.next_pass:
+                groups += ((PASS_PORT, entrance),)
+            first_leg = (way_back or ()) if earlier_passes else ecmp_path.legs[0]
+            for segment, leg in reversed(list(enumerate((first_leg, *ecmp_path.legs[1:])))):
+                host = ecmp_path.legs[segment][-1]
+                groups += self._owner_to_standby(course, segment, host)
+                course.runs[segment] = self._run(course, segment, host, groups)
+                entrance = self._protected_leg(course, segment, leg)
+                groups = ((0, entrance),)
+        return entrance
 
     def _run(self, course: _Course, segment: int, host: str, groups: NextHopGroups) -> int:
-        in_port = 0 if segment else course.ecmp_path.port
-        return self._graph.add(
-            host, Run(segment, in_port, standby=host == self._hosts[segment].standby), groups
-        )
+        first_port = PASS_PORT if course.earlier_passes else course.ecmp_path.port
+        is_standby = host == self._hosts[segment].standby
+        run = Run(segment, 0 if segment else first_port, is_standby, course.earlier_passes)
+        return self._graph.add(host, run, groups)
 
     def _protected_leg(self, course: _Course, segment: int, leg: Path) -> NextHops:
         """Adds the vertices of one leg, each with a bypass, and returns the next hops of its start."""
@@ -149,7 +168,10 @@ class Protector:
     def _stand_in(self, course: _Course, segment: int, host: str, failure: _Failure) -> int:
         """Runs a segment on a copy that is not the ECMP path's, and bypasses onward from there."""
         if segment == len(self._hosts) - 1:
-            return self._run(course, segment, host, self._tails(course, host, failure))
+            groups = self._tails(course, host, failure)
+            if course.next_pass:
+                groups += ((PASS_PORT, self._bypass(course.next_pass, 0, host, failure)),)
+            return self._run(course, segment, host, groups)
         return self._run(course, segment, host, ((0, self._bypass(course, segment + 1, host, failure)),))
 
     def _tails(self, course: _Course, host: str, failure: _Failure | None) -> NextHopGroups:

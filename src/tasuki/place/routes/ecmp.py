@@ -134,7 +134,7 @@ class EcmpRouter:
 
         while stops := self._nearest_stops(port, hops):
             tails = self._tails(port, stops[-1])
-            wanted = [(ends, self._traffic.sent_mbps[port]) for ends in pairwise(stops)]
+            wanted = [(ends, self._traffic.leg_mbps(port, leg)) for leg, ends in enumerate(pairwise(stops))]
             wanted += [(ends, self._traffic.mbps[port][to_port]) for to_port, ends in tails.items()]
             pending = dict(laid)
             found: list[Path] = []

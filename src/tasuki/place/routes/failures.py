@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from tasuki.forwarding import Deliver, Run
 from tasuki.place.model import TOLERANCE_MBPS, Route
 from tasuki.place.routes.graph import Graph, NextHops
-from tasuki.place.routes.paths import Link, Loads, add_load
+from tasuki.place.routes.paths import Link, Loads, Path, add_load
 from tasuki.place.routes.traffic import EcmpPath, Traffic
 
 
@@ -35,10 +35,12 @@ def try_failures(graph: Graph, traffic: Traffic, ecmp_paths: Iterable[tuple[Ecmp
             mbps = route.share * traffic.mbps[route.from_port][route.to_port]
             needed = on_all_routes.setdefault((route.from_port, route.to_port), set(route.path))
             needed.intersection_update(route.path)
-            for dead in dict.fromkeys(route.path):
+            usual = _with_all_passes(graph, next_hops, route, None) if traffic.passes > 1 else route.path
+            for dead in dict.fromkeys(usual):
                 backup, arrives = _walk(graph, next_hops, route, dead)
-                add_load(shifted[dead], route.path, -mbps)
-                add_load(shifted[dead], backup.path, mbps)
+                taken = _with_all_passes(graph, next_hops, route, dead) if traffic.passes > 1 else backup.path
+                add_load(shifted[dead], usual, -mbps)
+                add_load(shifted[dead], taken, mbps)
                 if arrives and dead in needed:
                     needed.intersection_update(backup.path)
                     backups.append(backup)
@@ -54,6 +56,12 @@ def _walk(graph: Graph, next_hops: NextHops, route: Route, dead: str) -> tuple[R
     path = tuple([vertex.node for vertex in on_switches])
     runs = tuple([at for at, vertex in enumerate(visits) if isinstance(vertex.action, Run)])
     return Route(route.from_port, route.to_port, 0.0, path, runs), arrives
+
+
+def _with_all_passes(graph: Graph, next_hops: NextHops, route: Route, dead: str | None) -> Path:
+    """Returns the switches that a packet visits if it takes every pass."""
+    visits = graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True)
+    return tuple(vertex.node for vertex in visits if not isinstance(vertex.action, Deliver))
 
 
 def _worst(shifts: Mapping[str, Loads]) -> tuple[Loads, dict[Link, str]]:

@@ -5,10 +5,11 @@ Equal entries are stored once, which is how ECMP paths and backups come to share
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from tasuki.forwarding import TO_STANDBY, Action, Entry, Forward, Hop, Ingress, Run
+from tasuki.p4 import PASS_PORT
 from tasuki.place.routes.paths import Path
 
 NextHops = tuple[int, ...]
@@ -81,6 +82,13 @@ class Graph:
         """Returns the nodes that packets reach while nothing fails."""
         return {self.vertices[number].node for number in self.carrying_vertices()}
 
+    def hosts_of(self, segments: Collection[int]) -> frozenset[str]:
+        """The nodes that run any of these segments."""
+        vertices = self.vertices if segments else ()
+        return frozenset(
+            v.node for v in vertices if isinstance(v.action, Run) and v.action.segment in segments
+        )
+
     def runs(self, node: str, segment: int) -> bool:
         """Whether any vertex runs this segment on this node."""
         return any(
@@ -88,7 +96,15 @@ class Graph:
             for v in self.vertices
         )
 
-    def walk(self, next_hops: NextHops, to_port: int, last_segment: int, dead: str) -> Iterator[Vertex]:
+    def walk(
+        self,
+        next_hops: NextHops,
+        to_port: int,
+        last_segment: int,
+        dead: str | None,
+        *,
+        all_passes: bool = False,
+    ) -> Iterator[Vertex]:
         """Follows a packet while one switch is dead. It ends at an endpoint unless it is dropped."""
         while True:
             for number in next_hops:
@@ -98,7 +114,8 @@ class Graph:
                 return
             yield vertex
             if isinstance(vertex.action, Run) and vertex.action.segment == last_segment:
-                next_hops = dict(vertex.groups)[to_port]
+                groups = dict(vertex.groups)
+                next_hops = groups[PASS_PORT if all_passes and PASS_PORT in groups else to_port]
             else:
                 next_hops = vertex.groups[0][1] if vertex.groups else ()
 

@@ -171,6 +171,13 @@ class Pathfinder:
                 self.remember(near)
         return near
 
+    def find_with_room(self, start: str, goal: str, ledger: Ledger, mbps: float) -> Path | None:
+        """A path that spares the others' backups, or else one with room for this load, or else any."""
+        for margin in (Margin(spares=True), Margin()):
+            if path := self.find(start, goal, admits=ledger.admits(mbps, margin, {})):
+                return path
+        return self.find(start, goal)
+
     def find_round(
         self, start: str, goal: str, draining: frozenset[str], *, slack_hops: int = 0
     ) -> Path | None:

@@ -11,7 +11,7 @@ from tasuki.forwarding import TICK_S, Export, Import, Register, Run
 from tasuki.place.model import Chain, ChainSegment
 from tasuki.place.network import View
 from tasuki.place.routes.graph import Graph
-from tasuki.place.routes.paths import Ledger, Loads, Margin, Obstacles, Path, Pathfinder, add_load
+from tasuki.place.routes.paths import Ledger, Loads, Obstacles, Path, Pathfinder, add_load
 from tasuki.place.routes.traffic import Traffic
 
 _INDEX_BYTES = 4
@@ -102,8 +102,7 @@ def replicate(
     if hosts.standby is None:
         return [], load
     ends = hosts.active[0], hosts.standby
-    tries = (finder.find(*ends, admits=ledger.admits(mbps, m, {})) for m in (Margin(spares=True), Margin()))
-    writes = next(filter(None, tries), None) or finder.find(*ends)
+    writes = finder.find_with_room(*ends, ledger, mbps)
     if writes is None:
         return [], load
     add_load(load, writes, mbps)

@@ -1,7 +1,6 @@
 """Puts ECMP paths, backups and register routes together into a generation."""
 
-from collections.abc import Iterable, Mapping, Sequence
-from itertools import chain as concatenate
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from tasuki.fabric import Reason
 from tasuki.place.model import Chain, Load, Occupancy, Outage, PickUp, Placed, Route, Routing
@@ -10,8 +9,8 @@ from tasuki.place.routes import reasons, registers
 from tasuki.place.routes.backups import Protector
 from tasuki.place.routes.ecmp import EcmpRouter
 from tasuki.place.routes.failures import Failures, try_failures
-from tasuki.place.routes.graph import Graph
-from tasuki.place.routes.paths import Ledger, Loads, Pathfinder, larger_load
+from tasuki.place.routes.graph import Graph, NextHops
+from tasuki.place.routes.paths import Ledger, Loads, Path, Pathfinder, add_load, larger_load
 from tasuki.place.routes.pickups import pick_up
 from tasuki.place.routes.registers import Holders, Stream
 from tasuki.place.routes.traffic import (
@@ -95,6 +94,7 @@ class _Draft:
         self._streams: list[Stream] = []
         self._load: Loads = {}
         self.ecmp_paths: list[EcmpPath] = []
+        self._ways_back: list[Path | None] = []
 
     @property
     def is_overloaded(self) -> bool:
@@ -125,6 +125,20 @@ class _Draft:
         self.ecmp_paths = layer.lay(kept, ports_before)
         for ecmp_path in self.ecmp_paths:
             self._charge(ecmp_path.load(self._traffic))
+        self._ways_back = [self._lay_way_back(ledger, ecmp_path) for ecmp_path in self.ecmp_paths]
+
+    def _lay_way_back(self, ledger: Ledger, ecmp_path: EcmpPath) -> Path | None:
+        """Routes the packets that need another pass, from the path's last host to its first."""
+        if self._chain.passes == 1:
+            return None
+        ends = ecmp_path.hosts()[-1], ecmp_path.hosts()[0]
+        mbps = ecmp_path.share * self._traffic.sent_mbps[ecmp_path.port] * (self._chain.passes - 1)
+        way_back = self._finder.find_with_room(*ends, ledger, mbps)
+        load: Loads = {}
+        add_load(load, way_back or (), mbps)
+        self._charge(load)
+        ledger.add(load)
+        return way_back
 
     def _replicate(self, ledger: Ledger, ports_before: Mapping[int, Load], writes_before: Load) -> None:
         """Register writes are routed first, since they cannot be spread, but round the ports' old loads."""
@@ -179,16 +193,31 @@ class _Draft:
             ),
             load=self._load,
             spare_load=failures.spare_load,
-            stranded=tuple(reasons.stranded_pairs(self._view, self._chain, self._hosts, ecmp_paths)),
+            stranded=(
+                *reasons.stranded_pairs(self._view, self._chain, self._hosts, ecmp_paths),
+                *self._missing_ways_back(),
+            ),
             warnings=tuple(warnings),
+            copiers=graph.hosts_of({i for i, each in enumerate(self._chain.segments) if each.makes_copies}),
         )
+
+    def _missing_ways_back(self) -> Iterator[Reason]:
+        for ecmp_path, way_back in zip(self.ecmp_paths, self._ways_back, strict=True):
+            if way_back is None and self._chain.passes > 1:
+                first, last = ecmp_path.hosts()[0], ecmp_path.hosts()[-1]
+                message = f"{self._chain.name} has no path from {last} back to {first}, for a further pass."
+                yield Reason("no_path", message, subjects=(f"port {ecmp_path.port} to its next pass",))
 
     def _protect(self, graph: Graph, ecmp_paths: Mapping[int, Sequence[EcmpPath]]) -> Failures:
         ledger = Ledger(self._capacity_mbps, self._occupancy)
         ledger.add(self._load)
         protector = Protector(graph, self._finder, ledger, self._traffic, self._hosts)
-        groups = [zip(own, protector.add_port(port, own), strict=True) for port, own in ecmp_paths.items()]
-        return try_failures(graph, self._traffic, concatenate.from_iterable(groups))
+        entrances: list[tuple[EcmpPath, NextHops]] = []
+        for port, own in ecmp_paths.items():
+            pairs = zip(self.ecmp_paths, self._ways_back, strict=True)
+            ways_back = [way_back for ecmp_path, way_back in pairs if ecmp_path.port == port]
+            entrances += zip(own, protector.add_port(port, own, ways_back), strict=True)
+        return try_failures(graph, self._traffic, entrances)
 
     def _take_over(self, graph: Graph, outage: Outage, pickups: Sequence[PickUp]) -> list[Reason]:
         """Adds the routes that close by themselves, once older cells and packets have crossed."""

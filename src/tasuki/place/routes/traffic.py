@@ -9,21 +9,25 @@ from tasuki.place.model import Chain, Placed, Route
 from tasuki.place.routes.paths import Loads, Path, add_load
 
 WRITES = -1
-"""Stands in for a port where register writes are charged."""
+"""Stands in for a port where register writes, and the ways back for further passes, are charged."""
 
 
 class Traffic:
-    """`mbps[from_port][to_port]` includes the added bytes, and has each pair that has a demand."""
+    """`mbps[from_port][to_port]` includes copies and the added bytes, and has each pair that has a demand."""
 
     def __init__(self, chain: Chain) -> None:
         self.endpoints = {port.port: port.endpoint for port in chain.service.ports}
-        self.pps = sum(demand.pps for demand in chain.service.demand)
+        self.passes = chain.passes
+        self.pps = sum(demand.pps * demand.fan_out * chain.passes for demand in chain.service.demand)
         self.mbps: dict[int, dict[int, float]] = {port: {} for port in self.endpoints}
         for demand in chain.service.demand:
             row = self.mbps[demand.from_port]
-            mbps = demand.pps * (demand.packet_bytes + chain.metadata_bytes) * 8e-6
-            row[demand.to_port] = row.get(demand.to_port, 0.0) + mbps
+            row[demand.to_port] = row.get(demand.to_port, 0.0) + demand.mbps(chain.metadata_bytes)
         self.sent_mbps = {port: sum(row.values()) for port, row in self.mbps.items()}
+
+    def leg_mbps(self, port: int, leg: int) -> float:
+        """Return a port's load on the way to a segment. Every pass takes the legs between segments."""
+        return self.sent_mbps[port] * (self.passes if leg else 1)
 
     def pairs(self) -> list[tuple[int, int]]:
         return [(from_port, to_port) for from_port, row in self.mbps.items() for to_port in row]
@@ -51,8 +55,8 @@ class EcmpPath:
 
     def load(self, traffic: Traffic) -> Loads:
         load: Loads = {}
-        for leg in self.legs:
-            add_load(load, leg, self.share * traffic.sent_mbps[self.port])
+        for number, leg in enumerate(self.legs):
+            add_load(load, leg, self.share * traffic.leg_mbps(self.port, number))
         for to_port, tail in self.tails.items():
             add_load(load, tail, self.share * traffic.mbps[self.port][to_port])
         return load

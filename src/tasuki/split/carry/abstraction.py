@@ -50,6 +50,7 @@ def _position(node: Unit | Term) -> tuple[int, int]:
 class _Builder:
     def __init__(self, flow: Dataflow, passes: Collection[Pass]) -> None:
         self._flow, self._passes = flow, passes
+        self._fans_out = any(unit.table.fans_out for unit in flow.units)
         self.points = choose_points(flow, passes)
         self.nodes: list[Node] = []
         self.writer: dict[Term, int] = {}
@@ -158,12 +159,17 @@ class _Builder:
             )
 
     def _follows(self, unit: Unit, index: int) -> tuple[int, ...]:
-        """Clocks are read in their order."""
-        if not unit.samples:
+        """Clocks are read in their order, and what must not run twice stays on its side of a fan-out."""
+        if not (unit.samples or (self._fans_out and unit.minds_copies)):
             return ()
-        return tuple(
-            i for i, node in enumerate(self.nodes[:index]) if isinstance(node, Unit) and node.samples
-        )
+        followed = []
+        for i, earlier in enumerate(self.nodes[:index]):
+            if not isinstance(earlier, Unit):
+                continue
+            is_across_a_fork = earlier.table.fans_out or (unit.table.fans_out and earlier.minds_copies)
+            if is_across_a_fork or (unit.samples and earlier.samples):
+                followed.append(i)
+        return tuple(followed)
 
     def _waits(self, reads: Iterable[Term]) -> dict[int, int]:
         """The nodes that yield these points, with gaps. A branch is known within its table's stage."""

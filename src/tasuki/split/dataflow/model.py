@@ -86,13 +86,21 @@ class Unit:
     @property
     def has_effects(self) -> bool:
         """Whether it changes anything but its results."""
-        return bool(self.table.direct_counter or self.table.direct_meter or self.arrays or self.truncates)
+        counts = self.table.direct_counter or self.table.direct_meter
+        return bool(counts or self.arrays or self.truncates or self.table.fans_out)
 
     @property
     def is_repeatable(self) -> bool:
         """Whether a second copy, without the direct counter, would yield the same and do nothing else."""
         varies = self.samples or any(isinstance(step.statement, p4.Random) for step in self.steps())
-        return bool(self.results) and not (varies or self.arrays or self.table.direct_meter)
+        return bool(self.results) and not (
+            varies or self.arrays or self.table.direct_meter or self.table.fans_out
+        )
+
+    @property
+    def minds_copies(self) -> bool:
+        """Whether it matters if it runs once for a packet, or once for each copy of it."""
+        return self.has_effects or not self.is_repeatable
 
     @property
     def is_glue(self) -> bool:

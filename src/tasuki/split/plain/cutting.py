@@ -90,12 +90,12 @@ class PlainSplitter:
         return source_name(str(field), is_remembered=field.header in self._outline.framed)
 
     def _barred_places(self) -> Iterator[int]:
-        """An array's users stay together, and a truncation stays in the last segment."""
+        """An array's users stay together, and a truncation or an envelope is made in the last segment."""
         first_user: dict[str, int] = {}
         for place, table in self._outline.tables():
             for array in p4.arrays(table):
                 yield from range(first_user.setdefault(array, place) + 1, place + 1)
-            if any(isinstance(statement, p4.Truncate) for statement in p4.statements_in(table)):
+            if any(map(_must_come_last, p4.statements_in(table))):
                 yield from range(place + 1, self._outline.end + 1)
 
     def _program(self, first: int, stop: int | None) -> p4.Program:
@@ -154,3 +154,8 @@ class PlainSplitter:
 def _spans(places: Sequence[int]) -> Iterator[tuple[int, int | None]]:
     """Where each segment starts and stops. The last does not stop at a cut."""
     return zip([0, *places], [*places, None], strict=True)
+
+
+def _must_come_last(statement: p4.Statement) -> bool:
+    is_envelope = isinstance(statement, p4.SetValid) and statement.header.startswith(p4.OUTGOING_ENVELOPE)
+    return is_envelope or isinstance(statement, p4.Truncate)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from tasuki import p4
 from tasuki.emulator.engine.bytecode import CARRIED, LENGTH, LIMIT, NO_PORT, NOW, PORT, Escape, Label, Opcode
+from tasuki.emulator.engine.codegen.forks import Forks
 from tasuki.emulator.engine.codegen.parser import ParserCode
 from tasuki.emulator.engine.codegen.statements import GREEN, Region, Statements
 from tasuki.emulator.engine.codegen.values import Number, Value, apply, as_signed, in_number, in_words
@@ -27,6 +28,7 @@ class Compiled:
     shapes: tuple[Shape, ...]
     regions: tuple[Region, ...]
     escapes: tuple[Escape, ...]
+    fork_words: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,9 +53,11 @@ class _ProgramCode:
         self._code, self._storage, self._arithmetic = self._out.code, self._out.storage, self._out.arithmetic
         self._tables: list[RowFormat] = []
         self._dropped = Label()
+        self._forks = Forks(self._out, sum(table.fans_out for table in program.tables().values()))
 
     def emit(self) -> tuple[Compiled, tuple[RowFormat, ...]]:
         code = self._code
+        self._forks.resume_if_waiting()
         self._arrive()
         self._pipeline(self._program.ingress)
         self._queue()
@@ -72,6 +76,7 @@ class _ProgramCode:
             tuple(form.shape for form in self._tables),
             tuple(self._out.regions),
             tuple(code.escapes),
+            self._forks.words,
         )
         return compiled, tuple(self._tables)
 
@@ -125,8 +130,10 @@ class _ProgramCode:
             with out.only_if(self._storage.is_valid(name)):
                 for span in header.spans:
                     self._code.emit(Opcode.PUT, 0, span.slots.start, self._arithmetic.window(span.length))
-                if name.startswith(CARRIED_HEADER_PREFIX):
+                if name.startswith((CARRIED_HEADER_PREFIX, p4.INCOMING_ENVELOPE, p4.OUTGOING_ENVELOPE)):
                     self._arithmetic.assign(carried, apply("+", carried, header.length_bytes))
+                if name.startswith(p4.OUTGOING_ENVELOPE):
+                    self._arithmetic.assign(in_words(PORT), Number(p4.PASS_PORT))
         self._code.emit(Opcode.PUT_PAYLOAD, b=LIMIT)
 
     def _pipeline(self, pipeline: p4.Pipeline) -> None:
@@ -157,7 +164,9 @@ class _ProgramCode:
             self._code.emit(Opcode.LOOKUP, data.start, 0, len(self._tables))
             self._tables.append(form)
         self._arithmetic.forget()
-        if table.selector:
+        if table.fans_out:
+            self._fetch_call(self._forks.choose_call(call[0], call[1], call_words), call, call_words)
+        elif table.selector:
             self._select_member(table.selector, call, call_words)
         starts = [Label() for _ in sequels]
         if dispatches:
@@ -188,7 +197,9 @@ class _ProgramCode:
     def _select_member(self, selector: p4.Calculation, call: range, call_words: int) -> None:
         member = apply("%", self._out.hashes.calculate(selector), in_words(call[1]))
         address = self._arithmetic.window(apply("+", in_words(call[0]), apply("*", member, call_words)))
-        address = self._code.move(self._code.temporaries(), address)
+        self._fetch_call(self._code.move(self._code.temporaries(), address), call, call_words)
+
+    def _fetch_call(self, address: int, call: range, call_words: int) -> None:
         for word in range(call_words):
             self._code.emit(Opcode.FETCH, call[word], address, word)
         self._arithmetic.forget()

@@ -23,7 +23,7 @@ _HeaderEdit = p4.SetValid | p4.SetInvalid | p4.CopyHeader | p4.CopyStack | p4.Sh
 class Region:
     """A buffer that the code wants bound. A direct counter goes by its table's name."""
 
-    kind: Literal["values", "marks", "counter", "direct"]
+    kind: Literal["values", "marks", "counter", "direct", "forks"]
     name: str
 
 

@@ -112,6 +112,8 @@ class _Translator:
             Opcode.FETCH: self._fetch,
             Opcode.LOAD: self._load,
             Opcode.STORE: self._store,
+            Opcode.SAVE: self._transfer,
+            Opcode.RESTORE: self._transfer,
             Opcode.MARK: self._mark,
             Opcode.COUNT: self._count,
             Opcode.TAKE: self._take,
@@ -299,6 +301,17 @@ class _Translator:
     def _store(self, instruction: Instruction) -> None:
         cell = self._element(instruction.b, self._read(instruction.a), WORD_BYTES)
         self._out.store(cell, self._read(instruction.d))
+
+    def _transfer(self, instruction: Instruction) -> None:
+        out, first_word = self._out, self._read(instruction.a)
+        words = self._element(instruction.b, first_word, WORD_BYTES)
+        self._element(instruction.b, out.op("add", first_word, instruction.d - 1), WORD_BYTES)
+        slots = range(PORT, PORT + instruction.d)
+        if instruction.opcode is Opcode.RESTORE:
+            self._take_back(slots, words)
+            return
+        for word, slot in enumerate(slots):
+            out.store(out.at(words, word), self._read(slot))
 
     def _mark(self, instruction: Instruction) -> None:
         """See `Cells.marks`."""

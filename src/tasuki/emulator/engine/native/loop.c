@@ -2,7 +2,7 @@
 #include "loop.h"
 
 enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14 };
-static const double MOST_EXCESS_S = 0.1;
+static const double MOST_EXCESS_S = 0.1, BURST_S = 1;
 
 static inline Rule **find_rule(Loop *self, i64 key) {
     Rule **place = &self->buckets[(u64)key % BUCKET_COUNT];
@@ -88,7 +88,7 @@ static inline void leave_segment(Loop *self, Rule *rule, Packet packet, u16 mark
     if (packet.port == NO_PORT)
         count(self, rule, PROGRAM);
     else if (!exit)
-        count(self, rule, NO_SUCH_PORT);
+        count(self, rule, packet.port == PASS_PORT ? TOO_MANY_PASSES : NO_SUCH_PORT);
     else if ((i64)packet.carried_bytes > self->most_carried_bytes)
         count(self, rule, OVER_BUDGET);
     else
@@ -120,6 +120,42 @@ static void run(Loop *self, Gathered *gathered, u64 now_us) {
         leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->marks[lane], gathered->revision);
     gathered->count = gathered->excess_count = 0;
     self->ran = true;
+}
+
+static bool spend(Allowance *self, size_t length, u64 now_us) {
+    double elapsed_s = (now_us - self->refilled_us) * 1e-6;
+    self->refilled_us = now_us;
+    self->packets = Py_MIN(self->packets + elapsed_s * self->pps, BURST_S * self->pps);
+    self->bytes = Py_MIN(self->bytes + elapsed_s * self->bytes_per_s, BURST_S * self->bytes_per_s);
+    if (self->packets < 1 || self->bytes < length)
+        return false;
+    self->packets -= 1;
+    self->bytes -= length;
+    return true;
+}
+
+static void run_with_copies(Loop *self, Rule *rule, Frame frame, u16 mark, u64 revision, u64 now_us) {
+    Machine *machine = rule->machine;
+    Packet packet = {.port = rule->in_port, .frame = frame};
+    double started_s = mark ? cpu_clock() : 0;
+    machine->revision = revision;
+    machine_run(machine, &packet, 1, now_us);
+    self->ran = true;
+    for (bool is_copy = false;; is_copy = true) {
+        bool is_over = !mark && packet.port != NO_PORT && !spend(&machine->allowance, packet.frame.length, now_us);
+        if (is_over && is_copy)
+            mark = EXCESS, started_s = cpu_clock();
+        leave_segment(self, rule, packet, mark, revision);
+        if (!*machine->waiting_copies || (mark && self->excess_s + cpu_clock() - started_s > MOST_EXCESS_S))
+            break;
+        packet = (Packet){.frame = frame};
+        machine_run_copy(machine, &packet);
+        count(self, rule, REPLICATED);
+    }
+    rule->counts[REPLICATED] += *machine->waiting_copies;
+    rule->counts[OVER_DEMAND] += *machine->waiting_copies;
+    if (mark)
+        self->excess_s += cpu_clock() - started_s;
 }
 
 static inline bool admit(Loop *self, Rule *rule, i64 link) {
@@ -206,7 +242,7 @@ void loop_process(Loop *self, i64 link, Frame records) {
             continue;
         }
         u64 revision = last_marker(markers->received, tag);
-        if (rule->machine && !choose_revision(rule->machine, revision, &revision)) {
+        if (rule->machine && !choose_revision(rule->machine, revision, rule->in_port != PASS_PORT, &revision)) {
             count(self, rule, TOO_LATE);
             continue;
         }
@@ -219,6 +255,10 @@ void loop_process(Loop *self, i64 link, Frame records) {
         }
         if (tag & EXCESS && self->excess_s > MOST_EXCESS_S) {
             count(self, rule, OVER_DEMAND);
+            continue;
+        }
+        if (rule->machine->waiting_copies) {
+            run_with_copies(self, rule, frame, tag & EXCESS, revision, now_us);
             continue;
         }
         gathered.revision = revision;

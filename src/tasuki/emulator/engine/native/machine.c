@@ -5,7 +5,7 @@
 enum {
     END, ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, AND, OR, XOR, SHIFT_LEFT, SHIFT_RIGHT, SHIFT_SIGNED, EQUAL,
     UNEQUAL, LESS, MOVE_IF, DEPOSIT, JUMP_EQUAL, JUMP_UNEQUAL, JUMP_LESS, SKIP, LOOKUP, FETCH, LOAD, STORE,
-    MARK, COUNT, TAKE, PUT, PUT_SLICE, PUT_PAYLOAD, CRC, SUM16, XOR32, IDENTITY, RANDOM, ESCAPE,
+    MARK, COUNT, TAKE, PUT, PUT_SLICE, PUT_PAYLOAD, CRC, SUM16, XOR32, IDENTITY, RANDOM, ESCAPE, SAVE, RESTORE,
 };
 
 /* Bounds a loop whatever the code is. The compiler ends parser loops long before. */
@@ -118,6 +118,18 @@ static inline void *element(Machine *self, u16 region, u64 index, size_t size) {
     if (region >= self->region_count || index >= self->regions[region].length / size)
         return NULL;
     return self->regions[region].bytes + index * size;
+}
+
+static bool transfer(Machine *self, Instruction in, u64 first_word, Slot *slots, u32 lane) {
+    u64 *words = element(self, in.b, first_word, sizeof(u64));
+    if (!words || !element(self, in.b, first_word + in.d - 1, sizeof(u64)))
+        return false;
+    for (size_t i = 0; i < in.d; i++)
+        if (in.op == SAVE)
+            words[i] = slots[SLOT_PORT + i][lane];
+        else
+            slots[SLOT_PORT + i][lane] = words[i];
+    return true;
 }
 
 static inline bool mark(Machine *self, u16 region, u64 cell) {
@@ -294,6 +306,8 @@ WITH_WIDEST_VECTORS static u32 execute(Machine *self, const Packet *packets, siz
             case IDENTITY:     EACH(D = identity(consume(OUTPUT)));
             case RANDOM:       EACH(D = draw(self));
             case ESCAPE:       TRY(escape(self, in.b, consume(OUTPUT), &D));
+            case SAVE:
+            case RESTORE:      TRY(transfer(self, in, A, slots, lane));
             default:           return -1;
             }
         }
@@ -376,7 +390,7 @@ static void run_machine_code(Machine *self, Entry *entry, Packet *packets, size_
     }
 }
 
-void machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
+static void run_somehow(Machine *self, Packet *packets, size_t count, u64 now_us) {
     Entry *entry = self->machine_code->entry;
     for (size_t lane = 0; lane < count; lane++)
         entry = packets[lane].frame.length > MAX_OUTPUT_BYTES ? NULL : entry; /* `input` could not hold it */
@@ -385,4 +399,14 @@ void machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
     else
         run_bytecode(self, packets, count, now_us);
     ticks_without_progress = 0;
+}
+
+void machine_run(Machine *self, Packet *packets, size_t count, u64 now_us) {
+    if (self->waiting_copies)
+        *self->waiting_copies = 0;
+    run_somehow(self, packets, count, now_us);
+}
+
+void machine_run_copy(Machine *self, Packet *packet) {
+    run_somehow(self, packet, 1, 0); /* The port and the time are among what the code has saved. */
 }

@@ -84,6 +84,12 @@ typedef struct {
     size_t length;
 } MachineCode;
 
+/* The twin of tasuki.forwarding.packets.Allowance. */
+typedef struct {
+    double pps, bytes_per_s, packets, bytes;
+    u64 refilled_us;
+} Allowance;
+
 typedef struct {
     PyObject_HEAD
     Py_buffer code, zones, workspace, bank, *region_buffers;
@@ -95,6 +101,8 @@ typedef struct {
     PyObject *escapes;
     u64 random;
     u64 revision, floor, through, stamp; /* See tasuki.forwarding.feeds. */
+    u64 *waiting_copies;                 /* NULL unless it has a table that fans out. */
+    Allowance allowance;
 } Machine;
 
 typedef struct {
@@ -144,6 +152,9 @@ extern PyTypeObject MachineType, RowsType;
 /* The outcome is as if the packets ran one after another. The caller need not hold the GIL. */
 void machine_run(Machine *, Packet *packets, size_t count, u64 now_us);
 
+/* A machine that has `waiting_copies` takes one packet at a time. This makes the next copy of the last one. */
+void machine_run_copy(Machine *, Packet *);
+
 /* False means that the bank holds no such table. */
 bool open_table(Table *, Bank, u64 number, Shape);
 
@@ -156,8 +167,8 @@ bool row_matches(const Table *, const u64 *key, const u64 *row);
 bool use_rows(Table *, Rows *, const u64 *revision);
 
 /* The twin of `choose_revision` in tasuki.forwarding.feeds. */
-static inline bool choose_revision(const Machine *machine, u32 carried, u64 *revision) {
-    *revision = carried ? machine->through + (int32_t)(carried - (u32)machine->through) : machine->stamp;
+static inline bool choose_revision(const Machine *machine, u32 carried, bool stamps, u64 *revision) {
+    *revision = carried ? machine->through + (int32_t)(carried - (u32)machine->through) : stamps * machine->stamp;
     return *revision >= machine->floor;
 }
 

@@ -138,11 +138,37 @@ static PyObject *machine_process(Machine *self, PyObject *arguments) {
     return Py_BuildValue("Ky#K", packet.port, packet.frame.bytes, packet.frame.length, packet.carried_bytes);
 }
 
+static PyObject *machine_keep_copies_in(Machine *self, PyObject *number) {
+    size_t region = PyLong_AsSize_t(number);
+    if (region >= self->region_count || self->regions[region].length < sizeof(u64))
+        return PyErr_Format(PyExc_ValueError, "the machine has no such region");
+    self->waiting_copies = (u64 *)self->regions[region].bytes;
+    Py_RETURN_NONE;
+}
+
+static PyObject *machine_waiting_copies(Machine *self, void *Py_UNUSED(closure)) {
+    return PyLong_FromUnsignedLongLong(self->waiting_copies ? *self->waiting_copies : 0);
+}
+
+static PyObject *machine_next_copy(Machine *self, PyObject *arguments) {
+    Packet packet = {0};
+    if (!PyArg_ParseTuple(arguments, "y#", &packet.frame.bytes, &packet.frame.length))
+        return NULL;
+    machine_run_copy(self, &packet);
+    return Py_BuildValue("Ky#K", packet.port, packet.frame.bytes, packet.frame.length, packet.carried_bytes);
+}
+
+static PyObject *machine_set_allowance(Machine *self, PyObject *arguments) {
+    Allowance *allowance = &self->allowance;
+    return PyArg_ParseTuple(arguments, "dd", &allowance->pps, &allowance->bytes_per_s) ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyObject *machine_meet(Machine *self, PyObject *arguments) {
     u32 carried;
-    if (!PyArg_ParseTuple(arguments, "I", &carried))
+    int stamps = true;
+    if (!PyArg_ParseTuple(arguments, "I|p", &carried, &stamps))
         return NULL;
-    return choose_revision(self, carried, &self->revision) ? PyLong_FromLong((u32)self->revision) : Py_NewRef(Py_None);
+    return choose_revision(self, carried, stamps, &self->revision) ? PyLong_FromLong((u32)self->revision) : Py_NewRef(Py_None);
 }
 
 static PyObject *machine_set_revisions(Machine *self, PyObject *arguments) {
@@ -165,7 +191,11 @@ PyTypeObject MachineType = {
     .tp_basicsize = sizeof(Machine),
     .tp_new = machine_new,
     .tp_dealloc = (destructor)machine_dealloc,
+    .tp_getset = (PyGetSetDef[]){{"waiting_copies", (getter)machine_waiting_copies, NULL, NULL, NULL}, {0}},
     .tp_methods = (PyMethodDef[]){
+        {"keep_copies_in", (PyCFunction)machine_keep_copies_in, METH_O, NULL},
+        {"next_copy", (PyCFunction)machine_next_copy, METH_VARARGS, NULL},
+        {"set_allowance", (PyCFunction)machine_set_allowance, METH_VARARGS, NULL},
         {"meet", (PyCFunction)machine_meet, METH_VARARGS, NULL},
         {"process", (PyCFunction)machine_process, METH_VARARGS, NULL},
         {"set_revisions", (PyCFunction)machine_set_revisions, METH_VARARGS, NULL},

@@ -1,0 +1,222 @@
+"""What a packet takes along to its next pass, and the parser states that receive it.
+
+There is one envelope for each way to need another pass, so each holds only the fields that its way preserves.
+Only a packet that comes in by `PASS_PORT` is searched for one, and no host can send there.
+
+A recirculated or resubmitted packet is then parsed by the program's own parser. An egress clone is not: it
+keeps its headers as they were, so a second header lists which of them are in its frame.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+
+from tasuki.errors import UnsupportedError
+from tasuki.p4.entries import Masked
+from tasuki.p4.expressions import Const, Expression, Field, Lookahead, op, valid
+from tasuki.p4.program import (
+    ADDED_PREFIX,
+    INCOMING_ENVELOPE,
+    INGRESS_PORT,
+    INSTANCE_TYPE,
+    OUTGOING_ENVELOPE,
+    PACKET_LENGTH,
+    PASS_PORT,
+    Advance,
+    Case,
+    Extract,
+    ExtractNext,
+    FieldType,
+    Header,
+    Parser,
+    ParserState,
+    ParserStep,
+    Program,
+)
+from tasuki.p4.replication.requests import Instance
+from tasuki.p4.statements import Assign, SetInvalid, SetValid, Statement
+
+_WAY = "way"
+_LISTING = "headers"
+_LENGTHS = f"{ADDED_PREFIX}lengths"
+_START = f"{ADDED_PREFIX}start"
+
+
+@dataclass(frozen=True, slots=True)
+class Way:
+    """A way to need another pass: what the packet will then be, and the fields that it keeps."""
+
+    instance: Instance
+    fields: tuple[Field, ...]
+
+
+class Envelopes:
+    """`framed` are the headers that an egress clone can have in its frame, in their order there."""
+
+    def __init__(self, program: Program, ways: Sequence[Way], framed: Sequence[str]) -> None:
+        self._program = program
+        self.ways = list(dict.fromkeys(ways))
+        self._way_bits = (len(self.ways) - 1).bit_length() if self.ways else 0
+        self._framed = framed if any(way.instance is Instance.EGRESS_CLONE for way in ways) else ()
+        self._layouts = {str(number): self._layout(way) for number, way in enumerate(self.ways)}
+        # No expression gives a varbit's length, so the parser notes it.
+        self.lengths: dict[str, FieldType] = {}
+        for header in (program.headers[name] for name in self._framed):
+            for kind in (kind for kind in header.fields.values() if kind.varbit):
+                self.lengths[header.name] = FieldType(max(1, kind.bits.bit_length()))
+        if self._framed:
+            flags = {_slot(i): FieldType(1) for i in range(len(framed))}
+            self._layouts[_LISTING] = _padded(flags | self.lengths)
+
+    def headers(self) -> list[Header]:
+        headers = []
+        for prefix in (INCOMING_ENVELOPE, OUTGOING_ENVELOPE):
+            headers += [Header(prefix + name, layout) for name, layout in self._layouts.items()]
+        return [*headers, Header(_LENGTHS, self.lengths, metadata=True)] if self.lengths else headers
+
+    def emitted(self) -> list[str]:
+        """Return the headers that go in front of the program's own."""
+        return [OUTGOING_ENVELOPE + name for name in self._layouts]
+
+    def pack(self, way: Way, values: Sequence[Expression]) -> list[Statement]:
+        """Put an envelope on the packet, with a value for each of the way's fields."""
+        number = self.ways.index(way)
+        header, listing = f"{OUTGOING_ENVELOPE}{number}", OUTGOING_ENVELOPE + _LISTING
+        body: list[Statement] = [SetValid(header)]
+        if self._way_bits:
+            body.append(Assign(Field(header, _WAY), Const(number)))
+        body += [Assign(Field(header, _slot(i)), value) for i, value in enumerate(values)]
+        if way.instance is Instance.EGRESS_CLONE and self._framed:
+            body.append(SetValid(listing))
+            body += [Assign(Field(listing, _slot(i)), valid(name)) for i, name in enumerate(self._framed)]
+            body += [Assign(Field(listing, name), Field(_LENGTHS, name)) for name in self.lengths]
+        return body
+
+    def incoming(self, way: Way) -> str:
+        """Return the header that is valid in a packet which has come by this way."""
+        return f"{INCOMING_ENVELOPE}{self.ways.index(way)}"
+
+    def received(self, way: Way) -> dict[Field, Field]:
+        """Map each of the way's fields to where its envelope has it."""
+        return {field: Field(self.incoming(way), _slot(i)) for i, field in enumerate(way.fields)}
+
+    def discard(self) -> list[Statement]:
+        """Take any envelope off, so that it does not count in egress's packet_length."""
+        return [SetInvalid(INCOMING_ENVELOPE + name) for name in self._layouts]
+
+    def parser(self, *, fix_length: bool) -> Parser:
+        """Put states in front of the program's parser. `fix_length` is for one that reads packet_length."""
+        own = self._program.parser
+        if not self.ways:
+            return own
+        entrances = [f"{_START}.{number}" for number in range(len(self.ways))]
+        states = [
+            self._opening(way, name, fix_length) for way, name in zip(self.ways, entrances, strict=True)
+        ]
+        first = entrances[0]
+        if self._way_bits:
+            first = f"{_START}.{_WAY}"
+            cases = [_case(number, self._way_bits, name) for number, name in enumerate(entrances[:-1])]
+            key = Lookahead(0, self._way_bits)
+            states.append(ParserState(first, (), (key,), tuple(cases), default=entrances[-1]))
+        again = _case(PASS_PORT, self._program.bits(INGRESS_PORT), first)
+        states.append(ParserState(_START, (), (INGRESS_PORT,), (again,), default=own.start))
+        states += [*self._listed_headers(), *own.states.values()]
+        return Parser(_START, {state.name: self._noting_lengths(state) for state in states})
+
+    def _noting_lengths(self, state: ParserState) -> ParserState:
+        steps: list[ParserStep] = []
+        for step in state.steps:
+            if isinstance(step, Extract) and step.varbit_bits and step.header in self.lengths:
+                steps.append(Assign(Field(_LENGTHS, step.header), step.varbit_bits))
+            steps.append(step)
+        return replace(state, steps=tuple(steps))
+
+    def _layout(self, way: Way) -> dict[str, FieldType]:
+        layout = {_WAY: FieldType(self._way_bits)} if self._way_bits else {}
+        for i, field in enumerate(way.fields):
+            layout[_slot(i)] = self._program.type_of(field)
+        return _padded(layout)
+
+    def _opening(self, way: Way, name: str, fix_length: bool) -> ParserState:
+        """An egress clone's fields are unpacked only in ingress, after the switch has set its own."""
+        is_clone = way.instance is Instance.EGRESS_CLONE
+        names = [str(self.ways.index(way)), *([_LISTING] if is_clone and self._framed else [])]
+        steps: list[ParserStep] = [Extract(INCOMING_ENVELOPE + each) for each in names]
+        if fix_length:
+            size_bytes = sum(Header(each, self._layouts[each]).fixed_bits // 8 for each in names)
+            steps.append(Assign(PACKET_LENGTH, op("-", PACKET_LENGTH, size_bytes)))
+        if is_clone:
+            return ParserState(name, tuple(steps), default=f"{_START}.has_0" if self._framed else None)
+        steps += [Assign(INGRESS_PORT, Const(0)), Assign(INSTANCE_TYPE, Const(way.instance.value))]
+        steps += [Assign(field, source) for field, source in self.received(way).items()]
+        return ParserState(name, tuple(steps), default=self._program.parser.start)
+
+    def _listed_headers(self) -> Iterator[ParserState]:
+        for i, header in enumerate(self._framed):
+            following = f"{_START}.has_{i + 1}" if i + 1 < len(self._framed) else None
+            flag, extracting = Field(INCOMING_ENVELOPE + _LISTING, _slot(i)), f"{_START}.extract_{i}"
+            yield ParserState(f"{_START}.has_{i}", (), (flag,), (_case(1, 1, extracting),), following)
+            length = Field(flag.header, header) if header in self.lengths else None
+            yield ParserState(extracting, (Extract(header, length),), default=following)
+
+
+def envelope_bytes(program: Program) -> int:
+    """Return the most that an envelope adds to a packet, which is 0 if every packet has one pass."""
+    sizes = {}
+    for name in program.deparser:
+        if name.startswith(OUTGOING_ENVELOPE):
+            sizes[name.removeprefix(OUTGOING_ENVELOPE)] = program.headers[name].fixed_bits // 8
+    return sizes.pop(_LISTING, 0) + max(sizes.values(), default=0)
+
+
+def check_frame_can_be_rebuilt(program: Program) -> None:
+    """Refuse to resubmit unless deparsing a packet that has only been parsed gives the frame as it came."""
+    places = {name: place for place, name in enumerate(program.deparser)}
+    # For each state, the latest place in the deparser of any header that is extracted on the way there.
+    latest: defaultdict[str | None, int] = defaultdict(lambda: -2, {program.parser.start: -1})
+    pending = [program.parser.start]
+    while pending:
+        state = program.parser.states[pending.pop()]
+        reached = latest[state.name]
+        for step in state.steps:
+            reached = _place_after(step, reached, places, program)
+        for following in {state.default, *(case.next for case in state.cases)}:
+            if following is not None and latest[following] < reached:
+                latest[following] = reached
+                pending.append(following)
+
+
+def _place_after(step: ParserStep, reached: int, places: dict[str, int], program: Program) -> int:
+    """A stack's elements are extracted in order, so the whole stack takes the place of its last."""
+    match step:
+        case Extract(header) if places.get(header, -1) > reached:
+            return places[header]
+        case ExtractNext(stack) if places.get(program.stacks[stack][-1], -2) >= reached:
+            return places[program.stacks[stack][-1]]
+        case Extract(name) | ExtractNext(name):
+            fault = f"the deparser does not emit {name} where the parser finds it"
+        case Advance():
+            fault = "the parser skips bytes"
+        case Assign(target) if target.header not in places:
+            return reached
+        case Assign(Field(header=name)) | SetValid(name) | SetInvalid(name) if name in places:
+            fault = f"the parser changes {name}"
+        case _:
+            return reached
+    raise UnsupportedError(f"resubmit is not supported here, since {fault}")
+
+
+def _slot(position: int) -> str:
+    return f"field_{position}"
+
+
+def _padded(layout: dict[str, FieldType]) -> dict[str, FieldType]:
+    """Fill a layout up to whole bytes, and to at least one."""
+    bits = sum(kind.bits for kind in layout.values())
+    spare_bits = -bits % 8 if bits else 8
+    return layout | {"padding": FieldType(spare_bits)} if spare_bits else layout
+
+
+def _case(value: int, bits: int, following: str) -> Case:
+    return Case((Masked(value, (1 << bits) - 1),), following)

@@ -1,0 +1,379 @@
+"""What simple_switch does at the end of each pipeline, written as nodes of that pipeline.
+
+```
+ingress:  note the headers ─▶ the program's own ─▶ clone? ─▶ resubmit? ─▶ multicast?
+egress:   say what the copy is ─▶ the program's own ─▶ clone? ─▶ recirculate? ─▶ truncate?
+```
+
+An ingress clone gets its headers back as they were noted, and so does a resubmitted packet, which skips
+egress. An egress clone skips ingress on its next pass. All that is added is glue, but for the tables that
+fan out and the truncation. The compiler sees through glue, so a noted header costs no bytes on a link.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
+
+from tasuki.errors import UnsupportedError
+from tasuki.p4.expressions import VALID, Const, Expression, Field, Param, op, valid
+from tasuki.p4.faults import Place
+from tasuki.p4.program import (
+    ADDED_PREFIX,
+    DROP_PORT,
+    EGRESS_PORT,
+    EGRESS_RID,
+    EGRESS_SESSIONS,
+    EGRESS_SPEC,
+    INGRESS_SESSIONS,
+    INSTANCE_TYPE,
+    MCAST_GRP,
+    PACKET_LENGTH,
+    PRIORITY,
+    FieldType,
+    Header,
+    Pipeline,
+    Program,
+)
+from tasuki.p4.replication import groups, usage
+from tasuki.p4.replication.editing import PipelineEditor
+from tasuki.p4.replication.envelopes import Envelopes, Way, check_frame_can_be_rebuilt
+from tasuki.p4.replication.requests import (
+    CLONE,
+    COPY,
+    RECIRCULATE,
+    RESUBMIT,
+    SESSION,
+    SESSION_BITS,
+    Instance,
+    lists_asked_for,
+    source_of_request,
+)
+from tasuki.p4.statements import Assign, CopyHeader, Drop, If, SetInvalid, SetValid, Statement, Truncate
+
+FieldLists = Sequence[tuple[Field, ...]]
+
+_INSTANCE = Field(COPY, "instance_type")
+# What a clone's row in its session says. A length of 0 means the whole packet.
+_PORT, _RID, _CLONE_BYTES = Field(COPY, "port"), Field(COPY, "rid"), Field(COPY, "clone_bytes")
+_NEXT_CLONE_BYTES = Field(COPY, "next_clone_bytes")
+_ARRIVAL_BYTES = Field(COPY, "arrival_bytes")
+# The program's own truncation, which waits for the end, since no copy and no later pass is cut by it.
+_IS_TRUNCATED, _MOST_BYTES = Field(COPY, "is_truncated"), Field(COPY, "most_bytes")
+_LEFT_INGRESS, _LEFT_EGRESS = Field(COPY, "left_ingress"), Field(COPY, "left_egress")
+_SKIPS_CHECKSUMS = Field(COPY, "skips_checksums")
+# It takes mcast_grp's place with the switch, and stays 0.
+_NO_GROUP = Field(COPY, "no_group")
+
+_SET_BY_THE_QUEUE = frozenset({INSTANCE_TYPE, PACKET_LENGTH, EGRESS_PORT, EGRESS_SPEC})
+_ZERO = Const(0)
+
+
+def rewrite_replication(program: Program, lists: FieldLists, *, egress_clones: bool) -> Program:
+    """Return a program that makes no requests and asks for no group, or the same one if it never did."""
+    if not lists and _group_field(program) is None:
+        return program
+    names = [*program.headers, *program.parser.states, *(node.name for node in program.nodes())]
+    if taken := [name for name in names if name.startswith(ADDED_PREFIX)]:
+        raise UnsupportedError(f"names that begin with {ADDED_PREFIX!r} are reserved, as {taken[0]!r} does")
+    return _Rewriter(_with_own_metadata(program, lists), lists, egress_clones=egress_clones).rewritten()
+
+
+def _group_field(program: Program) -> Field | None:
+    """Return mcast_grp, if the program may make it other than 0."""
+    group = program.intrinsic(MCAST_GRP)
+    for statement in usage.all_statements(program) if group else ():
+        if getattr(statement, "target", None) == group and getattr(statement, "value", None) != _ZERO:
+            return group
+    return None
+
+
+def _with_own_metadata(program: Program, lists: FieldLists) -> Program:
+    bits = dict.fromkeys((CLONE, RESUBMIT, RECIRCULATE), max(1, len(lists).bit_length()))
+    bits |= dict.fromkeys((_IS_TRUNCATED, _LEFT_INGRESS, _LEFT_EGRESS, _SKIPS_CHECKSUMS, _NO_GROUP), 1)
+    bits |= {_PORT: groups.PORT.bits, _RID: groups.INSTANCE.bits, _CLONE_BYTES: groups.LENGTH.bits}
+    bits |= {SESSION: SESSION_BITS, _INSTANCE: max(Instance).bit_length(), _MOST_BYTES: 32}
+    bits |= {_ARRIVAL_BYTES: program.bits(PACKET_LENGTH), _NEXT_CLONE_BYTES: groups.LENGTH.bits}
+    header = Header(COPY, {field.name: FieldType(width) for field, width in bits.items()}, metadata=True)
+    return replace(program, headers={**program.headers, COPY: header})
+
+
+class _Rewriter:
+    def __init__(self, program: Program, lists: FieldLists, *, egress_clones: bool) -> None:
+        self._program, self._lists = program, lists
+        ingress, egress = list(program.ingress.nodes.values()), list(program.egress.nodes.values())
+        self._group, self._rid = _group_field(program), program.intrinsic(EGRESS_RID)
+        self._ingress_clones = lists_asked_for(CLONE, ingress)
+        self._egress_clones = lists_asked_for(CLONE, egress) if egress_clones else []
+        self._resubmissions = lists_asked_for(RESUBMIT, ingress)
+        self._recirculations = lists_asked_for(RECIRCULATE, program.nodes())
+        self._truncates = any(isinstance(s, Truncate) for s in usage.all_statements(program))
+        self._written_in_ingress = usage.written_by(ingress, program)
+
+        # A copy need keep, or forget, only what something will read.
+        self._read_anywhere = usage.read_from_arrival(program) | {EGRESS_SPEC, self._group}
+        kept = {field for number in self._recirculations for field in lists[number - 1]}
+        self._read_in_egress = usage.live_at_the_queue(program, kept & self._read_anywhere)
+
+        self._added_headers: dict[str, Header] = {}
+        self._spare_fields: dict[str, FieldType] = {}
+        with Place("at", source_of_request(CLONE, egress)):
+            framed = self._framed() if self._egress_clones else ()
+        self._envelopes = Envelopes(program, list(self._ways()), framed)
+        if self._resubmissions:
+            with Place("at", source_of_request(RESUBMIT, ingress)):
+                check_frame_can_be_rebuilt(program)
+
+    def rewritten(self) -> Program:
+        program, envelopes = self._program, self._envelopes
+        ingress, egress = self._ingress(), self._egress()
+        own = program.headers[COPY]
+        added = [replace(own, fields={**own.fields, **self._spare_fields}), *envelopes.headers()]
+        checksums = program.checksums
+        if self._resubmissions or self._egress_clones:
+            is_due = op("not", _SKIPS_CHECKSUMS)
+            checksums = tuple(replace(c, condition=op("and", is_due, c.condition)) for c in checksums)
+        return replace(
+            program,
+            headers={**program.headers, **self._added_headers, **{header.name: header for header in added}},
+            parser=envelopes.parser(fix_length=PACKET_LENGTH in self._read_anywhere),
+            ingress=ingress,
+            egress=egress,
+            deparser=(*envelopes.emitted(), *program.deparser),
+            checksums=checksums,
+            aliases={**program.aliases, MCAST_GRP: _NO_GROUP},
+        )
+
+    # What each way keeps
+
+    def _ways(self) -> Iterator[Way]:
+        yield from (self._way_back(Instance.RESUBMITTED, number) for number in self._resubmissions)
+        yield from (self._way_back(Instance.RECIRCULATED, number) for number in self._recirculations)
+        yield from map(self._egress_clone_way, self._egress_clones)
+
+    def _preserved(self, number: int, wanted: Iterable[Field | None]) -> list[Field]:
+        fields = sorted(set(self._lists[number - 1]).intersection(wanted))
+        for field in fields:
+            if self._program.type_of(field).varbit or field.name == VALID:
+                raise UnsupportedError(f"preserving {field} in a copy or a further pass is not supported")
+        return fields
+
+    def _way_back(self, instance: Instance, number: int) -> Way:
+        return Way(
+            instance, tuple(self._preserved(number, self._read_anywhere - {INSTANCE_TYPE, PACKET_LENGTH}))
+        )
+
+    def _egress_clone_way(self, number: int) -> Way:
+        """It keeps its headers. What egress reads of those that are not in its frame goes in the envelope."""
+        program, read = self._program, self._read_in_egress - _SET_BY_THE_QUEUE
+        in_headers = {field for field in read if not program.headers[field.header].metadata}
+        unframed = sorted(field for field in in_headers if field.header not in program.deparser)
+        preserved = self._preserved(number, read - in_headers - {self._rid})
+        from_the_session = [_PORT, _CLONE_BYTES, *([_RID] if self._rid in read else [])]
+        return Way(Instance.EGRESS_CLONE, (*from_the_session, *preserved, *unframed))
+
+    def _framed(self) -> list[str]:
+        """Return the headers that are emitted and can be valid."""
+        program = self._program
+        present = usage.possible_headers(program)
+        edits = (each for each in usage.all_statements(program) if not isinstance(each, SetInvalid | If))
+        changed = usage.written_by(edits, program)
+        stacked = {name for elements in program.stacks.values() for name in elements}
+        for field in (field for name in sorted(present) for field in self._fields_of(name)):
+            is_framed = field.header in program.deparser
+            is_lost = (
+                field in changed or field.header in stacked if is_framed else field in self._read_in_egress
+            )
+            if is_lost and program.type_of(field).varbit:
+                raise UnsupportedError(f"a clone from egress cannot keep the length of the varbit {field}")
+        if len(set(program.deparser)) < len(program.deparser):
+            raise UnsupportedError("a clone from egress is not supported where a header is emitted twice")
+        return [name for name in program.deparser if name in present]
+
+    # Ingress
+
+    def _ingress(self) -> Pipeline:
+        editor = PipelineEditor("ingress")
+        ending = self._clone_in_ingress(editor, self._resubmit(editor, self._multicast(editor)))
+        start = editor.embed(self._program.ingress, self._replace_statement, _LEFT_INGRESS, ending)
+        if self._ingress_clones or self._resubmissions:
+            start = editor.do([noting for noting, _ in self._notes()], start)
+        start = editor.do(self._envelopes.discard(), start)
+        for way in self._envelopes.ways:
+            if way.instance is Instance.EGRESS_CLONE:
+                is_clone = valid(self._envelopes.incoming(way))
+                start = editor.branch(is_clone, self._receive_egress_clone(editor, way), start)
+        if self._clones_measure_themselves:
+            start = editor.do([Assign(_ARRIVAL_BYTES, PACKET_LENGTH)], start)
+        return editor.finish(start)
+
+    def _multicast(self, editor: PipelineEditor) -> str | None:
+        """The packet itself is dropped, and so is one whose group has no row."""
+        if self._group is None:
+            return None
+        body = [Assign(EGRESS_SPEC, Param(0)), *self._becoming(Instance.MULTICAST)]
+        if self._rid:
+            body.append(Assign(self._rid, Param(1)))
+        table = editor.add(groups.groups_table(self._group, body, None))
+        return editor.branch(op("!=", self._group, 0), editor.do([_send_to(DROP_PORT)], table), None)
+
+    def _resubmit(self, editor: PipelineEditor, otherwise: str | None) -> str | None:
+        if not self._resubmissions:
+            return otherwise
+        kept = {f for n in self._resubmissions for f in self._way_back(Instance.RESUBMITTED, n).fields}
+        body: list[Statement] = [Assign(self._spare("kept", field), field) for field in sorted(kept)]
+        body += [restoring for _, restoring in self._notes()]
+        body += [_send_to(0), *self._becoming(Instance.RESUBMITTED)]
+        if priority := self._program.intrinsic(PRIORITY):
+            body.append(Assign(priority, _ZERO))
+        return editor.branch(op("!=", RESUBMIT, 0), editor.do(body, None), otherwise)
+
+    def _clone_in_ingress(self, editor: PipelineEditor, otherwise: str | None) -> str | None:
+        """Set the preserved fields aside, start afresh, and put them back."""
+        if not self._ingress_clones:
+            return otherwise
+        emitted = (field for name in self._program.deparser for field in self._fields_of(name))
+        wanted = self._read_in_egress.union(emitted) - _SET_BY_THE_QUEUE - {self._rid}
+        preserved = {number: self._preserved(number, wanted) for number in self._ingress_clones}
+        start = None
+        for number, fields in preserved.items():
+            putting_back = [Assign(field, self._spare("kept", field)) for field in fields]
+            start = editor.do_if(op("==", CLONE, number), putting_back, start)
+        all_preserved = sorted({field for fields in preserved.values() for field in fields})
+        body: list[Statement] = [Assign(self._spare("kept", field), field) for field in all_preserved]
+        body += [restoring for _, restoring in self._notes()]
+        body += self._forgetting_metadata()
+        body += self._addressing_clone(Instance.INGRESS_CLONE)
+        start = editor.do(body, start)
+        table = groups.sessions_table(
+            INGRESS_SESSIONS, _noting_row(_CLONE_BYTES), clone=start, original=otherwise
+        )
+        return editor.branch(op("!=", CLONE, 0), editor.add(table), otherwise)
+
+    def _receive_egress_clone(self, editor: PipelineEditor, way: Way) -> str | None:
+        received = self._envelopes.received(way)
+        unpacking = [Assign(field, source) for field, source in received.items() if field.name != VALID]
+        body = [*self._forgetting_metadata(), *unpacking, *self._addressing_clone(Instance.EGRESS_CLONE)]
+        start = editor.do(body, None)
+        for field, source in received.items():
+            if field.name == VALID:
+                start = editor.do_if(source, [SetValid(field.header)], start)
+        return start
+
+    def _notes(self) -> Iterator[tuple[Statement, Statement]]:
+        """Yield how to note each thing in the headers that ingress may change, and how to restore it."""
+        headers = self._program.headers
+        changed = sorted(field for field in self._written_in_ingress if field.header != COPY)
+        whole = {f.header for f in changed if f.name == VALID or self._program.type_of(f).varbit}
+        for field in changed:
+            if not headers[field.header].metadata and field.header not in whole:
+                note = self._spare("parsed", field)
+                yield Assign(note, field), Assign(field, note)
+        for name in sorted(name for name in whole if not headers[name].metadata):
+            twin = f"{ADDED_PREFIX}parsed.{name}"
+            self._added_headers[twin] = Header(twin, headers[name].fields)
+            yield CopyHeader(twin, name), CopyHeader(name, twin)
+
+    def _forgetting_metadata(self) -> list[Statement]:
+        headers = self._program.headers
+        stale = (f for f in self._read_in_egress - _SET_BY_THE_QUEUE if headers[f.header].metadata)
+        return [Assign(field, _ZERO) for field in sorted(stale) if not self._program.type_of(field).varbit]
+
+    def _addressing_clone(self, instance: Instance) -> list[Statement]:
+        rid = [Assign(self._rid, _RID)] if self._rid and self._rid in self._read_in_egress else []
+        return [Assign(EGRESS_SPEC, _PORT), *rid, *self._becoming(instance)]
+
+    def _becoming(self, instance: Instance) -> list[Statement]:
+        """A copy inherits no request to recirculate, and no truncation."""
+        stale = [RECIRCULATE] * bool(self._recirculations) + [_IS_TRUNCATED] * self._truncates
+        return [Assign(_INSTANCE, Const(instance.value)), *(Assign(field, _ZERO) for field in stale)]
+
+    # Egress
+
+    def _egress(self) -> Pipeline:
+        editor = PipelineEditor("egress")
+        ending = self._clone_in_egress(editor, self._recirculate(editor, self._truncate(editor)))
+        start = editor.embed(self._program.egress, self._replace_statement, _LEFT_EGRESS, ending)
+        if self._clones_measure_themselves:
+            is_clone = op("or", _is(Instance.INGRESS_CLONE), _is(Instance.EGRESS_CLONE))
+            start = editor.do_if(is_clone, [Assign(PACKET_LENGTH, _ARRIVAL_BYTES)], start)
+        opening = [Assign(INSTANCE_TYPE, _INSTANCE)] * (INSTANCE_TYPE in self._read_in_egress)
+        opening += [Assign(CLONE, _ZERO)] * bool(self._ingress_clones and self._egress_clones)
+        start = editor.do(opening, start)
+        if self._resubmissions:
+            start = editor.branch(op("not", _is(Instance.RESUBMITTED)), start, self._pack_resubmitted(editor))
+        return editor.finish(start)
+
+    def _pack_resubmitted(self, editor: PipelineEditor) -> str | None:
+        start = None
+        for number in self._resubmissions:
+            way = self._way_back(Instance.RESUBMITTED, number)
+            packing = self._envelopes.pack(way, [self._spare("kept", field) for field in way.fields])
+            start = editor.do_if(op("==", RESUBMIT, number), packing, start)
+        return editor.do([Assign(_SKIPS_CHECKSUMS, Const(1))], start)
+
+    def _truncate(self, editor: PipelineEditor) -> str | None:
+        start = None
+        if self._truncates:
+            start = editor.do_if(_IS_TRUNCATED, [Truncate(_MOST_BYTES)], start)
+        if self._ingress_clones or self._egress_clones:
+            start = editor.do_if(op("!=", _CLONE_BYTES, 0), [Truncate(_CLONE_BYTES)], start)
+        return start
+
+    def _recirculate(self, editor: PipelineEditor, otherwise: str | None) -> str | None:
+        start = otherwise
+        for number in self._recirculations:
+            way = self._way_back(Instance.RECIRCULATED, number)
+            packed = editor.do(self._envelopes.pack(way, way.fields), None)
+            start = editor.branch(op("==", RECIRCULATE, number), packed, start)
+        return start
+
+    def _clone_in_egress(self, editor: PipelineEditor, otherwise: str | None) -> str | None:
+        """A clone is made even of a packet that is dropped."""
+        if not self._egress_clones:
+            return otherwise
+        start = None
+        for number in self._egress_clones:
+            way = self._egress_clone_way(number)
+            values = [_NEXT_CLONE_BYTES if field == _CLONE_BYTES else field for field in way.fields]
+            start = editor.do_if(op("==", CLONE, number), self._envelopes.pack(way, values), start)
+        start = editor.do([_send_to(0), Assign(_SKIPS_CHECKSUMS, Const(1))], start)
+        table = groups.sessions_table(
+            EGRESS_SESSIONS, _noting_row(_NEXT_CLONE_BYTES), clone=start, original=otherwise
+        )
+        source = source_of_request(CLONE, self._program.egress.nodes.values())
+        return editor.branch(op("!=", CLONE, 0), editor.add(replace(table, source=source)), otherwise)
+
+    # Both
+
+    @property
+    def _clones_measure_themselves(self) -> bool:
+        return bool(self._ingress_clones or self._egress_clones) and PACKET_LENGTH in self._read_in_egress
+
+    def _replace_statement(self, statement: Statement) -> Sequence[Statement]:
+        match statement:
+            case Drop() if self._group:
+                return [statement, Assign(self._group, _ZERO)]
+            case Truncate(length_bytes):
+                is_shorter = op("or", op("not", _IS_TRUNCATED), op("<", length_bytes, _MOST_BYTES))
+                return [If(is_shorter, (Assign(_MOST_BYTES, length_bytes), Assign(_IS_TRUNCATED, Const(1))))]
+        return [statement]
+
+    def _spare(self, purpose: str, like: Field) -> Field:
+        """Return a metadata field that can hold another's value for a while."""
+        name = f"{purpose}.{like}"
+        self._spare_fields[name] = self._program.type_of(like)
+        return Field(COPY, name)
+
+    def _fields_of(self, header: str) -> list[Field]:
+        return self._program.headers[header].all_fields()
+
+
+def _noting_row(length: Field) -> list[Statement]:
+    return [Assign(_PORT, Param(0)), Assign(_RID, Param(1)), Assign(length, Param(2))]
+
+
+def _send_to(port: int) -> Statement:
+    return Assign(EGRESS_SPEC, Const(port))
+
+
+def _is(instance: Instance) -> Expression:
+    return op("==", _INSTANCE, instance.value)

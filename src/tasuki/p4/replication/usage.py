@@ -1,0 +1,101 @@
+"""What a whole program, or its part from the queue on, may read and write. All of it errs toward more."""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+from tasuki.p4 import access
+from tasuki.p4.expressions import VALID, Field, fields_in
+from tasuki.p4.program import (
+    PRIORITY,
+    Advance,
+    Conditional,
+    Extract,
+    ExtractNext,
+    ParserStep,
+    Program,
+    Verify,
+)
+from tasuki.p4.replication.requests import COPY
+from tasuki.p4.statements import Assign, CopyHeader, Exit, Statement
+
+
+def all_statements(program: Program) -> Iterator[Statement]:
+    """Yield those of the parser, and those of every action."""
+    for step in _parser_steps(program):
+        if not isinstance(step, Extract | ExtractNext | Advance | Verify):
+            yield step
+    for node in program.nodes():
+        yield from access.statements_in(node)
+
+
+def written_by(code: Iterable[access.Code], program: Program) -> set[Field]:
+    written: set[Field] = set()
+    for each in code:
+        written |= access.writes(each, program) | access.implicit_writes(each, program)
+    return written
+
+
+def possible_headers(program: Program) -> set[str]:
+    """Return the headers that can be valid at some time."""
+    found = {field.header for field in written_by(all_statements(program), program) if field.name == VALID}
+    for step in _parser_steps(program):
+        if isinstance(step, Extract):
+            found.add(step.header)
+        elif isinstance(step, ExtractNext):
+            found.update(program.stacks[step.stack])
+    return found
+
+
+def live_at_the_queue(program: Program, read_at_the_end: set[Field]) -> set[Field]:
+    """Return the program's fields that the queue, egress or a checksum may read before they are written."""
+    at_the_end = read_at_the_end | _read_by_the_switch(program)
+    live: dict[str | None, set[Field]] = {None: at_the_end}
+    for name, node in reversed(list(program.egress.nodes.items())):
+        after = set().union(*(live[following] for following in node.successors))
+        if isinstance(node, Conditional):
+            live[name] = after | fields_in(node.condition)
+            continue
+        live[name] = {key.field for key in node.keys} | access.implicit_reads(node, program)
+        if node.default is None:
+            live[name] |= after
+        for action in node.actions:
+            exits = any(isinstance(statement, Exit) for statement in access.statements_in(action))
+            live[name] |= _live_before(action.body, after | at_the_end if exits else after, program)
+    return {field for field in live[program.egress.start] if field.header != COPY}
+
+
+def _live_before(body: Sequence[Statement], after: set[Field], program: Program) -> set[Field]:
+    """What an invalid header holds in a copy is left open. So to copy a header is to write all of it."""
+    live = set(after)
+    for statement in reversed(body):
+        if isinstance(statement, Assign | CopyHeader):
+            live -= access.writes(statement, program)
+        live |= access.reads(statement, program)
+    return live
+
+
+def _read_by_the_switch(program: Program) -> set[Field]:
+    read = set(filter(None, [program.intrinsic(PRIORITY)]))
+    for checksum in program.checksums:
+        read |= fields_in(checksum.condition) | access.calculation_reads(checksum.calculation, program)
+    return read
+
+
+def read_from_arrival(program: Program) -> set[Field]:
+    """Return the fields that anything reads."""
+    read = _read_by_the_switch(program)
+    for code in (*program.nodes(), *all_statements(program)):
+        read |= access.reads(code, program) | access.implicit_reads(code, program)
+    for state in program.parser.states.values():
+        read.update(key for key in state.keys if isinstance(key, Field))
+    for step in _parser_steps(program):
+        match step:
+            case Extract(varbit_bits=bits) | ExtractNext(varbit_bits=bits) | Advance(bits) if bits:
+                read |= fields_in(bits)
+            case Verify(condition, error):
+                read |= fields_in(condition) | fields_in(error)
+    return read
+
+
+def _parser_steps(program: Program) -> Iterator[ParserStep]:
+    for state in program.parser.states.values():
+        yield from state.steps

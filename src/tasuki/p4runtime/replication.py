@@ -1,0 +1,73 @@
+"""Multicast groups and clone sessions, to and from the rows that stand for them."""
+
+from collections.abc import Container
+from typing import Any
+
+import msgspec
+from finsy.proto import p4r
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki import p4
+from tasuki.entries import TableEntry
+from tasuki.p4runtime.values import invalid, to_number
+
+_PORT_BITS = 32
+
+
+def read_rows(message: p4r.PacketReplicationEngineEntry, tables: Container[str]) -> list[TableEntry]:
+    """Return a row for each table that holds such things. Each keeps the message, for a read to give back."""
+    match message.WhichOneof("type"):
+        case "multicast_group_entry":
+            group = message.multicast_group_entry
+            keys = {"multicast_group_id": group.multicast_group_id, "replicas": _replicas(group.replicas)}
+            entity = _checked(keys, p4.MulticastGroup)
+        case "clone_session_entry":
+            session = message.clone_session_entry
+            if not session.session_id:
+                raise invalid("A clone session's id cannot be 0.")
+            keys = {"clone_session_id": session.session_id, "replicas": _replicas(session.replicas)}
+            keys |= {name: getattr(session, name) for name in ("packet_length_bytes", "class_of_service")}
+            entity = _checked(keys, p4.CloneSession)
+        case _:
+            raise invalid("The entry is neither a multicast group nor a clone session.")
+    rows = p4.rows_for(entity, tables)
+    kept = message.SerializeToString()
+    return [TableEntry(name, row.match, calls=row.calls, metadata=kept) for name, row in rows.items()]
+
+
+def write_row(row: TableEntry) -> p4r.PacketReplicationEngineEntry:
+    """One that came from the entries file has no message of its own."""
+    if row.metadata:
+        return p4r.PacketReplicationEngineEntry.FromString(row.metadata)
+    entity = p4.entity_in(row.table, p4.Entry(row.match, row.calls))
+    replicas = [p4r.Replica(egress_port=each.egress_port, instance=each.instance) for each in entity.replicas]
+    if isinstance(entity, p4.MulticastGroup):
+        group = p4r.MulticastGroupEntry(multicast_group_id=entity.multicast_group_id, replicas=replicas)
+        return p4r.PacketReplicationEngineEntry(multicast_group_entry=group)
+    session = p4r.CloneSessionEntry(
+        session_id=entity.clone_session_id, replicas=replicas, packet_length_bytes=entity.packet_length_bytes
+    )
+    return p4r.PacketReplicationEngineEntry(clone_session_entry=session)
+
+
+def _replicas(messages: Any) -> list[dict[str, int]]:
+    pairs = []
+    for replica in messages:
+        if replica.backup_replicas:
+            raise GRPCError(Status.UNIMPLEMENTED, "A port is never down, so a replica can have no backups.")
+        is_bytes = replica.WhichOneof("port_kind") == "port"
+        port = to_number(replica.port, _PORT_BITS, "A replica's port") if is_bytes else replica.egress_port
+        pairs.append((port, replica.instance))
+    if len(set(pairs)) < len(pairs):
+        raise invalid("Two replicas have the same port and instance.")
+    return [{"egress_port": port, "instance": instance} for port, instance in pairs]
+
+
+def _checked(
+    keys: dict[str, Any], kind: type[p4.MulticastGroup | p4.CloneSession]
+) -> p4.MulticastGroup | p4.CloneSession:
+    try:
+        return msgspec.convert(keys, kind)
+    except msgspec.ValidationError as error:
+        raise invalid(f"{error}.") from None

@@ -1,0 +1,66 @@
+"""Both packet loops make every copy, count it, and mark as excess those beyond the allowance."""
+
+import time
+from collections import Counter
+
+import pytest
+
+from tasuki import p4
+from tasuki.emulator.engine import NativeLoop, Segment
+from tasuki.forwarding.packets import EXCESS, Allowance, Event, Exit, PacketLoop, Rule, record, split_records
+from tests.support.programs import replicating, samples
+
+TAG = 9
+LOOPS = [NativeLoop, lambda budget_bytes: PacketLoop(budget_bytes, time.thread_time, time.monotonic)]
+
+
+def flooding(new_loop, replicas: int, allowance: Allowance | None, egress=()):
+    source = replicating.simple_program([p4.Assign(replicating.GROUP, p4.Const(1))], list(egress))
+    program = p4.load_program(replicating.document(source))
+    group = {
+        "multicast_group_id": 1,
+        "replicas": [{"egress_port": 2, "instance": n} for n in range(replicas)],
+    }
+    segment, loop = Segment(program), new_loop(48)
+    runner = segment.bind(segment.load_bank(p4.load_entries({"multicast_group_entries": [group]}, program)))
+    loop.set_rule(TAG, Rule(frozenset({0}), {2: Exit(1, TAG)}, runner, 1, allowance))
+    return loop
+
+
+def marks_and_counts(loop) -> tuple[list[bool], Counter]:
+    marks = [bool(tag & EXCESS) for _, records, _ in loop.take() for tag, _ in split_records(records)]
+    counts = Counter()
+    for _, event, count in loop.take_counts():
+        counts[event] += count
+    return marks, counts
+
+
+@pytest.mark.parametrize("new_loop", LOOPS)
+@pytest.mark.parametrize(
+    "allowance", [(4.5, 1e9), (1e9, 4.5 * len(samples.frame()))], ids=["packets", "bytes"]
+)
+def test_copies_beyond_the_allowance_are_excess_and_a_first_copy_never_is(new_loop, allowance):
+    loop = flooding(new_loop, 3, Allowance(*allowance))
+    loop.process(0, record(TAG, samples.frame()) * 3)
+    marks, counts = marks_and_counts(loop)
+    assert marks == [False, False, False, False, True, True, False, True, True]
+    assert counts[Event.REPLICATED] == 6
+
+
+@pytest.mark.parametrize("new_loop", LOOPS)
+def test_the_copies_of_excess_are_excess(new_loop):
+    loop = flooding(new_loop, 2, Allowance(1e9, 1e9))
+    loop.process(0, record(TAG | EXCESS, samples.frame()))
+    assert marks_and_counts(loop)[0] == [True, True]
+
+
+@pytest.mark.parametrize("new_loop", LOOPS)
+def test_a_flood_of_excess_copies_is_cut_off_and_each_is_counted(new_loop):
+    hashing = p4.Calculation("crc32", (), with_payload=True)
+    slow = [p4.Hash(samples.OUT, p4.Const(0), hashing, p4.Const(9))] * 50
+    loop, packets, replicas = flooding(new_loop, 1024, Allowance(0, 0), slow), 100, 1024
+    loop.process(0, record(TAG, samples.frame(rest=bytes(1400))) * packets)
+    marks, counts = marks_and_counts(loop)
+    assert marks.count(False) == packets
+    assert counts[Event.OVER_DEMAND] == packets * replicas - len(marks) > 0
+    assert counts[Event.REPLICATED] == packets * (replicas - 1)

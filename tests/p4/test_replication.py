@@ -1,0 +1,123 @@
+"""Multicast, clones and further passes mean what they mean on simple_switch."""
+
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+
+from tasuki import p4
+from tasuki.errors import InputError, UnsupportedError
+from tasuki.p4 import Assign, Const, op
+from tests.support.programs import replicating, samples
+from tests.support.programs.drawing import draw, with_replicas
+from tests.support.programs.replicating import CLONE, GROUP, RECIRCULATE, RESUBMIT, RID, SESSION, request
+from tests.support.programs.samples import OUT, SCRATCH, A, B, frame, out_of
+from tests.support.simple_switch import interpret, needs_simple_switch, run_source
+
+REPLICAS = [{"egress_port": 2, "instance": 7}, {"egress_port": 3, "instance": 8}]
+ENTRIES = {
+    "multicast_group_entries": [{"multicast_group_id": 5, "replicas": REPLICAS}, {"multicast_group_id": 6}],
+    "clone_session_entries": [
+        {"clone_session_id": 0, "replicas": REPLICAS[:1]},
+        {"clone_session_id": 1, "replicas": REPLICAS, "packet_length_bytes": 13},
+    ],
+}
+
+
+def switch(ingress, egress, *lists) -> p4.Interpreter:
+    program = p4.load_program(replicating.document(replicating.simple_program(ingress, egress), *lists))
+    return p4.Interpreter(program, p4.load_entries(ENTRIES, program))
+
+
+def once(statement: p4.Statement) -> p4.Statement:
+    return p4.If(op("==", p4.INSTANCE_TYPE, 0), (statement,))
+
+
+@pytest.mark.parametrize(("group", "expected"), [(5, [(2, 7), (3, 8)]), (6, []), (9, []), (0, [(0, 0)])])
+def test_a_group_sends_one_copy_to_each_replica_and_nothing_else(group, expected):
+    outcomes = switch([Assign(GROUP, A)], [Assign(OUT, RID)]).process_copies(1, frame(a=group))
+    assert [(each.port, out_of(each)) for each in outcomes if not each.dropped] == expected
+
+
+def test_ingress_runs_once_and_egress_once_for_each_copy():
+    counting = switch([Assign(GROUP, Const(5)), p4.Count("seen", Const(0))], [p4.Count("seen", Const(1))])
+    counting.process_copies(1, frame())
+    assert counting.state.packets == {("seen", 0): 1, ("seen", 1): 2}
+
+
+def test_an_ingress_clone_has_the_headers_that_arrived_and_only_the_preserved_metadata():
+    colour = p4.Field("m", "colour")
+    ingress = [request(CLONE), Assign(A, Const(9)), Assign(SCRATCH, Const(40)), Assign(colour, Const(1))]
+    cloning = switch([*ingress, p4.Drop(), p4.Exit()], [Assign(OUT, op("+", SCRATCH, colour))], [SCRATCH])
+    original, clone = cloning.process_copies(1, frame(a=4))
+    assert original.dropped
+    assert (clone.port, clone.frame[1], out_of(clone)) == (2, 4, 40)
+
+
+@pytest.mark.parametrize("in_egress", [False, True])
+def test_a_session_cuts_its_clones_short_and_not_the_original(in_egress):
+    asking = [Assign(SESSION, Const(1)), once(request(CLONE))]
+    cloning = switch([], asking) if in_egress else switch(asking, [])
+    outcomes = cloning.process_passes(1, frame(), 2)
+    assert [(each.port, each.frame) for each in outcomes] == [
+        (0, frame()),
+        (2, frame()[:13]),
+        (3, frame()[:13]),
+    ]
+
+
+def test_a_packet_that_needs_more_passes_than_it_may_have_never_leaves():
+    looping = switch([Assign(A, op("+", A, 1))], [p4.If(op("<", A, B), (request(RECIRCULATE),))])
+    assert [each.frame[1] for each in looping.process_passes(1, frame(b=3), 3)] == [3]
+    assert [each.port for each in looping.process_passes(1, frame(b=4), 3)] == [p4.PASS_PORT]
+
+
+def test_an_envelope_holds_only_preserved_fields_that_something_reads():
+    program = switch([Assign(OUT, SCRATCH)], [request(RECIRCULATE)], [SCRATCH, p4.INGRESS_PORT]).program
+    assert p4.envelope_bytes(program) == 2
+
+
+def test_a_program_that_asks_for_nothing_is_loaded_as_it_is():
+    program = p4.load_program(p4.dump_program(samples.everything()))
+    assert not any(map(p4.is_added, [*program.headers, *program.tables()]))
+
+
+def test_a_rewritten_program_is_not_rewritten_again():
+    written = p4.dump_program(p4.load_program(replicating.everything()))
+    assert p4.dump_program(p4.load_program(written)) == written
+
+
+def test_resubmit_is_refused_where_the_frame_that_arrived_is_lost():
+    skipping = samples.running(request(RESUBMIT))
+    with pytest.raises(UnsupportedError, match=r"at 'only': resubmit .* the parser skips bytes"):
+        p4.load_program(replicating.document(skipping))
+    unemitted = replace(replicating.simple_program([request(RESUBMIT)], []), deparser=("h",))
+    with pytest.raises(UnsupportedError, match="the deparser does not emit"):
+        p4.load_program(replicating.document(unemitted))
+
+
+def test_an_egress_clone_is_refused_where_a_varbit_is_copied():
+    program = samples.program(
+        [], [samples.step("out", request(CLONE), p4.CopyHeader("options_copy", "options"))]
+    )
+    with pytest.raises(UnsupportedError, match=r"at 'out': .* options_copy\.data"):
+        p4.load_program(replicating.document(program))
+
+
+@pytest.mark.parametrize(
+    "group", [{"multicast_group_id": 0}, {"multicast_group_id": 1, "replicas": [{"egress_port": 512}]}]
+)
+def test_a_group_that_no_switch_could_hold_is_an_error(group):
+    with pytest.raises(InputError, match="multicast_group_entries"):
+        p4.load_entries({"multicast_group_entries": [group]}, switch([Assign(GROUP, A)], []).program)
+
+
+@needs_simple_switch
+@pytest.mark.parametrize("seed", range(2))
+def test_every_kind_of_copy_and_pass_is_what_simple_switch_makes(seed):
+    program = p4.load_program(source := replicating.everything())
+    entries, packets = draw(program, seed, count=24)
+    entries = with_replicas(program, entries, packets, seed)
+    expected = interpret(program, entries, packets, max_passes=3)
+    assert len(expected) > len(packets)
+    assert Counter(run_source(source, entries, packets, range(4))) == Counter(expected)

@@ -1,0 +1,62 @@
+"""A controller writes and reads multicast groups and clone sessions, and packets meet them."""
+
+import json
+
+from finsy.proto import p4r
+
+from tasuki import p4
+from tasuki.p4 import Assign, Const, op
+from tests.support.programs import replicating, samples
+from tests.support.programs.replicating import CLONE, GROUP, RID, SESSION, request
+from tests.support.programs.samples import OUT, A, B
+
+INSERT, MODIFY, DELETE = p4r.Update.INSERT, p4r.Update.MODIFY, p4r.Update.DELETE
+Entry = p4r.PacketReplicationEngineEntry
+
+
+def replicas(*instances: int) -> list[p4r.Replica]:
+    return [p4r.Replica(port=b"\x02", instance=instance) for instance in instances]
+
+
+def group(number: int, *instances: int) -> Entry:
+    return Entry(multicast_group_entry={"multicast_group_id": number, "replicas": replicas(*instances)})
+
+
+def session(number: int, *instances: int) -> Entry:
+    return Entry(clone_session_entry={"session_id": number, "replicas": replicas(*instances)})
+
+
+def deploy(new_switch, entries: dict):
+    """`a` is a group. `b` asks for a clone in ingress (1) or in egress (2). Each copy shows what it is."""
+    ingress = [Assign(p4.EGRESS_SPEC, Const(2)), Assign(GROUP, A), Assign(SESSION, Const(1))]
+    ingress.append(p4.If(op("==", B, 1), (request(CLONE),)))
+    egress = [Assign(OUT, op("|", op("<<", p4.INSTANCE_TYPE, 8), RID))]
+    egress.append(p4.If(op("and", op("==", B, 2), op("==", p4.INSTANCE_TYPE, 0)), (request(CLONE),)))
+    program = json.loads(replicating.document(replicating.simple_program(ingress, egress)))
+    return new_switch(program=program, entries=entries, p4info=None, cpu_port=None)
+
+
+def copies(switch, count: int, **fields: int) -> set[tuple[int, int]]:
+    switch.send(samples.frame(**fields))
+    return {(frame[11], frame[12]) for frame in (switch.delivered() for _ in range(count))}
+
+
+def test_groups_and_sessions_are_written_read_and_met(new_switch):
+    from_file = {"multicast_group_id": 4, "replicas": [{"egress_port": 2, "instance": 9}]}
+    switch = deploy(new_switch, {"multicast_group_entries": [from_file]})
+    controller = switch.primary()
+    assert copies(switch, 1, a=4) == {(5, 9)}
+
+    controller.write((INSERT, group(7, 1, 2)), (INSERT, session(1, 3)))
+    assert copies(switch, 2, a=7) == {(5, 1), (5, 2)}
+    assert copies(switch, 2, b=1) == {(0, 0), (1, 3)}
+    assert copies(switch, 2, b=2) == {(0, 0), (2, 3)}
+    assert controller.read(group(7)) == [group(7, 1, 2)]
+    assert controller.read(session(0)) == [session(1, 3)]
+    assert len(controller.read(group(0))) == 2
+
+    controller.write((MODIFY, session(1, 4, 5)), (DELETE, group(7)))
+    assert copies(switch, 3, b=2) == {(0, 0), (2, 4), (2, 5)}
+    assert controller.read(group(7)) == []
+    faulty = (INSERT, session(1)), (MODIFY, group(7)), (INSERT, group(8, 1, 1)), (INSERT, group(0))
+    assert controller.write(*faulty) == ["ALREADY_EXISTS", "NOT_FOUND", *["INVALID_ARGUMENT"] * 2]

@@ -1,0 +1,37 @@
+"""Every promise holds for every copy and every pass, and the checks notice where it does not."""
+
+import pytest
+
+from tasuki.rollout import losses
+from tests.simulator.copies import CopyingWorld
+from tests.simulator.promises import NO_DROPS, BrokenPromiseError
+
+SEEDS = 96
+SEEDS_PER_TEST = 8
+
+
+@pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_PER_TEST))
+def test_every_promise_holds_for_copies_and_passes(first):
+    copies = later_passes = 0
+    for seed in range(first, first + SEEDS_PER_TEST):
+        world = CopyingWorld.of(seed)
+        try:
+            world.run()
+        except Exception as error:
+            error.add_note(f"Replay it with: python -m tests.simulator --copies --replay {seed}")
+            raise
+        copies += sum(packet.is_copy for packet in world.promises.packets)
+        later_passes += sum(len(each.earlier_trails) for each in world.promises.histories.values())
+    assert copies and later_passes
+
+
+def test_the_checks_notice_a_leader_that_forgets_the_copies_which_a_failed_switch_had_not_reported(
+    monkeypatch,
+):
+    def run_stormy_seeds():
+        for seed in range(3, 400, 4):
+            CopyingWorld.of(seed, "roomy").run()
+
+    monkeypatch.setattr(losses, "_failed_copiers", lambda situation, closed: [])
+    with pytest.raises(BrokenPromiseError, match=NO_DROPS):
+        run_stormy_seeds()
