@@ -1,0 +1,44 @@
+# Copies and passes
+
+**The problem.** The loader deleted `clone`, dropped whatever set `mcast_grp`, and refused `recirculate`. Of 106 public
+programs, 22 multicast, 19 clone and 10 recirculate. Making them work touches every layer, so the question was which design
+needs least in each.
+
+## Where to make the copies
+
+| option | what it needs | why not |
+|---|---|---|
+| Force a cut between ingress and egress, and replicate on that link | a new kind of route entry, groups stored apart from entries | a program that fits one switch would take two, and an array that both pipelines use could not exist |
+| Send each copy round the whole chain again, marked "egress only" | only the passes' machinery | all that egress reads would cross every cut whole: about 110 bytes for switch.p4, against the 24 that the compiler leaves |
+| Run ingress again for each copy, with its effects off | no saved state | a register read or a random draw would differ the second time |
+| **A table whose row runs all its actions** | one rule in the engine, one ordering in the compiler | chosen |
+
+A selector's row already held a list of calls. So a group is one row, and the store, writes, revisions and banks did not change. The
+engine saves its variables at the table and is called again for each copy, so the loop needs only a count. The compiler sees an
+ordinary table, and pure work may still move across it.
+
+The rewriting is in the loader, and not a pass that callers must remember. No later layer has a statement for a clone. An ingress
+clone's headers are "noted at the start and put back", which the compiler reduces to the frame as it arrived. The price is that the
+interpreter is no second opinion on the rewriting. That comes from `simple_switch` itself and from p4c's tests.
+
+The first engine saved with one store for each variable. That took switch.p4's machine code from 2.4 s to 11 s to compile. One
+instruction for the whole block brought it to 7.4 s, and onos-fabric's from 0.65 s to 0.22 s (0.15 s before any of this).
+
+## Passes
+
+Unrolling the program would double its tables, and cannot parse a frame twice. So the *routes* are unrolled: one layer for each pass,
+over the same hosts. Closing, draining and holds needed no change. Three things did, of which only the first was foreseen: a buffered packet must
+resume in its own layer; the first segment now meets packets that another copy of it has stamped; and a packet with no revision must
+not be given one on its second pass.
+
+## Wrong guesses
+
+- *An egress clone needs little.* p4c turns a nested control's parameters into headers that are never emitted, and `simple_switch` keeps
+  those in a clone. fabric-tna's envelope was 282 bytes. Liveness removes the scratch copies, but its INT report really is about 50 bytes
+  of such headers, so it does not fit a budget of 48. Running the clone's egress again inside the last switch would avoid the link. That
+  needs a last segment with all of egress as it was written, which is not built.
+- *The books need only one more term.* The simulator showed that copies which a failed switch had not reported cancel real losses as they
+  are delivered. A copier is now a source, like an endpoint, whose neighbours count what it sends. The first form of that bound, "all that left
+  anywhere since its last report", would have charged hours of traffic to an idle standby.
+- *A copy's share can be a number for each packet.* With a table that fans out in each of three segments, a tenant would get `fan_out`
+  cubed. A rate does not compound.
