@@ -34,6 +34,7 @@ With the first rehearsal, 10 of 240 such seeds did not come to rest. Hardly any 
 | A drain was harmless only because a failure had already cut the flows off. | It is also judged on the healed fabric. |
 | Traffic flipped before a second copy was loaded, and then made that switch impossible to drain. | The flip waits for copies that can still be had. |
 | Two rollouts counted on the same detour. Late copies could be loaded in one order only. | The rehearsal assumes no order. |
+| A failure drove two deployments onto each other's links, and neither would return first. | Routes that overload a link may always return to their own room. |
 
 ## Its cost
 
@@ -50,9 +51,26 @@ Each edit rehearses all unfinished rollouts again, which made the first quadrati
 
 ## Refusing is no way out
 
-NEEDLESS
+`python -m tests.simulator.needless 400` plays tenants and drains on fabrics of five to seven switches, and holds each no
+against an integer programme. That may route every deployment afresh to free a switch, so its counts are upper bounds.
+
+| | granted | rightly not | needlessly not |
+|---|---|---|---|
+| first versions | 784 | 391 | 25 |
+| edits | 563 | 136 | 12 |
+| drains | 548 | 240 | 12 |
+
+Of those 240 drains, 112 would fit if every deployment were placed anew, with no regard for how to get there.
 
 **A wrong guess.** Detours are laid greedily, so that seemed the likely cause. A linear programme for them ("place: try a linear
-programme for detours that would overload a link") found a detour in none of 35 cases, and nor did laying all paths afresh help. Of six
-needless blocks, three needed a deployment that does not cross the switch to move aside, two a register to change its owner, and
-one the detours of two deployments to be chosen together. None of those is done.
+programme for detours that would overload a link") found a detour in none of 35 cases, and was taken out. Of six needless blocks, three
+needed a deployment that does not cross the switch to move aside, and two a register to change its owner. Neither is done.
+
+The linear programme came back for another reason. The greedy search found a detour in a rehearsal, and missed it under slightly
+other loads when the time came. So it is `place/detours.py` that makes the planner as good as its rehearsal.
+
+## What is still open
+
+The rehearsal is evidence, and no proof. Detours are chosen one deployment at a time and are not reserved, so on links that are
+full to a few percent the planner can still choose worse than the rehearsal did. The edit is then placed again, and if that fails it is
+reported as stuck, with the link at fault. Reserving each rehearsed detour would close the gap, and would hold room that others could use.
