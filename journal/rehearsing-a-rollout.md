@@ -33,7 +33,8 @@ With the first rehearsal, 10 of 240 such seeds did not come to rest. Hardly any 
 | A drain's detours were voided by a change of leader, and were never laid again because they would drop packets, which was allowed. | Its switches return to service, and the drain starts over. |
 | A drain was harmless only because a failure had already cut the flows off. | It is also judged on the healed fabric. |
 | Traffic flipped before a second copy was loaded, and then made that switch impossible to drain. | The flip waits for copies that can still be had. |
-| Two rollouts counted on the same detour. Late copies could be loaded in one order only. | The rehearsal assumes no order. |
+| Two rollouts counted on the same detour. Late copies could be loaded in one order only. | The rehearsal assumes no order, and a release's own way round a drained switch is reserved. |
+| A drain with leave to drop routed round a register's owner that was only out of reach, and lost its cells. | It is blocked until that node answers. |
 | A failure drove two deployments onto each other's links, and neither would return first. | Routes that overload a link may always return to their own room. |
 
 ## Its cost
@@ -71,6 +72,6 @@ other loads when the time came. So it is `place/detours.py` that makes the plann
 
 ## What is still open
 
-The rehearsal is evidence, and no proof. Detours are chosen one deployment at a time and are not reserved, so on links that are
+The rehearsal is evidence, and no proof. The detours for a reprogramming are chosen one deployment at a time and are not reserved, so on links that are
 full to a few percent the planner can still choose worse than the rehearsal did. The edit is then placed again, and if that fails it is
 reported as stuck, with the link at fault. Reserving each rehearsed detour would close the gap, and would hold room that others could use.

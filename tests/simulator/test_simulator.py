@@ -36,6 +36,8 @@ def test_every_promise_holds_on_a_seed_that_once_broke_one(seed):
     "seed",
     [
         pytest.param(314, id="an edit needs the last switch of a rack whose flows are dropped anyway"),
+        pytest.param(1949, id="a drain that cuts flows off ends before a late copy is loaded"),
+        pytest.param(1994, id="drops are allowed while the owner of a register is out of reach"),
         pytest.param(2073, id="two rollouts count on the same detour round a drained switch"),
         pytest.param(4808, id="late copies can be loaded in one order only"),
         pytest.param(5625, id="a drain ends, an edit counts on that, and the drain is asked for again"),

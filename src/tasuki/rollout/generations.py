@@ -5,6 +5,7 @@ tags are freed only when it has closed on every node in reach. See docs/forwardi
 """
 
 from collections.abc import Collection
+from dataclasses import replace
 
 from tasuki.forwarding import Phase
 from tasuki.rollout import accounts, losses
@@ -66,6 +67,8 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
     situation.update_deployment(deployment, serving=pending.release)
     forget_saved_cells(situation.state, deployment, keeping=_without_a_standby(situation.state, pending))
     release = situation.state.release(pending.release)
+    if release and release.detour_load:
+        situation.state.releases[release.serial] = replace(release, detour_load={})
     if release and pending.release != deployment.serving:
         moments_s = {"routed_s": pending.created_s, "flipped_s": situation.now_s}
         note_moments(situation, deployment.id, release.version, **moments_s)

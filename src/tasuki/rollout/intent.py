@@ -6,7 +6,7 @@ from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableE
 from tasuki.fabric import Reason, Refusal, Service
 from tasuki.place import Placed, Placement, gate
 from tasuki.rollout.lifecycle import AdminState, Cause
-from tasuki.rollout.rehearsal import Obstacle, find_obstacle
+from tasuki.rollout.rehearsal import Obstacle, find_obstacle, reserve_detour
 from tasuki.rollout.retention import name_prefix, to_forget
 from tasuki.rollout.room import occupancy_on
 from tasuki.rollout.situation import Situation, in_words
@@ -123,6 +123,7 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     release = state.target(state.deployments[deployment.id])
     if obstacle := find_obstacle(given, situation, deployment, release, dead=frozenset()):
         return obstacle
+    reserve_detour(situation, deployment, release)
     _remember(situation, edit, build.chain.metadata_bytes)
     return state
 

@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass, replace
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.place import Load, Occupancy, Outage, Placement, Routing
+from tasuki.place import Load, Occupancy, Outage, Placement, Routing, is_overloaded
 from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import Charges, charge_for, largest_charge, others_of, wanted_by
@@ -46,7 +46,11 @@ def find_obstacle(
     """
     absent = dead | _granted(after)
     rehearsals = _rehearsals(after, absent)
-    for rehearsal in _distinct(rehearsals, deployment):
+    tried = _distinct(rehearsals, deployment)
+    if cutting_off := absent & after.state.may_drop():
+        # While flows are cut off they hinder no drain, but they may return at any moment.
+        tried = [*tried, *_distinct(_rehearsals(after, absent - cutting_off), deployment)]
+    for rehearsal in tried:
         if obstacle := next(rehearsal.roll_out(after.state.deployments[deployment.id], release), None):
             return obstacle
     # A dead switch may yet return, and no other's edit may have been spoiled by then.
@@ -57,6 +61,15 @@ def find_obstacle(
         message = "Another deployment's rollout, which is not finished, needs the same switches or links."
         return Obstacle((Reason("rollout", message, remedy="Try again once that has finished."),))
     return None
+
+
+def reserve_detour(situation: Situation, deployment: Deployment, release: Release) -> None:
+    """Reserve the way round drained switches for a release that is yet to serve, or others may take it."""
+    granted = _granted(situation)
+    if release.serial != deployment.serving and not granted.isdisjoint(release.placement.route_entries):
+        detour = _Rehearsal(situation, granted, others_flipped=False).healed_routes(deployment.id, release)
+        if not is_overloaded(detour):
+            situation.state.releases[release.serial] = replace(release, detour_load=detour.load)
 
 
 def lasting_harm(

@@ -110,7 +110,10 @@ def charges_of(state: State) -> dict[str, Occupancy]:
 def charge_for(*parts: Release | Generation) -> Occupancy:
     placements = [part.placement for part in parts if isinstance(part, Release)]
     routings = [part.routing for part in parts if isinstance(part, Generation)]
-    return largest_charge([*placements, *routings], placements[-1].route_entries if placements else {})
+    detours = [Occupancy(load=part.detour_load) for part in parts if isinstance(part, Release)]
+    return largest_charge(
+        [*placements, *routings, *detours], placements[-1].route_entries if placements else {}
+    )
 
 
 def largest_charge(

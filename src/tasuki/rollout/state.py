@@ -8,7 +8,7 @@ from functools import cached_property
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
 from tasuki.forwarding import Deliver, Pipeline, Preset, Run
-from tasuki.place import Chain, ChainSegment, Copy, Placed, Placement, Routing
+from tasuki.place import Chain, ChainSegment, Copy, Load, Placed, Placement, Routing
 from tasuki.rollout.indexed import IndexedTable
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.retention import name_prefix, to_forget
@@ -82,6 +82,8 @@ class Release:
     build: Build
     placement: Placement
     created_s: float
+    detour_load: Load = field(default_factory=dict)
+    """Reserved until it serves, if its primary paths cross a switch that is drained."""
 
     @property
     def chain(self) -> Chain:

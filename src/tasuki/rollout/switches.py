@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Phase, Pipeline
-from tasuki.rollout import fairness, rehearsal
+from tasuki.rollout import buffering, fairness, rehearsal
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_detour, note_moments
@@ -373,6 +373,12 @@ def _detour(
     """Install one deployment's routes around the switches, unless there are reasons not to."""
     state = trial.state
     current, before = state.current(deployment.id), state.generations_of(deployment.id)[-1]
+    if current and allow_drops and not buffering.is_dropping(trial, current):
+        # A silent node may be forwarding as well as ever, and the leave does not cover its registers.
+        for node in sorted(current.routing.lasting):
+            if not trial.up(node):
+                message = f"{deployment.name} cannot move until {node}, which is out of reach, answers again."
+                return (Reason("out_of_reach", message, subjects=(deployment.name, node)),)
     after, _ = router.propose(trial, deployment)
     if isinstance(after, Refusal):
         return after.reasons
