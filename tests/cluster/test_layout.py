@@ -9,7 +9,7 @@ from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.layout.drafting import first_loss
 from tasuki.cluster.layout.machines import draft_cluster
 from tasuki.cluster.layout.ports import PortClaims
-from tasuki.errors import ConflictError, InputError
+from tasuki.errors import InputError
 from tasuki.workload import clos
 
 HOSTS = {"a": "127.0.0.1", "b": "127.0.0.1", "c": "127.0.0.2"}
@@ -47,8 +47,7 @@ def test_clusters_never_share_ports_nor_use_ephemeral_ones():
         taken = [claims.take() for _ in range(50) for claims in (first, second)]
         assert len(set(taken)) == len(taken)
         assert low < 10240 or not any(low <= port <= high for port in taken)
-        with pytest.raises(ConflictError):
-            second.reclaim(taken[:1])
+        assert not second.reclaim(taken[0])
 
 
 def test_a_fabric_may_gain_but_not_lose_or_change():

@@ -4,17 +4,15 @@
 two versions of its `app`; `held`, paused with its second version waiting; and a drained spine.
 """
 
-import json
 import lzma
+import shutil
 import socket
-from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
-from tasuki.cluster.layout.ports import PortClaims
 from tasuki.control import schema
 from tasuki.errors import ConflictError
 from tests.support.cluster import FABRIC, Rig, body, entries
@@ -27,13 +25,8 @@ FRAME = samples.frame(a=1, rest=bytes(45))
 
 
 def unpack_state(folder):
-    """Copy the old folder, and give it ports that are free on this machine."""
     (folder / "store.db").write_bytes(lzma.decompress((WRITTEN / "store.db.xz").read_bytes()))
-    blueprint = json.loads((WRITTEN / "blueprint.json").read_bytes())
-    with closing(PortClaims()) as ports:
-        for process in blueprint["processes"].values():
-            process["ports"] = {name: ports.take() for name in process["ports"]}
-    (folder / "blueprint.json").write_text(json.dumps(blueprint))
+    shutil.copy(WRITTEN / "blueprint.json", folder)
 
 
 def mark_of(rig, name, vni):

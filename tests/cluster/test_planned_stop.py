@@ -1,11 +1,13 @@
 """A planned stop loses no counter and no register, and invents no loss."""
 
 import signal
+import socket
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
-from tests.cluster.test_old_state import FRAME
-from tests.support.cluster import body, running_rig
+from tests.cluster.test_old_state import FRAME, mark_of
+from tests.support.cluster import RACKS, body, running_rig
 from tests.support.waiting import eventually
 
 
@@ -64,3 +66,16 @@ def test_a_stop_under_traffic_accounts_for_every_packet_though_its_leader_dies(t
         assert Counter(drops) == Counter(no_path=entered - delivered)  # What came after the stop.
         rig.send(100, FRAME)
         eventually(lambda: held_by(rig, "app")[0] == seen + 1)
+
+
+def test_a_cluster_starts_again_although_others_have_taken_some_of_its_ports(tmp_path):
+    with running_rig(tmp_path) as rig:
+        rig.deploy("app", 100)
+        before = rig.cluster.directory()
+    taken = [before.orchestrators["orchestrator-0"], before.nodes["pod0-leaf0"].link]
+    with ExitStack() as strangers:
+        for address in taken:
+            strangers.enter_context(socket.create_server((address.host, address.port)))
+        with running_rig(tmp_path) as rig:
+            assert mark_of(rig, "app", 100) == 7
+            assert rig.cluster.directory().nodes[RACKS[0]].vxlan == before.nodes[RACKS[0]].vxlan

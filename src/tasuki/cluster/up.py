@@ -5,13 +5,23 @@ import socket
 from contextlib import closing
 from dataclasses import dataclass, replace
 
+import structlog
+
 from tasuki.cluster.layout import drafting
-from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, Machine, install_certificate
+from tasuki.cluster.layout.blueprint import (
+    LOCAL_MACHINE,
+    PLAIN_PEER_PORT,
+    Blueprint,
+    Machine,
+    install_certificate,
+)
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
 from tasuki.cluster.service import Conduct, Service
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, load_fabric
+
+log = structlog.get_logger()
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,8 +51,7 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
             return drafting.with_nodes(blueprint, fabric, [LOCAL_MACHINE], ports.take)
 
         if state.blueprint_file.exists():
-            blueprint = _resume(state, choices.store)
-            ports.reclaim(port for process in blueprint.processes.values() for port in process.ports.values())
+            blueprint = _with_free_ports(_resume(state, choices.store), ports)
             if drafting.first_loss(fabric, grown := load_fabric(blueprint.fabric)) is None:
                 fabric = grown
         else:
@@ -71,6 +80,26 @@ def _with_store_tls(blueprint: Blueprint, state: StateFolder, ports: PortClaims)
     authority = Authority()
     install_certificate(state, authority.pem, authority.certify(LOCAL_MACHINE, LOOPBACK))
     return blueprint if blueprint.local_store_tls else upgrade.begin(blueprint, ports.take)
+
+
+def _with_free_ports(blueprint: Blueprint, ports: PortClaims) -> Blueprint:
+    """Replace the ports that something else has taken since the cluster stopped, and keep all the others."""
+    taken = []
+    for name, process in blueprint.processes.items():
+        taken += [(name, kind, port) for kind, port in process.ports.items() if not ports.reclaim(port)]
+    processes = dict(blueprint.processes)
+    for name, kind, port in taken:
+        if kind in ("peer", PLAIN_PEER_PORT):
+            raise ConflictError(
+                f"Something else has port {port}. {name} cannot do without it, since etcd keeps its members' "
+                "addresses in its own log. Free the port, or restore a backup into a new state folder."
+            )
+        processes[name] = replace(processes[name], ports={**processes[name].ports, kind: ports.take()})
+        if kind in ("api", "vxlan"):
+            log.warning(
+                "a port was taken, and has moved", name=name, old=port, new=processes[name].ports[kind]
+            )
+    return replace(blueprint, processes=processes)
 
 
 def _as_chosen(blueprint: Blueprint, choices: Choices) -> Blueprint:

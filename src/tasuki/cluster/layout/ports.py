@@ -8,11 +8,11 @@ ends with its holder however that dies.
 import os
 import socket
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from tasuki.errors import ConflictError, UnavailableError
+from tasuki.errors import UnavailableError
 
 LOOPBACK = "127.0.0.1"
 _BLOCK_PORTS = 32
@@ -29,13 +29,10 @@ class PortClaims:
             raise UnavailableError("This machine has too few free ports outside its ephemeral range.")
         return port
 
-    def reclaim(self, ports: Iterable[int]) -> None:
-        for port in ports:
-            block = port // _BLOCK_PORTS
-            if block not in self._claims and not self._claim(block):
-                raise ConflictError(
-                    f"Another cluster is using port {port}, which this one had. Stop it first."
-                )
+    def reclaim(self, port: int) -> bool:
+        """Take back a port of a cluster that was stopped. Say whether nothing else has taken it meanwhile."""
+        block = port // _BLOCK_PORTS
+        return (block in self._claims or self._claim(block)) and _is_free(port, reusing=True)
 
     def close(self) -> None:
         for claim in self._claims.values():
@@ -72,10 +69,14 @@ def _usable_blocks() -> list[int]:
     return outside or list(blocks)  # some servers make every port ephemeral
 
 
-def _is_free(port: int) -> bool:
+def _is_free(port: int, *, reusing: bool = False) -> bool:
+    """When `reusing`, connections that linger from the port's last listener are no obstacle."""
     try:
         for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
             with socket.socket(socket.AF_INET, kind) as probe:
+                probe.setsockopt(
+                    socket.SOL_SOCKET, socket.SO_REUSEADDR, reusing and kind == socket.SOCK_STREAM
+                )
                 probe.bind((LOOPBACK, port))
     except OSError:
         return False
