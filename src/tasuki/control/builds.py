@@ -16,6 +16,7 @@ from tasuki.p4 import (
     EGRESS_SESSIONS,
     Entries,
     Program,
+    find_omissions,
     fit_together,
     load_entries,
     load_profiles,
@@ -24,7 +25,15 @@ from tasuki.p4 import (
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.rollout import Build, Compiled, CompileJob
-from tasuki.split import RegisterShape, Segment, Split, segment_entries, split, split_with_what_fits
+from tasuki.split import (
+    RegisterShape,
+    Segment,
+    Split,
+    segment_entries,
+    split,
+    split_with_what_fits,
+    with_omissions,
+)
 from tasuki.writes import Kept
 
 TargetCompiler = Callable[[Program], object]
@@ -76,6 +85,7 @@ def compile_version(
     if isinstance(found, Refusal):
         return found
     program, entries, result = found
+    result = with_omissions(result, find_omissions(request.program))
     banks = segment_entries(program, result, entries)
     segments = tuple(
         ChainSegment(

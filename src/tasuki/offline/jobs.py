@@ -8,9 +8,9 @@ from pathlib import Path
 from tasuki.errors import TasukiError, UnsupportedError
 from tasuki.fabric import Reason, Refusal, parse_document
 from tasuki.offline.workload import Deployment, naming
-from tasuki.p4 import Entries, Program, load_entries, load_program
+from tasuki.p4 import Entries, Program, find_omissions, load_entries, load_program
 from tasuki.place import Chain
-from tasuki.split import Limits, Solver, Split, segment_entries, split, split_with_what_fits
+from tasuki.split import Limits, Solver, Split, segment_entries, split, split_with_what_fits, with_omissions
 
 Cost = tuple[int, int]
 """Carried bytes, and then segments."""
@@ -94,6 +94,7 @@ def _compile(job: Job) -> Compiled | Refusal | None:
     program, entries, found = outcome
     if job.to_beat and job.to_beat <= _cost(found):
         return None
+    found = with_omissions(found, find_omissions(_read(job.deployment.program)))
     return Compiled(
         found,
         segment_entries(program, found, entries),

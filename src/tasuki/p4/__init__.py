@@ -15,6 +15,7 @@ from tasuki.p4.access import (
 )
 from tasuki.p4.bmv2.dump import dump_program
 from tasuki.p4.bmv2.load import load_program
+from tasuki.p4.bmv2.omissions import Omission, OmissionKind, find_omissions
 from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.bmv2.profiles import ActionProfile, load_profiles
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
@@ -201,6 +202,8 @@ __all__ = [
     "MulticastGroup",
     "NextIndex",
     "Node",
+    "Omission",
+    "OmissionKind",
     "Op",
     "Operator",
     "Outcome",
@@ -241,6 +244,7 @@ __all__ = [
     "entity_in",
     "envelope_bytes",
     "fields_in",
+    "find_omissions",
     "fit_together",
     "flatten",
     "implicit_reads",

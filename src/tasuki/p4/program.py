@@ -161,7 +161,7 @@ class Case:
 class ParserState:
     """Runs its steps, then takes the first case that matches, or else `default`. None accepts.
 
-    Nothing in the contract fills a value set, so the loader leaves out the cases that use one.
+    Nothing can fill a value set, so the loader leaves out the cases that use one.
     """
 
     name: str

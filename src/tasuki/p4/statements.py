@@ -1,7 +1,8 @@
 """What an action or a parser state does. Each statement means what its primitive means on simple_switch.
 
 Primitives without effect on a switch that has no digest listener (digests, logging, assertions) have no
-statement: the loader leaves them out. Clones and further passes are asked for by `Assign`: see `replication`.
+statement: the loader leaves them out, and `find_omissions` reports them. Clones and further passes are asked
+for by `Assign`: see `replication`.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -140,7 +141,7 @@ class Count:
 
 @dataclass(frozen=True, slots=True)
 class Meter:
-    """Stores the colour, which is always green (0): the contract configures no rates."""
+    """Stores the colour, which is always green (0), as on a meter that has been given no rates."""
 
     target: Field
     array: str

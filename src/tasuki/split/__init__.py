@@ -9,6 +9,7 @@ from tasuki.split.graph import DependencyGraph, Edge, GraphTable, dependency_gra
 from tasuki.split.optional import split_with_what_fits
 from tasuki.split.result import ALL_PASSES, CarriedValue, Limits, Pass, RegisterShape, Segment, Solver, Split
 from tasuki.split.splitter import segment_entries, split
+from tasuki.split.unsupported import with_omissions
 
 __all__ = [
     "ALL_PASSES",
@@ -26,4 +27,5 @@ __all__ = [
     "segment_entries",
     "split",
     "split_with_what_fits",
+    "with_omissions",
 ]

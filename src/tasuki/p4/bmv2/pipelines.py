@@ -108,7 +108,7 @@ class PipelineReader:
             next=_next(raw, [action.name for action in actions.values()], has_default=default is not None),
             max_size=max(raw.max_size or 0, len(raw.entries)),
             const_default=bool(raw.default_entry and raw.default_entry.action_const),
-            source=_source(raw.source_info),
+            source=source_line(raw.source_info),
             selector=self._selector(raw, profiles),
             direct_counter=self._direct_counters.get(raw.name, raw.name if raw.with_counters else None),
             direct_meter=self._direct_meter(raw.direct_meters),
@@ -171,8 +171,8 @@ class PipelineReader:
         return by_precedence(entries, priorities=priorities)
 
 
-def _source(info: schema.SourceInfo | None) -> str:
-    """It is shown to people, so only the plainest characters of the file's own name are kept."""
+def source_line(info: schema.SourceInfo | None) -> str:
+    """Return "file:line". It is shown to people, so only the plainest characters of the name are kept."""
     if info is None or not 0 < info.line < 1 << 31:
         return ""
     file = re.sub(r"[^\w.-]", "", info.filename.rpartition("/")[2][-_LONGEST_FILE_NAME:], flags=re.ASCII)
