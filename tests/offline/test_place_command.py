@@ -71,7 +71,7 @@ def hosts(planned):
     return {host["switch"] for segment in planned["segments"] for host in segment["hosts"]}
 
 
-@pytest.mark.parametrize("solver", ["default", "hermes"])
+@pytest.mark.parametrize("solver", ["default", "hermes", "plain"])
 def test_the_plan_names_segments_that_together_do_what_the_program_does(tmp_path, solver):
     done, plan = place(tmp_path, {"long": deployment(10, program(10))}, "--solver", solver)
     (planned,) = plan["deployments"]

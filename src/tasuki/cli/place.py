@@ -26,6 +26,7 @@ class SolverName(enum.StrEnum):
     DEFAULT = "default"
     EXACT = "exact"
     HERMES = "hermes"
+    PLAIN = "plain"
     SOURCE_ORDER = "source-order"
 
 
@@ -33,7 +34,7 @@ _TimeLimit = Annotated[
     float | None,
     typer.Option(min=0, max=1e6, metavar="SECONDS", help="For the whole command.", show_default="30"),
 ]
-_Solver = Annotated[SolverName, typer.Option(help="hermes is our re-implementation of that baseline.")]
+_Solver = Annotated[SolverName, typer.Option(help="plain and hermes are baselines to compare with.")]
 _Cores = Annotated[int | None, typer.Option(min=1, help="Processes that split.", show_default="all")]
 
 

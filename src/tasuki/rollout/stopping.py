@@ -12,7 +12,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import replace
 
 from tasuki.forwarding import Phase, Preset
-from tasuki.rollout import accounts, generations
+from tasuki.rollout import accounts, generations, losses
 from tasuki.rollout.jobs import ForJob, Procedure, ReadCellsJob, commit, until
 from tasuki.rollout.routes import NO_ROUTES, holders_of
 from tasuki.rollout.situation import Situation
@@ -119,6 +119,7 @@ def _save(given: Situation, cells: Mapping[str, Preset]) -> State:
     state = situation.state
     for node, report in situation.observed.reports.items():
         accounts.absorb(state, node, report, situation.observed.before_restart.get(node))
+    losses.date_reports(situation, given.state)
     for generation in _closing(state):
         accounts.book_lost_registers(situation, generation, generation.routing.holders.keys() - cells.keys())
     state.saved_cells.update(cells)

@@ -15,7 +15,7 @@ from tasuki import api
 from tasuki.control.leader import Leader
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding import Register
-from tasuki.rollout import AdminState, Deployment, Generation, Situation, State, Totals, add_cells, owner_of
+from tasuki.rollout import AdminState, Deployment, Situation, State, Totals, add_cells, owner_of
 from tasuki.rollout.accounts import CopyId, set_counters
 from tasuki.rollout.routes import holders_of
 from tasuki.wire.p4runtime.externs import Fill, FillOrder, OwnerQuery
@@ -181,23 +181,15 @@ async def read_registers(leader: Leader, situation: Situation, deployment: Deplo
     if current is None or release is None:
         return []
     registers = [register for segment in release.chain.segments for register in segment.registers]
-    return list(await asyncio.gather(*(_read_register(leader, situation, current, r) for r in registers)))
+    return list(await asyncio.gather(*(_read_whole(leader, deployment, r) for r in registers)))
 
 
-async def _read_register(
-    leader: Leader, situation: Situation, current: Generation, register: Register
-) -> api.Register:
-    """From its owner, or from the standby that has taken over."""
-    holders = {
-        n: p
-        for n in current.routing.holders.get(register.id, ())
-        if situation.up(n) and (p := situation.progress(n, current))
-    }
-    owner = min(holders, key=lambda node: register.id not in holders[node].took_over, default=None)
-    try:
-        cells = await leader.fleet.read_register(owner, register.id) if owner else {}
-    except NotFoundError:
-        raise UnavailableError(f"{register.name} has just moved to another switch.") from None
+async def _read_whole(leader: Leader, deployment: Deployment, register: Register) -> api.Register:
+    """Read at the owner once it has every write, so that a hand-over never shows as an empty register."""
+    cells = await read_register(leader, deployment, register.name, range(register.size))
+    situation = leader.situation()
+    holders = holders_of(situation, situation.state.current(deployment.id)).get(register.id)
+    owner = holders[0] if holders else None
     return api.Register(
         name=register.name, width_bits=register.width_bits, size=register.size, owner=owner, cells=cells
     )
