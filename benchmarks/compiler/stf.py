@@ -51,7 +51,8 @@ def _named(name: str, known: Iterable[str]) -> str:
     name = re.sub(r"\$(\d+)", r"[\1]", name.strip('"'))
     name = re.sub(r"\bvalid$", "$valid$", name)
     endings = (f".{name}", f".{name}.{p4.VALID}")
-    options = [each for each in known if each == name] or [each for each in known if each.endswith(endings)]
+    options = [each for each in known if each == name]
+    options += [each for each in known if f".{each}".endswith(endings)]
     if not options:
         raise InputError(f"the script names {name}, which the program lacks")
     return options[0]

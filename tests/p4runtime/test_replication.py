@@ -1,6 +1,7 @@
 """A controller writes and reads multicast groups and clone sessions, and packets meet them."""
 
 import json
+from dataclasses import replace
 
 from finsy.proto import p4r
 
@@ -60,3 +61,18 @@ def test_groups_and_sessions_are_written_read_and_met(new_switch):
     assert controller.read(group(7)) == []
     faulty = (INSERT, session(1)), (MODIFY, group(7)), (INSERT, group(8, 1, 1)), (INSERT, group(0))
     assert controller.write(*faulty) == ["ALREADY_EXISTS", "NOT_FOUND", *["INVALID_ARGUMENT"] * 2]
+
+
+def test_a_session_still_serves_ingress_where_the_clones_from_egress_are_left_out(new_switch):
+    """Egress reads a header that is not emitted, and is too wide for any envelope."""
+    wide = samples.header("wide", bits=512)
+    ingress = [Assign(p4.EGRESS_SPEC, Const(2)), Assign(SESSION, Const(1)), request(CLONE)]
+    shown = op("|", op("<<", p4.INSTANCE_TYPE, 8), p4.Field("wide", "bits"))
+    source = replicating.simple_program(ingress, [Assign(OUT, shown), request(CLONE)])
+    program = json.loads(replicating.document(replace(source, headers={**source.headers, "wide": wide})))
+    switch = new_switch(program=program, p4info=None, cpu_port=None)
+    assert [each.code for each in switch.rig.client.deployment(switch.name).warnings][:1] == [
+        "clones_left_out"
+    ]
+    assert switch.primary().write((INSERT, session(1, 3))) == ["OK"]
+    assert copies(switch, 2) == {(0, 0), (1, 0)}

@@ -10,9 +10,9 @@ import pytest
 
 from tasuki import p4
 from tasuki.errors import UnsupportedError
-from tasuki.fabric import Refusal
+from tasuki.fabric import Reason, Refusal
 from tasuki.p4 import Assign
-from tasuki.split import ALL_PASSES, Limits, split, split_with_what_fits
+from tasuki.split import ALL_PASSES, Limits, Split, split, split_with_what_fits
 from tasuki.workload import RMT
 from tests.support.chains import differences, split_at_random
 from tests.support.programs import replicating
@@ -69,8 +69,8 @@ def test_an_envelope_and_the_worst_cut_must_fit_the_budget_together():
 def test_egress_clones_that_do_not_fit_are_left_out_with_a_warning_unless_they_have_a_session(sessions):
     source = replicating.simple_program([], [Assign(OUT, SCRATCH), replicating.request(replicating.CLONE)])
 
-    def load(egress_clones: bool):
-        program = p4.load_program(replicating.document(source, [SCRATCH]), egress_clones=egress_clones)
+    def load(without: tuple[str, ...]):
+        program = p4.load_program(replicating.document(source, [SCRATCH]), without=without)
         return program, p4.load_entries({"clone_session_entries": sessions}, program)
 
     found = split_with_what_fits(load, partial(split_within, 2), None)
@@ -79,3 +79,19 @@ def test_egress_clones_that_do_not_fit_are_left_out_with_a_warning_unless_they_h
     else:
         (warning,) = found[2].warnings
         assert "clones from egress (out) are left out" in warning.message
+
+
+def test_clones_from_ingress_are_left_out_last_and_an_edit_does_not_try_them_again():
+    source, tried = replicating.everything(), []
+
+    def load(without: tuple[str, ...]):
+        return p4.load_program(source, without=without), p4.Entries()
+
+    def refuse_clones(program: p4.Program):
+        tried.append(len(program.tables().keys() & {p4.INGRESS_SESSIONS, p4.EGRESS_SESSIONS}))
+        return Refusal((Reason("metadata_budget", "Too wide."),)) if tried[-1] else Split((), 0)
+
+    *_, first = split_with_what_fits(load, refuse_clones, None)
+    *_, second = split_with_what_fits(load, refuse_clones, first)
+    assert tried == [2, 1, 0, 0]
+    assert [each.subjects for each in second.warnings] == [(p4.EGRESS_SESSIONS,), (p4.INGRESS_SESSIONS,)]

@@ -13,7 +13,7 @@ from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Register
 from tasuki.p4 import (
-    EGRESS_SESSIONS,
+    FAN_OUT_TABLES,
     Entries,
     Program,
     find_omissions,
@@ -67,8 +67,8 @@ def compile_version(
     source = digest(request.program)
     previous = decode_split(blobs[job.earlier[-1].split]) if job.earlier else None
 
-    def load(egress_clones: bool) -> tuple[Program, Entries]:
-        program = load_program(request.program, egress_clones=egress_clones)
+    def load(without: tuple[str, ...]) -> tuple[Program, Entries]:
+        program = load_program(request.program, without=without)
         entries = load_entries(request.entries, program)
         if kept and kept.catalog:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
@@ -135,8 +135,8 @@ def _split(
     target_compiler: TargetCompiler,
 ) -> Split | Refusal:
     if previous and job.may_keep_split and not job.improve and job.earlier[-1].source == source:
-        cloned_in_egress = any(EGRESS_SESSIONS in segment.tables for segment in previous.segments)
-        if cloned_in_egress == (EGRESS_SESSIONS in program.tables()):
+        held = {name for segment in previous.segments for name in segment.tables}
+        if held.intersection(FAN_OUT_TABLES) == program.tables().keys() & FAN_OUT_TABLES:
             return previous
     result = split(
         program,

@@ -30,9 +30,9 @@ class Config:
     cookie: int | None
 
 
-def load_config(name: str, body: bytes) -> Config:
+def load_config(name: str, body: bytes, left_out: tuple[str, ...] = ()) -> Config:
     request = read_request(name, body)
-    program = load_program(request.program)
+    program = load_program(request.program, without=left_out)
     schema = Schema.of(program, load_profiles(request.program))
     return Config(load_pipeline(program, schema, request.p4info), request.cookie)
 

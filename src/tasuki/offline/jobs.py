@@ -104,9 +104,9 @@ def _compile(job: Job) -> Compiled | Refusal | None:
 
 @lru_cache(maxsize=8)
 def _load(
-    program_source: Path | bytes, entries_source: Path | bytes | None, egress_clones: bool
+    program_source: Path | bytes, entries_source: Path | bytes | None, without: tuple[str, ...]
 ) -> tuple[Program, Entries]:
-    program = load_program(_read(program_source), egress_clones=egress_clones)
+    program = load_program(_read(program_source), without=without)
     document = None if entries_source is None else parse_document(_read(entries_source), "entries")
     return program, load_entries(document, program)
 

@@ -6,7 +6,7 @@ whole story.
 """
 
 from tasuki.split.graph import DependencyGraph, Edge, GraphTable, dependency_graph
-from tasuki.split.optional import split_with_what_fits
+from tasuki.split.optional import split_with_what_fits, tables_left_out
 from tasuki.split.result import ALL_PASSES, CarriedValue, Limits, Pass, RegisterShape, Segment, Solver, Split
 from tasuki.split.splitter import segment_entries, split
 from tasuki.split.unsupported import with_omissions
@@ -27,5 +27,6 @@ __all__ = [
     "segment_entries",
     "split",
     "split_with_what_fits",
+    "tables_left_out",
     "with_omissions",
 ]

@@ -16,21 +16,24 @@ from tasuki.control.pipeline_configs import Config, load_config
 from tasuki.errors import DeposedError, NotFoundError
 from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.rollout import Deployment, version_key
+from tasuki.split import tables_left_out
 
 _CACHED_PIPELINES = 512
 
 
 class Pipelines:
-    """The configs that controllers have lately needed, by the digest of their document."""
+    """The configs that controllers have lately needed, by their document's digest and the tables left out."""
 
     def __init__(self) -> None:
-        self._configs: LRUCache[str, Config] = LRUCache(_CACHED_PIPELINES)
+        self._configs: LRUCache[tuple[str, tuple[str, ...]], Config] = LRUCache(_CACHED_PIPELINES)
 
-    async def of(self, name: str, document: str, leader: Leader, tenant: str | None) -> Config:
-        if (config := self._configs.get(document)) is None:
+    async def of(
+        self, name: str, document: str, leader: Leader, tenant: str | None, left_out: tuple[str, ...] = ()
+    ) -> Config:
+        if (config := self._configs.get((document, left_out))) is None:
             body = await leader.blobs.get(document)
-            config = self._configs[document] = await leader.workers.run(
-                partial(load_config, name, body), tenant
+            config = self._configs[document, left_out] = await leader.workers.run(
+                partial(load_config, name, body, left_out), tenant
             )
         return config
 
@@ -91,7 +94,9 @@ class Switch:
     async def config(self, version: int | None = None) -> Config:
         """Return a version's config. The latest is the one that reads and writes refer to."""
         document = self.document(version or self.deployment.version)
-        return await self.pipelines.of(self.found.name, document, self.leader, self.context.tenant)
+        latest = self.leader.state.release(self.deployment.target)
+        left_out = tables_left_out(latest.chain.warnings if latest else ())
+        return await self.pipelines.of(self.found.name, document, self.leader, self.context.tenant, left_out)
 
     def require_device(self, device_id: int) -> None:
         if device_id != self.device_id:

@@ -1,6 +1,6 @@
 """Reads p4c's JSON into a `Program`. Whatever this returns can be written and run without a fault."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.bmv2 import schema
@@ -29,10 +29,10 @@ from tasuki.p4.replication.rewriting import rewrite_replication
 from tasuki.p4.statements import Calculation, Literal
 
 
-def load_program(document: Document, *, egress_clones: bool = True) -> Program:
+def load_program(document: Document, *, without: Container[str] = ()) -> Program:
     """Raises `InputError` with the place at fault, or `UnsupportedError` with the feature's name.
 
-    Without `egress_clones`, the program behaves as if none that egress asks for had a session.
+    `without` names tables of clone sessions to leave out, as if they would always be empty.
     """
     with Place("program"):
         raw = decode(document, schema.Program)
@@ -59,7 +59,7 @@ def load_program(document: Document, *, egress_clones: bool = True) -> Program:
         by_name(program.nodes(), "table or conditional")
         _check_standard_metadata(program, scope)
         scope.spend(0)
-        return rewrite_replication(program, list(scope.field_lists), egress_clones=egress_clones)
+        return rewrite_replication(program, list(scope.field_lists), without)
 
 
 def _refuse_unsupported(raw: schema.Program) -> None:

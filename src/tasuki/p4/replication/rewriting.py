@@ -10,7 +10,7 @@ egress. An egress clone skips ingress on its next pass. All that is added is glu
 fan out and the truncation. The compiler sees through glue, so a noted header costs no bytes on a link.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from dataclasses import replace
 
 from tasuki.errors import UnsupportedError
@@ -67,14 +67,14 @@ _SET_BY_THE_QUEUE = frozenset({INSTANCE_TYPE, PACKET_LENGTH, EGRESS_PORT, EGRESS
 _ZERO = Const(0)
 
 
-def rewrite_replication(program: Program, lists: FieldLists, *, egress_clones: bool) -> Program:
+def rewrite_replication(program: Program, lists: FieldLists, without: Container[str]) -> Program:
     """Return a program that makes no requests and asks for no group, or the same one if it never did."""
     if not lists and _group_field(program) is None:
         return program
     names = [*program.headers, *program.parser.states, *(node.name for node in program.nodes())]
     if taken := [name for name in names if name.startswith(ADDED_PREFIX)]:
         raise UnsupportedError(f"names that begin with {ADDED_PREFIX!r} are reserved, as {taken[0]!r} does")
-    return _Rewriter(_with_own_metadata(program, lists), lists, egress_clones=egress_clones).rewritten()
+    return _Rewriter(_with_own_metadata(program, lists), lists, without).rewritten()
 
 
 def _group_field(program: Program) -> Field | None:
@@ -97,12 +97,12 @@ def _with_own_metadata(program: Program, lists: FieldLists) -> Program:
 
 
 class _Rewriter:
-    def __init__(self, program: Program, lists: FieldLists, *, egress_clones: bool) -> None:
+    def __init__(self, program: Program, lists: FieldLists, without: Container[str]) -> None:
         self._program, self._lists = program, lists
         ingress, egress = list(program.ingress.nodes.values()), list(program.egress.nodes.values())
         self._group, self._rid = _group_field(program), program.intrinsic(EGRESS_RID)
-        self._ingress_clones = lists_asked_for(CLONE, ingress)
-        self._egress_clones = lists_asked_for(CLONE, egress) if egress_clones else []
+        self._ingress_clones = [] if INGRESS_SESSIONS in without else lists_asked_for(CLONE, ingress)
+        self._egress_clones = [] if EGRESS_SESSIONS in without else lists_asked_for(CLONE, egress)
         self._resubmissions = lists_asked_for(RESUBMIT, ingress)
         self._recirculations = lists_asked_for(RECIRCULATE, program.nodes())
         self._truncates = any(isinstance(s, Truncate) for s in usage.all_statements(program))
@@ -243,10 +243,7 @@ class _Rewriter:
         body += self._forgetting_metadata()
         body += self._addressing_clone(Instance.INGRESS_CLONE)
         start = editor.do(body, start)
-        table = groups.sessions_table(
-            INGRESS_SESSIONS, _noting_row(_CLONE_BYTES), clone=start, original=otherwise
-        )
-        return editor.branch(op("!=", CLONE, 0), editor.add(table), otherwise)
+        return _looking_up_session(editor, INGRESS_SESSIONS, self._program.ingress, start, otherwise)
 
     def _receive_egress_clone(self, editor: PipelineEditor, way: Way) -> str | None:
         received = self._envelopes.received(way)
@@ -296,7 +293,7 @@ class _Rewriter:
             is_clone = op("or", _is(Instance.INGRESS_CLONE), _is(Instance.EGRESS_CLONE))
             start = editor.do_if(is_clone, [Assign(PACKET_LENGTH, _ARRIVAL_BYTES)], start)
         opening = [Assign(INSTANCE_TYPE, _INSTANCE)] * (INSTANCE_TYPE in self._read_in_egress)
-        opening += [Assign(CLONE, _ZERO)] * bool(self._ingress_clones and self._egress_clones)
+        opening += [Assign(CLONE, _ZERO)] * bool(self._egress_clones)
         start = editor.do(opening, start)
         if self._resubmissions:
             start = editor.branch(op("not", _is(Instance.RESUBMITTED)), start, self._pack_resubmitted(editor))
@@ -336,11 +333,7 @@ class _Rewriter:
             values = [_NEXT_CLONE_BYTES if field == _CLONE_BYTES else field for field in way.fields]
             start = editor.do_if(op("==", CLONE, number), self._envelopes.pack(way, values), start)
         start = editor.do([_send_to(0), Assign(_SKIPS_CHECKSUMS, Const(1))], start)
-        table = groups.sessions_table(
-            EGRESS_SESSIONS, _noting_row(_NEXT_CLONE_BYTES), clone=start, original=otherwise
-        )
-        source = source_of_request(CLONE, self._program.egress.nodes.values())
-        return editor.branch(op("!=", CLONE, 0), editor.add(replace(table, source=source)), otherwise)
+        return _looking_up_session(editor, EGRESS_SESSIONS, self._program.egress, start, otherwise)
 
     # Both
 
@@ -367,8 +360,15 @@ class _Rewriter:
         return self._program.headers[header].all_fields()
 
 
-def _noting_row(length: Field) -> list[Statement]:
-    return [Assign(_PORT, Param(0)), Assign(_RID, Param(1)), Assign(length, Param(2))]
+def _looking_up_session(
+    editor: PipelineEditor, name: str, asking: Pipeline, clone: str | None, original: str | None
+) -> str | None:
+    """An egress clone's length has a field of its own, so the original's truncation need not wait for it."""
+    length = _NEXT_CLONE_BYTES if name == EGRESS_SESSIONS else _CLONE_BYTES
+    noting = [Assign(_PORT, Param(0)), Assign(_RID, Param(1)), Assign(length, Param(2))]
+    table = groups.sessions_table(name, noting, clone=clone, original=original)
+    table = replace(table, source=source_of_request(CLONE, asking.nodes.values()))
+    return editor.branch(op("!=", CLONE, 0), editor.add(table), original)
 
 
 def _send_to(port: int) -> Statement:
