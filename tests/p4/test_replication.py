@@ -87,6 +87,11 @@ def test_a_rewritten_program_is_not_rewritten_again():
     assert p4.dump_program(p4.load_program(written)) == written
 
 
+def test_a_segment_that_was_placed_before_there_were_groups_keeps_its_tables():
+    written = replicating.document(replicating.simple_program([Assign(GROUP, A)], []))
+    assert list(p4.load_segment(written).tables()) == ["in", "out"]
+
+
 def test_resubmit_is_refused_where_the_frame_that_arrived_is_lost():
     skipping = samples.running(request(RESUBMIT))
     with pytest.raises(UnsupportedError, match=r"at 'only': resubmit .* the parser skips bytes"):

@@ -21,6 +21,7 @@ from tasuki.p4 import (
     load_entries,
     load_profiles,
     load_program,
+    load_segment,
 )
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
@@ -151,7 +152,7 @@ def _split(
         # A switch would find out only once it has been emptied, and the version acknowledged.
         for segment in result.segments:
             if previous is None or all(segment.program != old.program for old in previous.segments):
-                target_compiler(load_program(segment.program))
+                target_compiler(load_segment(segment.program))
     return result
 
 
@@ -175,7 +176,7 @@ def _segment_id(
     kept = rivals[-1][0]
     others = {other for name, other in rivals if name == kept}
     if others != {digest(bank)} or not written_rows.keys().isdisjoint(segment.tables):
-        program = load_program(segment.program)
+        program = load_segment(segment.program)
         ours = load_entries(bank, program)
         for other in others:
             theirs = ours if other == digest(bank) else load_entries(blobs[other], program)

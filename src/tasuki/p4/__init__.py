@@ -14,7 +14,7 @@ from tasuki.p4.access import (
     writes,
 )
 from tasuki.p4.bmv2.dump import dump_program
-from tasuki.p4.bmv2.load import load_program
+from tasuki.p4.bmv2.load import load_program, load_segment
 from tasuki.p4.bmv2.omissions import Omission, OmissionKind, find_omissions
 from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.bmv2.profiles import ActionProfile, load_profiles
@@ -256,6 +256,7 @@ __all__ = [
     "load_entries",
     "load_profiles",
     "load_program",
+    "load_segment",
     "most_writes",
     "op",
     "operands",

@@ -31,7 +31,7 @@ def _free_of_charge(split: Split) -> list[dict[str, int]]:
     """Measure what each segment has that only hardware would charge for."""
     found = []
     for segment in split.segments:
-        program = p4.load_program(segment.program)
+        program = p4.load_segment(segment.program)
         extra = {
             "glue_tables": sum(map(p4.is_glue, program.tables().values())),
             "header_bits": 0,

@@ -107,7 +107,7 @@ def _run(
 ) -> tuple[api.Hop, int | None, bytes]:
     """Gives the visit, the output port and the packet as it leaves."""
     segment = snapshot.split.segments[run.segment]
-    program = p4.load_program(segment.program)
+    program = p4.load_segment(segment.program)
     if snapshot.written:
         entries = snapshot.written.entries(segment.tables)
     else:
@@ -130,7 +130,7 @@ def _handed_on(split: Split, index: int, packet: bytes) -> dict[str, int]:
     if not split.segments[index].carried:
         return {}
     steps = (
-        p4.Interpreter(p4.load_program(split.segments[index + 1].program))
+        p4.Interpreter(p4.load_segment(split.segments[index + 1].program))
         .process(0, packet, trace=True)
         .trace
     )

@@ -15,7 +15,7 @@ from tasuki.forwarding import Pipeline
 # A loader that is never idle for long must not keep all that it ever saw.
 _MOST_PROGRAMS, _MOST_BANKS = 32, 4
 
-_program = functools.lru_cache(_MOST_PROGRAMS)(p4.load_program)
+_program = functools.lru_cache(_MOST_PROGRAMS)(p4.load_segment)
 
 
 @functools.lru_cache(_MOST_PROGRAMS)

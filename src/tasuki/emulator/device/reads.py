@@ -101,7 +101,7 @@ async def _capture(device: Device, query: externs.CaptureQuery) -> list[Captured
 
 
 def _programs(tables: Tables) -> dict[str, p4.Program]:
-    return {segment: p4.load_program(held.program) for segment, held in tables.segments.items()}
+    return {segment: p4.load_segment(held.program) for segment, held in tables.segments.items()}
 
 
 def _entries(programs: Mapping[str, p4.Program], banks: Mapping[str, bytes | None]) -> dict[str, p4.Entries]:

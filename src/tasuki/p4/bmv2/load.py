@@ -25,7 +25,7 @@ from tasuki.p4.program import (
     Header,
     Program,
 )
-from tasuki.p4.replication.rewriting import rewrite_replication
+from tasuki.p4.replication.rewriting import FieldLists, rewrite_replication
 from tasuki.p4.statements import Calculation, Literal
 
 
@@ -34,6 +34,20 @@ def load_program(document: Document, *, without: Container[str] = ()) -> Program
 
     `without` names tables of clone sessions to leave out, as if they would always be empty.
     """
+    program, field_lists = _read(document)
+    with Place("program"):
+        return rewrite_replication(program, field_lists, without)
+
+
+def load_segment(document: Document) -> Program:
+    """Read what the compiler wrote, just as it is. Its tables must stay those that it was placed with."""
+    program, field_lists = _read(document)
+    if field_lists:
+        raise UnsupportedError("a segment cannot clone, resubmit or recirculate by itself")
+    return program
+
+
+def _read(document: Document) -> tuple[Program, FieldLists]:
     with Place("program"):
         raw = decode(document, schema.Program)
         _refuse_unsupported(raw)
@@ -59,7 +73,7 @@ def load_program(document: Document, *, without: Container[str] = ()) -> Program
         by_name(program.nodes(), "table or conditional")
         _check_standard_metadata(program, scope)
         scope.spend(0)
-        return rewrite_replication(program, list(scope.field_lists), without)
+        return program, list(scope.field_lists)
 
 
 def _refuse_unsupported(raw: schema.Program) -> None:
