@@ -19,7 +19,9 @@ from pathlib import Path
 from tasuki import p4
 from tasuki.errors import InputError
 from tests.support.programs.drawing import draw, with_replicas
-from tests.support.simple_switch import SwitchExitedError, interpret, run_program, run_source
+from tests.support.simple_switch import Packets, SwitchExitedError, interpret, run_program, run_source
+
+_MOST_PASSES = 6
 
 
 def has_one_answer(program: p4.Program) -> bool:
@@ -34,21 +36,32 @@ def has_one_answer(program: p4.Program) -> bool:
     return not (draws or races or read & varying)
 
 
-def compare(path: Path, seed: int) -> tuple[str, str, int]:
-    """A verdict, its detail, and how many packets came out."""
+def _ends(interpreter: p4.Interpreter, port: int, frame: bytes) -> bool:
+    """simple_switch lets a packet go round for ever."""
+    return all(each.port != p4.PASS_PORT for each in interpreter.process_passes(port, frame, _MOST_PASSES))
+
+
+def _kinds(program: p4.Program, entries: p4.Entries, packets: Packets) -> Counter:
+    """Count the packets that are copied, and those that need another pass."""
+    interpreter, kinds = p4.Interpreter(program, entries), Counter()
+    for port, frame in packets:
+        outcomes = interpreter.process_copies(port, frame)
+        kinds["were copied"] += len(outcomes) > 1
+        kinds["took another pass"] += any(each.port == p4.PASS_PORT for each in outcomes)
+    return kinds
+
+
+def compare(path: Path, seed: int) -> tuple[str, str, Counter]:
+    """A verdict, its detail, and how many packets agreed."""
     source = path.read_bytes()
     try:
         program = p4.load_program(source)
     except InputError as error:
-        return type(error).__name__, str(error), 0
+        return type(error).__name__, str(error), Counter()
     entries, packets = draw(program, seed)
     entries = with_replicas(program, entries, packets, seed)
-    outcomes = [
-        each for sent in packets for each in p4.Interpreter(program, entries).process_passes(*sent, 8)
-    ]
-    if any(outcome.port == p4.PASS_PORT for outcome in outcomes):
-        return "goes round for ever", "", 0
-    expected = sorted(interpret(program, entries, packets, max_passes=8))
+    packets = [sent for sent in packets if _ends(p4.Interpreter(program, entries), *sent)]
+    expected = sorted(interpret(program, entries, packets, max_passes=_MOST_PASSES))
     ports = {0, 1, 2, 3, *(port for port, _ in expected)}
     runs = {"source": lambda: run_source(source, entries, packets, ports)}
     if not p4.envelope_bytes(program) and not entries.restrict(p4.FAN_OUT_TABLES).tables:
@@ -57,12 +70,12 @@ def compare(path: Path, seed: int) -> tuple[str, str, int]:
         try:
             found = sorted(run())
         except SwitchExitedError as error:
-            return f"simple_switch exits on the {label}", " ".join(str(error).split())[-200:], 0
+            return f"simple_switch exits on the {label}", " ".join(str(error).split())[-200:], Counter()
         if found != expected:
             wrong = (Counter(expected) - Counter(found)).total()
             verdict = f"the {label} differs" if has_one_answer(program) else "has no single answer"
-            return verdict, f"{wrong} of {len(expected)} packets, and {len(found)} came out", 0
-    return "agrees", "", len(expected)
+            return verdict, f"{wrong} of {len(expected)} packets, and {len(found)} came out", Counter()
+    return "agrees", "", Counter({"came out": len(expected)}) + _kinds(program, entries, packets)
 
 
 def main() -> None:
@@ -72,7 +85,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=6)
     options = parser.parse_args()
     runs = list(product(options.programs, range(options.seeds)))
-    verdicts, compared = Counter(), 0
+    verdicts, compared = Counter(), Counter()
     with ProcessPoolExecutor(options.workers) as pool:
         results = pool.map(compare, *zip(*runs, strict=True))
         for (path, seed), (verdict, detail, packets) in zip(runs, results, strict=True):
