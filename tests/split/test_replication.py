@@ -14,12 +14,13 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.p4 import Assign
 from tasuki.split import ALL_PASSES, Limits, Split, split, split_with_what_fits
 from tasuki.workload import RMT
-from tests.support.chains import differences, split_at_random
+from tests.support.chains import differences, on_simple_switch, split_at_random
 from tests.support.programs import replicating
 from tests.support.programs.drawing import draw
 from tests.support.programs.ordinary import ordinary_program
 from tests.support.programs.reshaping import reshaping_program
 from tests.support.programs.samples import OUT, SCRATCH
+from tests.support.simple_switch import interpret, needs_simple_switch
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
@@ -95,3 +96,13 @@ def test_clones_from_ingress_are_left_out_last_and_an_edit_does_not_try_them_aga
     *_, second = split_with_what_fits(load, refuse_clones, first)
     assert tried == [2, 1, 0, 0]
     assert [each.subjects for each in second.warnings] == [(p4.EGRESS_SESSIONS,), (p4.INGRESS_SESSIONS,)]
+
+
+@needs_simple_switch
+@pytest.mark.parametrize("seed", range(2))
+def test_with_no_group_or_session_the_segments_run_on_a_stock_switch(seed):
+    program = p4.load_program((EXAMPLES / "programs/mirror.json").read_bytes())
+    entries, packets = draw(program, seed)
+    chain = split_at_random(program, Random(seed), ALL_PASSES)
+    expected = interpret(program, entries, packets)
+    assert sorted(on_simple_switch(program, chain, entries, packets, range(4))) == sorted(expected) != []

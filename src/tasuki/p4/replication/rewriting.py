@@ -28,6 +28,7 @@ from tasuki.p4.program import (
     MCAST_GRP,
     PACKET_LENGTH,
     PRIORITY,
+    STANDARD_METADATA,
     FieldType,
     Header,
     Pipeline,
@@ -60,8 +61,8 @@ _ARRIVAL_BYTES = Field(COPY, "arrival_bytes")
 _IS_TRUNCATED, _MOST_BYTES = Field(COPY, "is_truncated"), Field(COPY, "most_bytes")
 _LEFT_INGRESS, _LEFT_EGRESS = Field(COPY, "left_ingress"), Field(COPY, "left_egress")
 _SKIPS_CHECKSUMS = Field(COPY, "skips_checksums")
-# It takes mcast_grp's place with the switch, and stays 0.
-_NO_GROUP = Field(COPY, "no_group")
+# It takes mcast_grp's place with the switch, and stays 0. simple_switch can read it only in this header.
+_NO_GROUP = Field(STANDARD_METADATA, f"{ADDED_PREFIX}no_group")
 
 _SET_BY_THE_QUEUE = frozenset({INSTANCE_TYPE, PACKET_LENGTH, EGRESS_PORT, EGRESS_SPEC})
 _ZERO = Const(0)
@@ -88,12 +89,14 @@ def _group_field(program: Program) -> Field | None:
 
 def _with_own_metadata(program: Program, lists: FieldLists) -> Program:
     bits = dict.fromkeys((CLONE, RESUBMIT, RECIRCULATE), max(1, len(lists).bit_length()))
-    bits |= dict.fromkeys((_IS_TRUNCATED, _LEFT_INGRESS, _LEFT_EGRESS, _SKIPS_CHECKSUMS, _NO_GROUP), 1)
+    bits |= dict.fromkeys((_IS_TRUNCATED, _LEFT_INGRESS, _LEFT_EGRESS, _SKIPS_CHECKSUMS), 1)
     bits |= {_PORT: groups.PORT.bits, _RID: groups.INSTANCE.bits, _CLONE_BYTES: groups.LENGTH.bits}
     bits |= {SESSION: SESSION_BITS, _INSTANCE: max(Instance).bit_length(), _MOST_BYTES: 32}
     bits |= {_ARRIVAL_BYTES: program.bits(PACKET_LENGTH), _NEXT_CLONE_BYTES: groups.LENGTH.bits}
     header = Header(COPY, {field.name: FieldType(width) for field, width in bits.items()}, metadata=True)
-    return replace(program, headers={**program.headers, COPY: header})
+    standard = program.headers[STANDARD_METADATA]
+    standard = replace(standard, fields={**standard.fields, _NO_GROUP.name: FieldType(1)})
+    return replace(program, headers={**program.headers, STANDARD_METADATA: standard, COPY: header})
 
 
 class _Rewriter:
