@@ -111,6 +111,7 @@ class Leader:
         self._tried_to_repair: frozenset[int] = frozenset()
         self._inbox: list[reconciler.Input] = []
         self._woken = asyncio.Event()
+        self._is_waiting = False
         self._tickets: dict[int, _Ticket] = {}
         self._ticket_numbers = itertools.count(1)
         self._tasks = asyncio.TaskGroup()
@@ -181,9 +182,11 @@ class Leader:
 
     async def _turn(self) -> None:
         machine = self._reconciler
+        self._is_waiting = True
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(max(0.0, machine.next_tick_s - time.time())):
                 await self._woken.wait()
+        self._is_waiting = False
         self._woken.clear()
         if self.fleet.ahead:
             self._observer.hear_of_later_leader()
@@ -234,7 +237,8 @@ class Leader:
         self._woken.set()
 
     def _hear(self, node: str, report: NodeReport | None) -> None:
-        if self._observer.hear(node, report, time.time()):
+        is_news = self._observer.hear(node, report, time.time())
+        if is_news and not (self._is_waiting and self._reconciler.is_mid_decision):
             self._woken.set()
 
     def _damage(self) -> Damage:

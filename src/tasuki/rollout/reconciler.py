@@ -242,6 +242,11 @@ class Reconciler:
         return not self._procedures
 
     @property
+    def is_mid_decision(self) -> bool:
+        """Whether a save or a step is under way. Reports can then wait for the event that ends it."""
+        return not self._may_write()
+
+    @property
     def next_tick_s(self) -> float:
         if self._runnable or self._has_new_events or (self._ready_to_commit() and self._may_write()):
             return self._now_s
