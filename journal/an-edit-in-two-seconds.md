@@ -9,7 +9,7 @@ Each version now keeps when its seven phases ended, from the arrival of its requ
 
 Wall times on a shared machine vary by more than any one gain. So designs were compared in a **model**: the real reconciler, placer and
 router on `kestrel`'s real splits, with nodes that answer at once, and a clock that advances by the leader's processor time. It
-counts steps, routings and detours exactly. It is optimistic about time, by half or more, since it has no HTTP, no store and no
+counts steps, routings and detours exactly. It is very optimistic about time, since it has no HTTP, no store and no
 reports to decode. Figures below say which they are.
 
 ## A pool, without draining one
@@ -79,3 +79,26 @@ since a bid swaps the head that stood still.
 - *Fewer commits.* With no drain an edit takes five, and one generation. Each is a state that a new leader must find.
 - *Keeping a tenant's analysis warm.* The profile of a large edit is flat: parsing is a tenth, analysis a fifth, the search a
   quarter and writing the segments a fifth. An edit renumbers what all of them share. Not built.
+- *A higher price for switches on a bypass.* Of 200 edits in the model, 34 drain one. At 2.5 hops only 9 do, but routes end at 12.8 hops against 11.6.
+
+## What it came to
+
+Single runs on an idle machine of 32 cores, as an ordinary user, with etcd, by `benchmarks/main_job.py`. Edits came 1 to 1.3 s apart.
+"Midway" had the pool and the first indexes, and not yet the crowds.
+
+| | target | midway | later |
+|---|---|---|---|
+| an edit on `kestrel`: median, slowest of 45 and of 40 | p99 2 s | 2.15, 3.17 s | 2.07, 3.46 s |
+| the same with tangled programs, of 35 | p99 2 s | 2.56, 5.01 s | |
+| edits that detoured another tenant | 5% | 0 | 0 |
+| 60 edits at once | 6 s | 15.9 s | 13.2 s |
+| 60 first deployments | 10 s | 20.9 s | 18.7 s |
+| draining 80 at random; 80 spines | 5 s | 9.5 s | 8.1 s; 11.2 s |
+| leader killed, to an edit accepted | 3 s | 0.85 s | |
+| idle | 1 core | 0.73 | |
+
+**Every target of time but the dead leader's is missed, and the model promised far more than came.** It has a burst at 3.4 s. The real leader is one interpreter
+that also decodes some 8,000 reports in a burst, answers every client's polls and speaks HTTP/2 to etcd. The reconciler is under half of its profile, and
+the orchestrators stay near one core throughout. What is left to try is to take that work out of the process: controllers could sum up a generation's
+reports, and a follower could answer polls. A slow single edit is a large program's split, 0.5 to 0.8 s, and often one switch that a bypass had to
+leave, 0.2 to 0.5 s.
