@@ -42,3 +42,22 @@ not be given one on its second pass.
   anywhere since its last report", would have charged hours of traffic to an idle standby.
 - *A copy's share can be a number for each packet.* With a table that fans out in each of three segments, a tenant would get `fan_out`
   cubed. A rate does not compound.
+- *A clone costs only its own values.* Any truncation turned off the pass that lets values travel in the room by which a packet will grow, and
+  every program that clones now has one. NetCache went from 7 bytes to 84. A session's truncation is the port's doing, so it no longer counts.
+
+## What it costs
+
+Carried bytes, and after the plus the envelope. One search of 2 s each on a loaded machine, so a few bytes are noise.
+
+| program | switches | with copies | with them taken out |
+|---|---|---|---|
+| switch.p4 | 12 stages | 29 + 20, or 28 without its egress clones | 28 |
+| ONOS fabric-full | 12 stages | 8 | 2 |
+| fabric-tna with UPF and INT | 12 stages | 33 + 76, or 9 + 2 without its egress clones | 0 |
+| PINS | 12 stages | 72, or 40 without its clones | |
+| switch.p4 | 6 stages | 133 + 20, or 47 without its egress clones | 46 |
+| NetCache | 6 stages | 6 + 22 | 7 |
+| ONOS fabric-spgw, UP4, GEANT's INT, SRv6 | 6 stages | 9, 4, 8, 6 | 2, 3, 0, 0 |
+
+switch.p4's 133 is not all that its clones need. An egress clone can come with any set of headers, so the compiler may no longer take
+IPv4 and IPv6 to exclude each other.

@@ -81,14 +81,23 @@ def differences(program: p4.Program, split: Split, entries: p4.Entries, packets:
     whole, state = p4.Interpreter(program, entries), p4.State()
     chain = [p4.Interpreter(segment, bank, state=state) for segment, bank in loaded(program, split, entries)]
     found = []
+    sessions = p4.INGRESS_SESSIONS, p4.EGRESS_SESSIONS
+    cut_lengths = {
+        p4.entity_in(name, row).packet_length_bytes for name in sessions for row in entries.of(name).rows
+    } - {0}
     pending = [(number, port, frame, 1) for number, (port, frame) in reversed(list(enumerate(packets)))]
     while pending:
         number, port, frame, passes = pending.pop()
         outcomes = whole.process_copies(port, frame, now_us=number)
         expected = [(each.port, each.frame) for each in outcomes if not each.dropped]
-        # A packet may use the room by which it will have grown. One that is dropped has no such length.
+        # A packet may use the room by which it will have grown. One that is dropped has no such length,
+        # and nor has a clone that its session has cut short.
         lengths = [len(frame), *(len(each) for _, each in expected)]
-        longest_bytes = max(lengths) if len(expected) == len(outcomes) else math.inf
+        longest_bytes = (
+            max(lengths)
+            if len(expected) == len(outcomes) and cut_lengths.isdisjoint(lengths[1:])
+            else math.inf
+        )
         left = [(port, frame)]
         for segment, switch in zip(split.segments, chain, strict=True):
             outcomes = [each for sent in left for each in switch.process_copies(*sent, now_us=number)]

@@ -95,6 +95,7 @@ from tasuki.p4.program import (
 )
 from tasuki.p4.replication.envelopes import envelope_bytes
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, Replica, entity_in, rows_for
+from tasuki.p4.replication.rewriting import SESSION_TRUNCATION
 from tasuki.p4.runtime import (
     RowReader,
     WrittenRow,
@@ -155,6 +156,7 @@ __all__ = [
     "PARSER_ERROR",
     "PASS_PORT",
     "PRIORITY",
+    "SESSION_TRUNCATION",
     "STANDARD_METADATA",
     "VALID",
     "Action",

@@ -67,6 +67,9 @@ _NO_GROUP = Field(STANDARD_METADATA, f"{ADDED_PREFIX}no_group")
 _SET_BY_THE_QUEUE = frozenset({INSTANCE_TYPE, PACKET_LENGTH, EGRESS_PORT, EGRESS_SPEC})
 _ZERO = Const(0)
 
+SESSION_TRUNCATION = Truncate(_CLONE_BYTES)
+"""It stands for what a port does to a clone, once the program has finished with it."""
+
 
 def rewrite_replication(program: Program, lists: FieldLists, without: Container[str]) -> Program:
     """Return a program that makes no requests and asks for no group, or the same one if it never did."""
@@ -315,7 +318,7 @@ class _Rewriter:
         if self._truncates:
             start = editor.do_if(_IS_TRUNCATED, [Truncate(_MOST_BYTES)], start)
         if self._ingress_clones or self._egress_clones:
-            start = editor.do_if(op("!=", _CLONE_BYTES, 0), [Truncate(_CLONE_BYTES)], start)
+            start = editor.do_if(op("!=", _CLONE_BYTES, 0), [SESSION_TRUNCATION], start)
         return start
 
     def _recirculate(self, editor: PipelineEditor, otherwise: str | None) -> str | None:

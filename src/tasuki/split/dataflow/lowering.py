@@ -54,10 +54,16 @@ def lower(program: p4.Program) -> Dataflow:
         _growth(at_end, parsed, wire, terms.negate(dropped)),
         _growth(after_ingress, parsed, wire, dropped),
     )
-    if not (wire.logs or lowering.ledger.truncated) and any(size > 0 for _, size in growth[0].bytes_if):
+    if not (wire.logs or _truncates(program)) and any(size > 0 for _, size in growth[0].bytes_if):
         departure = replace(departure, growth=growth)
     units = prune(_skipping_dropped(lowering.units, port, terms), departure, terms)
     return Dataflow(program, wire, facts, terms, parsed, units, departure, tuple(lowering.validities))
+
+
+def _truncates(program: p4.Program) -> bool:
+    """A clone that its session cuts short has grown all the same, like a packet that egress drops."""
+    statements = (statement for node in program.nodes() for statement in p4.statements_in(node))
+    return any(isinstance(each, p4.Truncate) and each != p4.SESSION_TRUNCATION for each in statements)
 
 
 def _read_after_queueing(program: p4.Program) -> set[p4.Field]:
