@@ -20,7 +20,7 @@ from tests.support.programs.drawing import draw
 from tests.support.programs.ordinary import ordinary_program
 from tests.support.programs.reshaping import reshaping_program
 from tests.support.programs.samples import OUT, SCRATCH
-from tests.support.simple_switch import interpret, needs_simple_switch
+from tests.support.simple_switch import interpret, needs_simple_switch, run_document
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
@@ -105,4 +105,7 @@ def test_with_no_group_or_session_the_segments_run_on_a_stock_switch(seed):
     entries, packets = draw(program, seed)
     chain = split_at_random(program, Random(seed), ALL_PASSES)
     expected = interpret(program, entries, packets)
+    assert sorted(run_document(p4.dump_program(program), packets, range(4))) == sorted(
+        interpret(program, p4.Entries(), packets)
+    )
     assert sorted(on_simple_switch(program, chain, entries, packets, range(4))) == sorted(expected) != []

@@ -18,7 +18,7 @@ from tasuki.p4.program import (
     Table,
 )
 from tasuki.p4.replication.requests import SESSION, SESSION_BITS
-from tasuki.p4.statements import Calculation, Literal, Statement
+from tasuki.p4.statements import Calculation, Statement
 
 GROUP_BITS = 16
 PORT, INSTANCE, LENGTH = Parameter("port", 9), Parameter("instance", 16), Parameter("length_bytes", 16)
@@ -31,8 +31,6 @@ _MOST_SESSIONS = 1024
 _COPY = "copy"
 # A session's row begins with this, so that the packet itself goes first. It is also all of an empty group.
 _UNCHANGED = "unchanged"
-# Only a table with a selector has several actions in a row. One that does not fan out takes the first.
-_FIRST_MEMBER = Calculation("identity", (Literal(0, 8),))
 
 
 class Replica(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -63,7 +61,7 @@ def groups_table(group: Field, body: Iterable[Statement], following: str | None)
     """`body` makes a copy what it is, from its port and its instance."""
     actions = Action(_UNCHANGED), Action(_COPY, (PORT, INSTANCE), tuple(body))
     key = Key("group", group, "exact")
-    return Table(MULTICAST_GROUPS, (key,), actions, None, following, _MOST_GROUPS, selector=_FIRST_MEMBER)
+    return Table(MULTICAST_GROUPS, (key,), actions, None, following, _MOST_GROUPS, selector=_selector(key))
 
 
 def sessions_table(name: str, body: Iterable[Statement], *, clone: str | None, original: str | None) -> Table:
@@ -71,7 +69,12 @@ def sessions_table(name: str, body: Iterable[Statement], *, clone: str | None, o
     actions = Action(_UNCHANGED), Action(_COPY, (PORT, INSTANCE, LENGTH), tuple(body))
     following = ByAction(((_UNCHANGED, original), (_COPY, clone)), no_action=original)
     key = Key("session", SESSION, "exact")
-    return Table(name, (key,), actions, None, following, _MOST_SESSIONS, selector=_FIRST_MEMBER)
+    return Table(name, (key,), actions, None, following, _MOST_SESSIONS, selector=_selector(key))
+
+
+def _selector(key: Key) -> Calculation:
+    """Only a table with a selector has several actions in a row. What it hashes here does not matter."""
+    return Calculation("identity", (key.field,))
 
 
 def rows_for(entity: MulticastGroup | CloneSession, tables: Container[str]) -> dict[str, Entry]:
