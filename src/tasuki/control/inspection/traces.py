@@ -88,6 +88,8 @@ def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:
             return ending(drop="too_big")
         if group is None:
             return ending(drop="program")
+        if group == p4.PASS_PORT and group not in entry.groups:
+            return ending(drop="too_many_passes")
         if group not in entry.groups:
             return ending(drop="no_such_port" if isinstance(entry.action, Run) else "no_path")
         at = next((each for each in entry.groups[group] if each.node not in snapshot.down), None)
