@@ -75,3 +75,6 @@ other loads when the time came. So it is `place/detours.py` that makes the plann
 The rehearsal is evidence, and no proof. The detours for a reprogramming are chosen one deployment at a time and are not reserved, so on links that are
 full to a few percent the planner can still choose worse than the rehearsal did. The edit is then placed again, and if that fails it is
 reported as stuck, with the link at fault. Reserving each rehearsed detour would close the gap, and would hold room that others could use.
+
+Of the last 5,200 seeds, two did not come to rest, both on links that hold one or two ports' traffic. On 3946 an edit waits
+while a drain lasts. On 4341 a version is live, and one of its spare copies is never loaded. Neither has been traced to its cause.
