@@ -16,7 +16,7 @@ from tasuki.p4c import compile_p4
 from tasuki.workload import Packet, record_vectors
 
 HERE = Path(__file__).parent
-PROGRAMS = ("balancer", "firewall", "firewall-v2", "telemetry", "mirror")
+PROGRAMS = ("balancer", "firewall", "firewall-v2", "telemetry", "mirror", "policer")
 FLOWS = 8
 STAMP_AT = 14
 # The traffic generator writes over the payload's end, and pads it. No program here reads it.

@@ -22,6 +22,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [A second generator, as a guard against overfitting](a-second-generator.md)
 - [Families of programs, and a fuzzer that reshapes packets](families-of-programs.md)
 - [Copies and passes](copies-and-passes.md)
+- [Meters as registers](meters-as-registers.md)
 
 ## Placement
 

@@ -55,7 +55,7 @@ def changes_from_live(client: Client, name: str, body: bytes) -> list[Change]:
 
 def changes(old: Document, new: Document) -> list[Change]:
     """List the differences in program, entries and ports between two documents, with both given inline."""
-    programs = p4.load_program(old["program"]), p4.load_program(new["program"])
+    programs = [p4.load_program(each["program"], each.get("entries")) for each in (old, new)]
     entries = (
         p4.load_entries(old.get("entries"), programs[0]),
         p4.load_entries(new.get("entries"), programs[1]),

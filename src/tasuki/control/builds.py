@@ -22,6 +22,7 @@ from tasuki.p4 import (
     load_profiles,
     load_program,
     load_segment,
+    rated_meters,
 )
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
@@ -65,11 +66,11 @@ def compile_version(
 
     `written_rows` counts, by table, the rows that writes have put beside the earlier builds' banks.
     """
-    source = digest(request.program)
+    source = digest(request.program + "\n".join(rated_meters(request.entries)).encode())
     previous = decode_split(blobs[job.earlier[-1].split]) if job.earlier else None
 
     def load(without: tuple[str, ...]) -> tuple[Program, Entries]:
-        program = load_program(request.program, without=without)
+        program = load_program(request.program, request.entries, without=without)
         entries = load_entries(request.entries, program)
         if kept and kept.catalog:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
@@ -86,7 +87,7 @@ def compile_version(
     if isinstance(found, Refusal):
         return found
     program, entries, result = found
-    result = with_omissions(result, find_omissions(request.program))
+    result = with_omissions(result, find_omissions(request.program, request.entries))
     banks = segment_entries(program, result, entries)
     segments = tuple(
         ChainSegment(
@@ -115,7 +116,7 @@ def compile_version(
 def catalog_of(name: str, body: bytes) -> bytes:
     """Work out the catalog of a version that was compiled before builds had one."""
     request = read_request(name, body)
-    program = load_program(request.program)
+    program = load_program(request.program, request.entries)
     schema = Schema.of(program, load_profiles(request.program))
     return Catalog.of(program, schema, load_entries(request.entries, program)).encode()
 
@@ -123,7 +124,7 @@ def catalog_of(name: str, body: bytes) -> bytes:
 def schema_of(request: Request) -> Schema | None:
     """Return what could be written to a request's program, or None if that is to be refused anyway."""
     try:
-        return Schema.of(load_program(request.program), load_profiles(request.program))
+        return Schema.of(load_program(request.program, request.entries), load_profiles(request.program))
     except UnsupportedError:
         return None
 

@@ -15,7 +15,7 @@ from google.protobuf.message import DecodeError
 from tasuki.control.request import read_request
 from tasuki.entries import Schema
 from tasuki.errors import InputError
-from tasuki.p4 import load_profiles, load_program
+from tasuki.p4 import find_omissions, load_profiles, load_program, rated_meters
 from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 
 _REPLACED_KEYS = ("program", "entries", "keep_entries", "p4info", "cookie")
@@ -32,7 +32,7 @@ class Config:
 
 def load_config(name: str, body: bytes, left_out: tuple[str, ...] = ()) -> Config:
     request = read_request(name, body)
-    program = load_program(request.program, without=left_out)
+    program = load_program(request.program, request.entries, without=left_out)
     schema = Schema.of(program, load_profiles(request.program))
     return Config(load_pipeline(program, schema, request.p4info), request.cookie)
 
@@ -46,7 +46,9 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
     config = p4r.ForwardingPipelineConfig.FromString(encoded_config)
     present = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
     keys: dict[str, object] = {key: raw for key, raw in present.items() if key not in _REPLACED_KEYS}
-    keys["program"] = _json_in(config.p4_device_config)
+    keys["program"] = program = _json_in(config.p4_device_config)
+    if meters := _meters_still_rated(bytes(program), present.get("entries")):
+        keys["entries"] = {"meter_entries": [{"meter": meter} for meter in meters]}
     if config.p4info != p4i.P4Info():
         keys["p4info"] = text_format.MessageToString(config.p4info, as_one_line=True)
     if config.HasField("cookie"):
@@ -54,6 +56,16 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
     if keep_entries:
         keys["keep_entries"] = True
     return msgspec.json.encode(keys)
+
+
+def _meters_still_rated(program: bytes, old_entries: msgspec.Raw | None) -> list[str]:
+    """Return the meters that could be given rates until now, and that the new program also has."""
+    rated = () if old_entries is None or bytes(old_entries) == b"null" else rated_meters(bytes(old_entries))
+    if not rated:
+        return []
+    return [
+        each.name for each in find_omissions(program) if each.kind == "meter_rates" and each.name in rated
+    ]
 
 
 def _json_in(device_config: bytes) -> msgspec.Raw:

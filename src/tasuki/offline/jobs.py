@@ -8,7 +8,8 @@ from pathlib import Path
 from tasuki.errors import TasukiError, UnsupportedError
 from tasuki.fabric import Reason, Refusal, parse_document
 from tasuki.offline.workload import Deployment, naming
-from tasuki.p4 import Entries, Program, find_omissions, load_entries, load_program
+from tasuki.p4 import Entries, Omission, Program, find_omissions, load_entries, load_program
+from tasuki.p4.faults import Document
 from tasuki.place import Chain
 from tasuki.split import Limits, Solver, Split, segment_entries, split, split_with_what_fits, with_omissions
 
@@ -94,7 +95,7 @@ def _compile(job: Job) -> Compiled | Refusal | None:
     program, entries, found = outcome
     if job.to_beat and job.to_beat <= _cost(found):
         return None
-    found = with_omissions(found, find_omissions(_read(job.deployment.program)))
+    found = with_omissions(found, _omissions(job.deployment.program, job.deployment.entries))
     return Compiled(
         found,
         segment_entries(program, found, entries),
@@ -106,9 +107,18 @@ def _compile(job: Job) -> Compiled | Refusal | None:
 def _load(
     program_source: Path | bytes, entries_source: Path | bytes | None, without: tuple[str, ...]
 ) -> tuple[Program, Entries]:
-    program = load_program(_read(program_source), without=without)
-    document = None if entries_source is None else parse_document(_read(entries_source), "entries")
+    document = _read_entries(entries_source)
+    program = load_program(_read(program_source), document, without=without)
     return program, load_entries(document, program)
+
+
+@lru_cache(maxsize=8)
+def _omissions(program_source: Path | bytes, entries_source: Path | bytes | None) -> tuple[Omission, ...]:
+    return find_omissions(_read(program_source), _read_entries(entries_source))
+
+
+def _read_entries(source: Path | bytes | None) -> Document | None:
+    return None if source is None else parse_document(_read(source), "entries")
 
 
 def _read(source: Path | bytes) -> bytes:

@@ -43,6 +43,7 @@ from tasuki.p4.hashes import HASHES
 from tasuki.p4.interpreter.state import State
 from tasuki.p4.interpreter.switch import Interpreter, Outcome, Step
 from tasuki.p4.interpreter.values import apply_operator, stored
+from tasuki.p4.metering.rates import MeterConfig, rate_row, rate_tables, rated_meters, rates_in
 from tasuki.p4.program import (
     ARRIVAL_TIME,
     CHECKSUM_ERROR,
@@ -201,6 +202,7 @@ __all__ = [
     "Match",
     "MatchKind",
     "Meter",
+    "MeterConfig",
     "MulticastGroup",
     "NextIndex",
     "Node",
@@ -262,6 +264,10 @@ __all__ = [
     "most_writes",
     "op",
     "operands",
+    "rate_row",
+    "rate_tables",
+    "rated_meters",
+    "rates_in",
     "reads",
     "rewrite",
     "rewrite_statement",

@@ -12,6 +12,7 @@ from tasuki.errors import InputError
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence
 from tasuki.p4.faults import Document, Place, by_name, decode, find, shown, unknown
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE, words
+from tasuki.p4.metering.rates import MeterEntry, rate_entries
 from tasuki.p4.program import Program, Table
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, rows_for
 from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
@@ -43,6 +44,7 @@ class _File(msgspec.Struct, forbid_unknown_fields=True):
     table_entries: list[WrittenRow] = []
     multicast_group_entries: list[MulticastGroup] = []
     clone_session_entries: list[CloneSession] = []
+    meter_entries: list[MeterEntry] = []
     target: Any = None
     p4info: Any = None
     bmv2_json: Any = None
@@ -65,11 +67,11 @@ def load_entries(document: Document | None, program: Program) -> Entries:
         )
         if size > MAX_MATCH_WORDS:
             raise InputError(f"the entries have more than {MAX_MATCH_WORDS} words of keys")
-        loaded = {}
+        loaded = rate_entries(file.meter_entries, program)
         for name, rows in sorted(grouped.items()):
             with Place("table", name):
                 loaded[name] = _read_table(tables[name], program, rows)
-        return Entries(loaded)
+        return Entries(dict(sorted(loaded.items())))
 
 
 def _replication_rows(file: _File, program: Program) -> Iterator[WrittenRow]:

@@ -141,7 +141,7 @@ class Count:
 
 @dataclass(frozen=True, slots=True)
 class Meter:
-    """Stores the colour, which is always green (0), as on a meter that has been given no rates."""
+    """Stores the colour, which is always green (0). A meter that has rates is rewritten: see `metering`."""
 
     target: Field
     array: str

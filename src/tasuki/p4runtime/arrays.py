@@ -7,11 +7,13 @@ from grpclib.exceptions import GRPCError
 from tasuki.p4runtime.pipeline import Array
 from tasuki.p4runtime.values import invalid, to_bytes
 
+_CellMessage = p4r.CounterEntry | p4r.RegisterEntry | p4r.MeterEntry
+
 MOST_FILLED_CELLS = 1 << 16
 """A write with no index may clear any array. One that gives every cell another value may be no larger."""
 
 
-def read_index(array: Array, message: p4r.CounterEntry | p4r.RegisterEntry) -> int | None:
+def read_index(array: Array, message: _CellMessage) -> int | None:
     """Return None for a message about every cell."""
     if not message.HasField("index"):
         return None
@@ -23,7 +25,7 @@ def read_index(array: Array, message: p4r.CounterEntry | p4r.RegisterEntry) -> i
     return index
 
 
-def cells_to_read(array: Array, message: p4r.CounterEntry | p4r.RegisterEntry) -> range:
+def cells_to_read(array: Array, message: _CellMessage) -> range:
     index = read_index(array, message)
     return range(array.size) if index is None else range(index, index + 1)
 

@@ -55,6 +55,7 @@ def derive_p4info(program: p4.Program, schema: Schema) -> p4i.P4Info:
     _add_profiles(info, schema, described)
     _add_direct_counters(info, tables, described)
     _add_arrays(info, program)
+    _add_meters(info, program)
     _add_controller_headers(info, program)
     return info
 
@@ -103,10 +104,20 @@ def _add_arrays(info: p4i.P4Info, program: p4.Program) -> None:
     for name, preamble in _preambles(p4i.P4Ids.COUNTER, counters).items():
         spec = p4i.CounterSpec(unit=p4i.CounterSpec.BOTH)
         info.counters.add(preamble=preamble, spec=spec, size=program.arrays[name].size)
-    registers = [array.name for array in program.arrays.values() if array.kind == "register"]
+    own = [array for array in program.arrays.values() if not p4.is_added(array.name)]
+    registers = [array.name for array in own if array.kind == "register"]
     for name, preamble in _preambles(p4i.P4Ids.REGISTER, registers).items():
         register = info.registers.add(preamble=preamble, size=program.arrays[name].size)
         register.type_spec.bitstring.bit.bitwidth = program.arrays[name].bits
+
+
+def _add_meters(info: p4i.P4Info, program: p4.Program) -> None:
+    """Describe those that can be given rates."""
+    tables = p4.rate_tables(program)
+    for name, preamble in _preambles(p4i.P4Ids.METER, tables).items():
+        counts_bytes = p4.PACKET_LENGTH in p4.reads(tables[name], program)
+        spec = p4i.MeterSpec(unit=p4i.MeterSpec.BYTES if counts_bytes else p4i.MeterSpec.PACKETS)
+        info.meters.add(preamble=preamble, spec=spec, size=tables[name].max_size)
 
 
 def _add_controller_headers(info: p4i.P4Info, program: p4.Program) -> None:

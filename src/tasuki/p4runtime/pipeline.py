@@ -87,13 +87,21 @@ class Profile:
 
 @dataclass(frozen=True, slots=True)
 class Array:
-    """A counter or a register."""
+    """The cells of a counter, a register or a meter."""
 
     id: int
     name: str
     size: int
     bits: int = 0
     is_signed: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Meter:
+    """`rates_table` is None for one that the deployment's entries do not name, which is always green."""
+
+    cells: Array
+    rates_table: str | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -105,6 +113,7 @@ class Pipeline:
     profiles: Mapping[int, Profile]
     counters: Mapping[int, Array]
     registers: Mapping[int, Array]
+    meters: Mapping[int, Meter]
     packet_in: ControllerHeader
     packet_out: ControllerHeader
     fan_out_tables: tuple[str, ...] = ()
@@ -162,6 +171,7 @@ def _bind(info: p4i.P4Info, program: p4.Program, schema: Schema) -> Pipeline:
             each.preamble.id: _bind_array(each.preamble, program, each.type_spec.bitstring.HasField("int"))
             for each in info.registers
         },
+        meters={each.preamble.id: _bind_meter(each, program) for each in info.meters},
         packet_in=ControllerHeader.of(headers.get(PACKET_IN)),
         packet_out=ControllerHeader.of(headers.get(PACKET_OUT)),
         fan_out_tables=tuple(name for name in p4.FAN_OUT_TABLES if name in schema.tables),
@@ -203,6 +213,13 @@ def _bind_profile(profile: p4i.ActionProfile, tables: tuple[Table, ...], schema:
 def _bind_array(preamble: p4i.Preamble, program: p4.Program, is_signed: bool = False) -> Array:
     array = _named(program.arrays, preamble.name, "array")
     return Array(preamble.id, array.name, array.size, array.bits, is_signed)
+
+
+def _bind_meter(meter: p4i.Meter, program: p4.Program) -> Meter:
+    table = p4.rate_tables(program).get(meter.preamble.name)
+    if table is None:
+        return Meter(_bind_array(meter.preamble, program), None)
+    return Meter(Array(meter.preamble.id, meter.preamble.name, table.max_size), table.name)
 
 
 def _named(things: Mapping[str, Thing], name: str, noun: str) -> Thing:

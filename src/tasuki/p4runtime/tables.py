@@ -156,7 +156,7 @@ def _check_resources(table: Table, message: p4r.TableEntry) -> None:
     if message.idle_timeout_ns:
         raise GRPCError(Status.UNIMPLEMENTED, "Idle time-outs are not supported.")
     if message.HasField("meter_config") or message.HasField("meter_counter_data"):
-        raise GRPCError(Status.UNIMPLEMENTED, "Meters cannot be configured.")
+        raise GRPCError(Status.UNIMPLEMENTED, "Direct meters cannot be given rates.")
 
 
 def _extras_of(message: p4r.TableEntry) -> p4r.TableEntry:

@@ -66,7 +66,7 @@ def dependency_graph(program: p4.Program, split: Split | None = None) -> Depende
     access = {
         i: _Access(node, {key.field for key in node.keys}, p4.reads(node, program), p4.writes(node, program))
         for i, node in enumerate(nodes)
-        if isinstance(node, p4.Table) and (node.fans_out or not p4.is_added(node.name))
+        if isinstance(node, p4.Table) and (node.keys or not p4.is_added(node.name))
     }
     edges: list[Edge] = []
     for b, later in access.items():

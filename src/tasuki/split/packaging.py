@@ -48,8 +48,8 @@ def segment_of(program: p4.Program, carried: Sequence[CarriedValue] = (), carrie
 
 
 def _has_entries(table: p4.Table) -> bool:
-    """Whether it is one of the source's tables, or holds its groups or sessions."""
-    return table.fans_out or not (table.name.startswith(PREFIX) or p4.is_added(table.name))
+    """Whether it is one of the source's tables, or holds its groups, sessions or rates."""
+    return bool(table.keys) if p4.is_added(table.name) else not table.name.startswith(PREFIX)
 
 
 def _chain(segments: Sequence[Segment]) -> Split:

@@ -11,7 +11,7 @@ from tasuki.split.result import Split
 _MOST_NAMED = 8
 
 _EFFECTS: dict[p4.OmissionKind, str] = {
-    "meter_rates": "These meters have no rates, so every packet is green",
+    "meter_rates": "These meters are not in `meter_entries`, so every packet is green",
     "direct_meters": "Direct meters cannot be given rates, so every packet is green",
     "digests": "Digests are not sent to a controller",
     "idle_timeouts": "Entries of these tables never time out",

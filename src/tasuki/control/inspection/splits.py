@@ -8,6 +8,7 @@ from tasuki import api, p4
 from tasuki.control import views
 from tasuki.control.builds import decode_split
 from tasuki.control.leader import Leader
+from tasuki.control.request import Request
 from tasuki.rollout import Deployment, Release, Situation, version_key
 from tasuki.split import Edge, Split, dependency_graph
 
@@ -51,13 +52,13 @@ async def graph(
     with blobs.reading(state):
         body = await blobs.get(state.versions[version_key(deployment.id, deployment.version)].document)
         split = await split_of(leader, state.target(deployment))
-    program = (await leader.read(deployment.name, body, tenant)).request.program
-    return await leader.workers.run(partial(_graph, deployment, program, split), tenant)
+    request = (await leader.read(deployment.name, body, tenant)).request
+    return await leader.workers.run(partial(_graph, deployment, request, split), tenant)
 
 
-def _graph(deployment: Deployment, program: bytes, split: Split) -> api.Graph:
+def _graph(deployment: Deployment, request: Request, split: Split) -> api.Graph:
     """One edge for each pair of tables between which something flows. Mere ordering would bury those."""
-    found = dependency_graph(p4.load_program(program), split)
+    found = dependency_graph(p4.load_program(request.program, request.entries), split)
     flows: dict[tuple[str, str], list[Edge]] = defaultdict(list)
     for edge in found.edges:
         if edge.bits or edge.kind == "match":

@@ -18,7 +18,7 @@ from tasuki.control.inspection import arrays as cells
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
 from tasuki.errors import UnavailableError
-from tasuki.p4runtime import arrays, profiles, replication, tables
+from tasuki.p4runtime import arrays, meters, profiles, replication, tables
 from tasuki.p4runtime.pipeline import Pipeline, Table, by_id, chosen
 from tasuki.p4runtime.values import invalid
 
@@ -244,6 +244,33 @@ async def _read_replicas(
                 yield p4r.Entity(packet_replication_engine_entry=replication.write_row(row))
 
 
+# Meters
+
+
+def _plan_meter(pipeline: Pipeline, verb: Verb, message: p4r.MeterEntry) -> Plan:
+    _require_modify(verb, "meter")
+    meter = by_id(pipeline.meters, message.meter_id, "meter")
+    return Plan(update=Update(verb, meters.read_row(meter, message)))
+
+
+async def _read_meters(reader: Reader, wanted: p4r.MeterEntry) -> AsyncIterator[p4r.Entity]:
+    for meter in chosen(reader.pipeline.meters, wanted.meter_id, "meter"):
+        if meter.rates_table is None:
+            for index in arrays.cells_to_read(meter.cells, wanted):
+                yield p4r.Entity(meter_entry=meters.write_cell(meter, index, None))
+            continue
+        only = arrays.read_index(meter.cells, wanted)
+        for row in await reader.pick(partial(_rates, meter.rates_table, only)):
+            if isinstance(row, TableEntry):
+                yield p4r.Entity(meter_entry=meters.write_cell(meter, *p4.rates_in(row.match, row.calls)))
+
+
+def _rates(table: str, index: int | None, view: View) -> Iterable[Entity | None]:
+    if index is None:
+        return view.all_in(Space(Kind.ROW, table))
+    return [view.find(TableEntry(table, p4.rate_row(index, None).match))]
+
+
 # Counters and registers
 
 
@@ -318,8 +345,8 @@ KINDS: Mapping[str, EntityKind] = {
     "counter_entry": EntityKind(_plan_counter, _read_counters),
     "register_entry": EntityKind(_plan_register, _read_registers),
     "packet_replication_engine_entry": EntityKind(_plan_replicas, _read_replicas),
-    "meter_entry": _unsupported("Meters' rates"),
-    "direct_meter_entry": _unsupported("Meters' rates"),
+    "meter_entry": EntityKind(_plan_meter, _read_meters),
+    "direct_meter_entry": _unsupported("Direct meters' rates"),
     "digest_entry": _unsupported("Digests"),
     "value_set_entry": _unsupported("Value sets"),
     "extern_entry": _unsupported("Externs"),

@@ -116,7 +116,7 @@ class Version:
 
     def load(self) -> tuple[p4.Program, p4.Entries]:
         parts = self._parts()
-        program = p4.load_program(parts["program"])
+        program = p4.load_program(parts["program"], parts.get("entries"))
         return program, p4.load_entries(parts.get("entries"), program)
 
     def rows_by_table(self) -> Counter[str]:

@@ -1,6 +1,6 @@
 """Reads p4c's JSON into a `Program`. Whatever this returns can be written and run without a fault."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.bmv2 import schema
@@ -11,6 +11,8 @@ from tasuki.p4.bmv2.primitives import writable
 from tasuki.p4.expressions import VALID, Const, op, valid
 from tasuki.p4.faults import Document, Place, by_name, decode, find
 from tasuki.p4.limits import MAX_FIELD_BITS, MAX_FIELDS, MAX_HEADER_BITS
+from tasuki.p4.metering.rates import rated_meters
+from tasuki.p4.metering.rewriting import rewrite_meters
 from tasuki.p4.program import (
     EGRESS_PORT,
     EGRESS_SPEC,
@@ -29,25 +31,29 @@ from tasuki.p4.replication.rewriting import FieldLists, rewrite_replication
 from tasuki.p4.statements import Calculation, Literal
 
 
-def load_program(document: Document, *, without: Container[str] = ()) -> Program:
+def load_program(
+    document: Document, entries: Document | None = None, *, without: Container[str] = ()
+) -> Program:
     """Raises `InputError` with the place at fault, or `UnsupportedError` with the feature's name.
 
+    Only the meters that `entries` names can have rates.
     `without` names tables of clone sessions to leave out, as if they would always be empty.
     """
-    program, field_lists = _read(document)
+    program, field_lists = _read(document, entries)
     with Place("program"):
         return rewrite_replication(program, field_lists, without)
 
 
 def load_segment(document: Document) -> Program:
     """Read what the compiler wrote, just as it is. Its tables must stay those that it was placed with."""
-    program, field_lists = _read(document)
+    program, field_lists = _read(document, None)
     if field_lists:
         raise UnsupportedError("a segment cannot clone, resubmit or recirculate by itself")
     return program
 
 
-def _read(document: Document) -> tuple[Program, FieldLists]:
+def _read(document: Document, entries: Document | None) -> tuple[Program, FieldLists]:
+    rated = rated_meters(entries)
     with Place("program"):
         raw = decode(document, schema.Program)
         _refuse_unsupported(raw)
@@ -73,7 +79,7 @@ def _read(document: Document) -> tuple[Program, FieldLists]:
         by_name(program.nodes(), "table or conditional")
         _check_standard_metadata(program, scope)
         scope.spend(0)
-        return program, list(scope.field_lists)
+        return rewrite_meters(program, _meter_units(raw, rated)), list(scope.field_lists)
 
 
 def _refuse_unsupported(raw: schema.Program) -> None:
@@ -158,6 +164,16 @@ def _arrays(raw: schema.Program) -> dict[str, Array]:
     arrays += [Array(a.name, "counter", a.size) for a in raw.counter_arrays if not a.is_direct]
     arrays += [Array(a.name, "meter", a.size) for a in raw.meter_arrays if not a.is_direct]
     return by_name(arrays, "array")
+
+
+def _meter_units(raw: schema.Program, names: Iterable[str]) -> dict[str, str]:
+    """Say what each of these meters counts."""
+    meters, units = {meter.name: meter for meter in raw.meter_arrays}, {}
+    for name in names:
+        if find(meters, name, "meter").is_direct:
+            raise UnsupportedError(f"rates for the direct meter {name!r} are not supported")
+        units[name] = meters[name].type
+    return units
 
 
 def _errors(raw: schema.Program) -> dict[str, int]:

@@ -12,6 +12,7 @@ from msgspec import Raw, Struct
 from tasuki.p4.bmv2.pipelines import source_line
 from tasuki.p4.bmv2.schema import SourceInfo
 from tasuki.p4.faults import Document, decode, shown
+from tasuki.p4.metering.rates import rated_meters
 
 OmissionKind = Literal[
     "meter_rates", "direct_meters", "digests", "idle_timeouts", "queue_depths", "value_sets",
@@ -74,11 +75,12 @@ class _Program(Struct):
     calculations: list[_Part] = []
 
 
-def find_omissions(document: Document) -> tuple[Omission, ...]:
+def find_omissions(document: Document, entries: Document | None = None) -> tuple[Omission, ...]:
     """Return each use once, although p4c repeats an action for every table that has it."""
-    found = []
+    found, rated = [], rated_meters(entries)
     for kind, name, part in _uses(decode(document, _Program)):
-        found.append(Omission(kind, name, source_line(part.source_info)))
+        if kind != "meter_rates" or name not in rated:
+            found.append(Omission(kind, name, source_line(part.source_info)))
     return tuple(dict.fromkeys(found))
 
 

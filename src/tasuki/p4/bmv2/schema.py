@@ -81,6 +81,7 @@ class Array(Struct):
     size: Size = 0
     bitwidth: Bits = 0
     is_direct: bool = False
+    type: Name = "bytes"
     binding: Name | None = None
     result_target: tuple[Name, Name] | None = None
 

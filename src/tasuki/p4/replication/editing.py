@@ -62,7 +62,7 @@ class PipelineEditor:
             if any(isinstance(statement, Exit) for statement in statements_in(node)):
                 targets = {name: self.branch(exited, following, target) for name, target in targets.items()}
             actions = [replace(action, body=replaced(action.body, without_exit)) for action in node.actions]
-            self.add(replace(node, actions=tuple(actions), next=_redirected(node, targets)))
+            self.add(replace(node, actions=tuple(actions), next=redirected(node, targets)))
         return following if pipeline.start is None else pipeline.start
 
     def _new_name(self) -> str:
@@ -81,7 +81,8 @@ def replaced(body: Iterable[Statement], rule: Rule) -> tuple[Statement, ...]:
     return tuple(statements)
 
 
-def _redirected(table: Table, targets: dict[str | None, str | None]) -> str | ByHit | ByAction | None:
+def redirected(table: Table, targets: dict[str | None, str | None]) -> str | ByHit | ByAction | None:
+    """Return a table's `next`, with each successor replaced by its target."""
     match table.next:
         case ByHit(hit, miss):
             return ByHit(targets[hit], targets[miss])

@@ -16,6 +16,7 @@ from dataclasses import replace
 from tasuki.errors import UnsupportedError
 from tasuki.p4.expressions import VALID, Const, Expression, Field, Param, op, valid
 from tasuki.p4.faults import Place
+from tasuki.p4.metering.rates import METER_PREFIX
 from tasuki.p4.program import (
     ADDED_PREFIX,
     DROP_PORT,
@@ -33,6 +34,7 @@ from tasuki.p4.program import (
     Header,
     Pipeline,
     Program,
+    is_added,
 )
 from tasuki.p4.replication import groups, usage
 from tasuki.p4.replication.editing import PipelineEditor
@@ -76,7 +78,7 @@ def rewrite_replication(program: Program, lists: FieldLists, without: Container[
     if not lists and _group_field(program) is None:
         return program
     names = [*program.headers, *program.parser.states, *(node.name for node in program.nodes())]
-    if taken := [name for name in names if name.startswith(ADDED_PREFIX)]:
+    if taken := [name for name in names if is_added(name) and not name.startswith(METER_PREFIX)]:
         raise UnsupportedError(f"names that begin with {ADDED_PREFIX!r} are reserved, as {taken[0]!r} does")
     return _Rewriter(_with_own_metadata(program, lists), lists, without).rewritten()
 

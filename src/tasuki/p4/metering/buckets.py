@@ -1,0 +1,101 @@
+"""The table that colours a packet, as the two-rate three-colour marker of RFC 2698 does.
+
+A cell holds the time of its last packet, and each bucket's *debt*: how far it is from full. A register starts
+at 0, which is thus a full bucket. Debts are in millionths of the meter's unit, so that microseconds times a
+rate pay them off exactly, with no division and no rounding.
+"""
+
+from tasuki.p4.entries import Call
+from tasuki.p4.expressions import Expression, Field, Param, op
+from tasuki.p4.metering.rates import (
+    BURST_BITS,
+    INDEX_BITS,
+    MEASURE,
+    METER_PREFIX,
+    RATE_BITS,
+    RATES_PREFIX,
+    UNLIMITED,
+)
+from tasuki.p4.program import Action, Array, Key, Parameter, Table
+from tasuki.p4.statements import Assign, ReadRegister, Statement, WriteRegister
+
+_GREEN, _YELLOW, _RED = 0, 1, 2
+_MILLION = 1_000_000
+_TIME_BITS = 48
+_DEBT_BITS = BURST_BITS + _MILLION.bit_length()
+_CELL_BITS = _TIME_BITS + 2 * _DEBT_BITS
+
+_MOST_LAG_US = _MILLION
+"""A packet may be older than the last by this much. Beyond it the register has moved to another clock."""
+
+_PARAMETERS = (
+    Parameter("cir", RATE_BITS),
+    Parameter("cburst", BURST_BITS),
+    Parameter("pir", RATE_BITS),
+    Parameter("pburst", BURST_BITS),
+)
+
+
+class Buckets:
+    """One meter's register and metadata. The table reads `index`, and leaves its verdict in `colour`."""
+
+    def __init__(self, meter: Array) -> None:
+        self.meter = meter
+        self.register = Array(f"{METER_PREFIX}_buckets.{meter.name}", "register", meter.size, _CELL_BITS)
+        self.header = f"{METER_PREFIX}.{meter.name}"
+        self.field_bits: dict[str, int] = {}
+        self.index = self.field("index", INDEX_BITS)
+        self.colour = self.field("colour", _RED.bit_length())
+
+    def field(self, name: str, bits: int) -> Field:
+        """Add a field to the meter's metadata."""
+        self.field_bits[name] = bits
+        return Field(self.header, name)
+
+    def table(self, now_us: Field, units: Expression, following: str | None) -> Table:
+        """`units` is what the packet takes from a bucket: its length, or 1."""
+        return Table(
+            name=f"{RATES_PREFIX}{self.meter.name}",
+            keys=(Key("index", self.index, "exact"),),
+            actions=(Action(UNLIMITED), Action(MEASURE, _PARAMETERS, self._measure(now_us, units))),
+            default=Call(UNLIMITED),
+            next=following,
+            max_size=self.meter.size,
+            const_default=True,
+        )
+
+    def _measure(self, now_us: Field, units: Expression) -> tuple[Statement, ...]:
+        cir, cburst, pir, pburst = map(Param, range(len(_PARAMETERS)))
+        cell, last_us = self.field("cell", _CELL_BITS), self.field("last_us", _TIME_BITS)
+        elapsed_us = self.field("elapsed_us", _TIME_BITS)
+        committed, peak = self.field("committed", _DEBT_BITS), self.field("peak", _DEBT_BITS)
+        cost = op("*", units, _MILLION)
+
+        def refill(debt: Field, rate: Param, burst: Param) -> list[Statement]:
+            depth = op("*", burst, _MILLION)  # It may have been lowered since the last packet.
+            repaid = op("-", debt, op("*", elapsed_us, rate))
+            return [
+                Assign(debt, op("?", op(">", debt, depth), depth, debt)),
+                Assign(debt, op("usat_cast", repaid, _DEBT_BITS)),
+            ]
+
+        def overdraws(debt: Field, burst: Param) -> Expression:
+            return op(">", op("+", debt, cost), op("*", burst, _MILLION))
+
+        is_on_another_clock = op(">", last_us, op("+", now_us, _MOST_LAG_US))
+        yellow_or_green = op("?", overdraws(committed, cburst), _YELLOW, _GREEN)
+        debts = op("|", op("<<", committed, _DEBT_BITS), peak)
+        return (
+            ReadRegister(cell, self.register.name, self.index),
+            Assign(peak, cell),
+            Assign(committed, op(">>", cell, _DEBT_BITS)),
+            Assign(last_us, op(">>", cell, 2 * _DEBT_BITS)),
+            Assign(elapsed_us, op("usat_cast", op("-", now_us, last_us), _TIME_BITS)),
+            Assign(last_us, op("?", is_on_another_clock, now_us, op("+", last_us, elapsed_us))),
+            *refill(committed, cir, cburst),
+            *refill(peak, pir, pburst),
+            Assign(self.colour, op("?", overdraws(peak, pburst), _RED, yellow_or_green)),
+            Assign(peak, op("+", peak, op("?", op("==", self.colour, _RED), 0, cost))),
+            Assign(committed, op("+", committed, op("?", op("==", self.colour, _GREEN), cost, 0))),
+            WriteRegister(self.register.name, self.index, op("|", op("<<", last_us, 2 * _DEBT_BITS), debts)),
+        )
