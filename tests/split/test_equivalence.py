@@ -63,6 +63,7 @@ def test_programs_that_use_every_construct_survive_any_cuts(seed, passes):
 
 @thorough
 @given(seeds, some_passes)
+@example(7887, ALL_PASSES)  # a stack's bits leave only in the parser's copy of it
 def test_programs_that_show_little_of_their_work_survive_any_cuts(seed, passes):
     try:
         assert_equivalent(strange_tenant_program(seed, sparse=True), seed, passes)
