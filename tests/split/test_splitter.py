@@ -94,6 +94,16 @@ def test_an_edit_of_one_table_leaves_every_other_segment_the_same_to_the_byte():
     assert [segment.tables for segment in changed] == [("t3", "t4", "t5")]
 
 
+def test_an_edit_of_a_split_that_parks_nothing_goes_on_without_parking_while_that_fits():
+    program = chain(t0=link(0, Assign(samples.B, Param(0))))
+    before = split_of(program, passes=ALL_PASSES - {"park"})
+    assert split_of(program, previous=before).segments == before.segments
+    parked = split_of(program)
+    assert parked.carried_bytes < before.carried_bytes
+    squeezed = split_of(program, previous=before, budget_bytes=parked.carried_bytes)
+    assert squeezed.segments == parked.segments
+
+
 def test_segments_do_not_depend_on_the_process_that_made_them():
     script = (
         "import hashlib, random\n"

@@ -5,6 +5,7 @@ written out, so the compiler's cleverness can never cost a byte or a refusal.
 """
 
 import gc
+import math
 import zlib
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
@@ -35,7 +36,13 @@ from tasuki.split.verifier import verify, without_unused_arrays
 _SHARE_NEAR_PREVIOUS = 0.25
 _WRITING_FACTOR = 1.5
 """Time to keep for the plain split and for writing the segments, as a multiple of what the analysis took."""
+_UNSHARED_FACTOR = 5
+"""Time that the search with all passes does not share, in the same measure."""
 _LEAST_PLAIN_BYTES = 1
+_FEW_BYTES = 8
+_SHARE_WITH_PARKING = 0.55
+
+_Segments = tuple[tuple[int, ...], ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,6 +52,7 @@ class _Memo:
     start: search.Start | None = None
     fingerprints: dict[str, int] | None = None
     landmarks: list[tuple[str, int]] | None = None
+    parks: bool = True
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,9 +108,13 @@ def _split(
         if memo.landmarks and (same := _same_plain_cuts(program, limits, memo.landmarks, usual_bytes)):
             return same.write()
         solve = partial(search.solve, limits=limits, clock=clock, seed=seed, solver=solver)
-        compiled = _propose_compiled(
-            program, passes, memo, solve, lambda: deadline_s - clock(), improve=improve
+        compiler_for = partial(
+            _Compiler, program, solve=solve, left_s=lambda: deadline_s - clock(), improves=improve
         )
+        try:
+            compiled = _propose_compiled(compiler_for, frozenset(passes), memo, limits.carried_budget_bytes)
+        except UnsupportedError as error:
+            compiled = _unsupported(error)
         if solver != "default":
             return _decided(limits, compiled)
         return _no_worse_than_plain(program, limits, compiled, usual_bytes)
@@ -138,42 +150,84 @@ def _decided(limits: Limits, proposal: _Proposal | Refusal) -> Split | Refusal:
 
 
 def _propose_compiled(
-    program: p4.Program,
-    passes: Collection[Pass],
+    compiler_for: Callable[[frozenset[Pass]], "_Compiler"],
+    passes: frozenset[Pass],
     memo: _Memo,
-    solve: Callable[..., search.Solution | Refusal],
-    left_s: Callable[[], float],
-    *,
-    improve: bool,
+    budget_bytes: int,
 ) -> _Proposal | Refusal:
-    at_first_s = left_s()
-    try:
-        abstraction = abstract(lower(program), passes)
-    except UnsupportedError as error:
-        return _unsupported(error)
-    fingerprints = _fingerprints(abstraction)
-    parts: Callable[[tuple[tuple[int, ...], ...]], list[Part]] = cache(partial(parts_of, abstraction))
+    """Where headers come and go, parking brings many points, among which the search can lose its way.
 
-    def measure(solution: search.Solution) -> int:
-        return max(part.incoming.bytes for part in parts(solution.segments))
+    So if there is time to spare, a second search goes without. An edit keeps to the way that won.
+    """
+    if memo.start and not memo.parks and "park" in passes:
+        proposal = compiler_for(passes - {"park"}).propose(memo)
+        if _bytes_of(proposal) <= budget_bytes:
+            return proposal
+        memo = _Memo()
+    compiler = compiler_for(passes)
+    is_edit = memo.start and not compiler.improves
+    if is_edit or "park" not in passes or not compiler.adds_or_removes_headers:
+        return compiler.propose(memo)
+    search_s = compiler.search_s()
+    unshared_s = min(search_s, _UNSHARED_FACTOR * compiler.analysis_s)
+    proposal = compiler.propose(memo, max(unshared_s, _SHARE_WITH_PARKING * search_s))
+    if _bytes_of(proposal) <= _FEW_BYTES or compiler.search_s() < compiler.analysis_s:
+        return proposal
+    return min(proposal, compiler_for(passes - {"park"}).propose(_Memo()), key=_bytes_of)
 
-    solve = partial(solve, abstraction.problem, measure=measure)
-    search_s = left_s() - _WRITING_FACTOR * (at_first_s - left_s())
-    start = _start(memo, fingerprints, improve=improve)
-    if improve and start:
-        # A search that starts from a split stays near it, and edits may have left a far better one elsewhere.
-        near = solve(time_limit_s=_SHARE_NEAR_PREVIOUS * search_s, start=start)
-        solution = min(near, solve(time_limit_s=(1 - _SHARE_NEAR_PREVIOUS) * search_s), key=_rank)
-    else:
-        solution = solve(time_limit_s=search_s, start=start)
-    if isinstance(solution, Refusal):
-        return solution
-    best, stored = parts(solution.segments), msgspec.msgpack.encode(_Memo(solution.restart, fingerprints))
-    return _Proposal(
-        solution.carried_bytes,
-        lambda: replace(compiled_split(abstraction, best), memo=stored),
-        lambda: worst_compiled_cut(abstraction, best),
-    )
+
+def _bytes_of(proposal: _Proposal | Refusal) -> float:
+    return math.inf if isinstance(proposal, Refusal) else proposal.carried_bytes
+
+
+class _Compiler:
+    """One program under one set of passes. Raises `UnsupportedError` as `lower` does."""
+
+    def __init__(
+        self,
+        program: p4.Program,
+        passes: frozenset[Pass],
+        *,
+        solve: Callable[..., search.Solution | Refusal],
+        left_s: Callable[[], float],
+        improves: bool,
+    ) -> None:
+        at_first_s = left_s()
+        self._abstraction = abstraction = abstract(lower(program), passes)
+        self._parts: Callable[[_Segments], list[Part]] = cache(partial(parts_of, abstraction))
+        self._solve = partial(solve, abstraction.problem, measure=self._measure)
+        self._left_s, self.improves = left_s, improves
+        self.adds_or_removes_headers = bool(abstraction.flow.departure.valid)
+        self.analysis_s = at_first_s - left_s()
+
+    def search_s(self) -> float:
+        return self._left_s() - _WRITING_FACTOR * self.analysis_s
+
+    def propose(self, memo: _Memo, search_s: float | None = None) -> _Proposal | Refusal:
+        abstraction, solve = self._abstraction, self._solve
+        fingerprints = _fingerprints(abstraction)
+        start = _start(memo, fingerprints, improve=self.improves)
+        search_s = self.search_s() if search_s is None else search_s
+        if self.improves and start:
+            # A search that starts from a split stays near it, and edits may have left a better one elsewhere.
+            near = solve(time_limit_s=_SHARE_NEAR_PREVIOUS * search_s, start=start)
+            solution = min(near, solve(time_limit_s=(1 - _SHARE_NEAR_PREVIOUS) * search_s), key=_rank)
+        else:
+            solution = solve(time_limit_s=search_s, start=start)
+        if isinstance(solution, Refusal):
+            return solution
+        best = self._parts(solution.segments)
+        stored = msgspec.msgpack.encode(
+            _Memo(solution.restart, fingerprints, parks="park" in abstraction.passes)
+        )
+        return _Proposal(
+            solution.carried_bytes,
+            lambda: replace(compiled_split(abstraction, best), memo=stored),
+            lambda: worst_compiled_cut(abstraction, best),
+        )
+
+    def _measure(self, solution: search.Solution) -> int:
+        return max(part.incoming.bytes for part in self._parts(solution.segments))
 
 
 def _propose_plainly(
