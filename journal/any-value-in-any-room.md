@@ -75,6 +75,10 @@ The samples miss a packet that is wrapped, carelessly written and unwrapped agai
 counting on a header that any sample loses again. The estimate came nearer, and the results got no better (435 bytes
 against 419 over the eight worst chains), so it is not in. Pricing a bit for each flag did not help either.
 
+**Room can cost bytes.** Leaving out each pass in turn showed switch.p4 at 28 bytes without parking and 41 to 46 with it, and fabric-full at 15
+against 22. Their worst packets have little room, and parking makes a point of every rewritten field, which the walk must then repeat its
+way around. Two other rules for choosing points gave 35 and 44. So such programs are now searched both ways.
+
 ## What the fuzzer found
 
 One fault, in 1 of 800 runs: a parser copied a header, the copy left unchanged, and the original was taken for
