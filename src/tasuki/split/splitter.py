@@ -36,7 +36,7 @@ from tasuki.split.verifier import verify, without_unused_arrays
 _SHARE_NEAR_PREVIOUS = 0.25
 _WRITING_FACTOR = 1.5
 """Time to keep for the plain split and for writing the segments, as a multiple of what the analysis took."""
-_UNSHARED_FACTOR = 5
+_UNSHARED_FACTOR = 10
 """Time that the search with all passes does not share, in the same measure."""
 _LEAST_PLAIN_BYTES = 1
 _FEW_BYTES = 8

@@ -39,12 +39,15 @@ _LEAST_STRETCHES = 6
 _PATIENCE_ROUNDS = 4
 _ROUNDS_BEFORE_A_REFUSAL = 2
 _FAR_OFF_BYTES = 3
+_MILD_ROUNDS = 3
 _SEGMENT_WEIGHTS = (1.0, 0.3, 0.5, 1.0, 2.0, 0.3)
 _WEIGHT_IF_TOO_LONG = 16
 _WEIGHT_IF_OVER_BUDGET = 1 / 8
 _BIT_WEIGHT, _MOST_BIT_WEIGHT = 0.1, 1.5
 _ORDINARY_CUT_BITS = 100
 """The temperatures suit cuts of up to about so many bits. Wider ones have higher walls to climb."""
+_MILD_POWERS, _FIERCE_POWERS = (0.5, 0.0), (1.35, 1.5)
+"""How a run's first and last temperature grow with the cuts' width beyond that."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -135,6 +138,7 @@ class _Run(NamedTuple):
     moves_per_table: float
     heat: float
     segment_weight: float = 1.0
+    is_fierce: bool = False
 
 
 class _Found(NamedTuple):
@@ -183,7 +187,9 @@ class _Search:
         """A hot run from an origin looks for a new order, which it returns. A warm one polishes the best."""
         moves_per_table = min(_MOST_MOVES_PER_TABLE, _FIRST_MOVES_PER_TABLE * _GROWTH**number)
         origin = self._deferring if number % 2 and not kept else self._origin
-        newcomer = self.run(origin, _Run(moves_per_table, _HOT, self._segment_weight(2 * number)), kept)
+        is_fierce = number >= _MILD_ROUNDS and number % 3 != 2
+        hot = _Run(moves_per_table, _HOT, self._segment_weight(2 * number), is_fierce=is_fierce)
+        newcomer = self.run(origin, hot, kept)
         polishing = _Run(moves_per_table / 2, _WARM, self._segment_weight(2 * number + 1))
         self.run(self._best.assignment, polishing, kept)
         return newcomer
@@ -214,11 +220,12 @@ class _Search:
         stretches = max(_LEAST_STRETCHES, moves // _MOVES_PER_STRETCH)
         worst_bits = self._checked(state)
         scale = max(1.0, (self._best.worst_bits or worst_bits) / _ORDINARY_CUT_BITS)
-        heat = run.heat * scale**0.5
+        hot_power, cold_power = _FIERCE_POWERS if run.is_fierce else _MILD_POWERS
+        heat, cold = run.heat * scale**hot_power, _COLD * scale**cold_power
         weights = Weights(run.segment_weight, min(_MOST_BIT_WEIGHT, _BIT_WEIGHT * scale**2))
         for stretch in range(stretches):
             state, slots = (state, kept) if kept else _spaced_out(state)
-            temperature = heat * (_COLD / heat) ** (stretch / (stretches - 1))
+            temperature = heat * (cold / heat) ** (stretch / (stretches - 1))
             prices = self._cost_model.prices(worst_bits, temperature, weights, slots, self._watchlist.watched)
             walked = self._walk(prices, state, moves // stretches, self._random.getrandbits(64))
             found = _Found(walked.best, walked.best_rank, walked.best_worst_bits)
