@@ -36,10 +36,11 @@ from tasuki.split.verifier import verify, without_unused_arrays
 _SHARE_NEAR_PREVIOUS = 0.25
 _WRITING_FACTOR = 1.5
 """Time to keep for the plain split and for writing the segments, as a multiple of what the analysis took."""
-_UNSHARED_FACTOR = 10
+_UNSHARED_FACTOR = 4
 """Time that the search with all passes does not share, in the same measure."""
 _LEAST_PLAIN_BYTES = 1
 _FEW_BYTES = 8
+_MOST_TABLES_SEARCHED_TWICE = 250
 _SHARE_WITH_PARKING = 0.55
 
 _Segments = tuple[tuple[int, ...], ...]
@@ -157,7 +158,7 @@ def _propose_compiled(
 ) -> _Proposal | Refusal:
     """Where headers come and go, parking brings many points, among which the search can lose its way.
 
-    So if there is time to spare, a second search goes without. An edit keeps to the way that won.
+    So a small program's spare time goes to a second search without. An edit keeps to the way that won.
     """
     if memo.start and not memo.parks and "park" in passes:
         proposal = compiler_for(passes - {"park"}).propose(memo)
@@ -166,7 +167,7 @@ def _propose_compiled(
         memo = _Memo()
     compiler = compiler_for(passes)
     is_edit = memo.start and not compiler.improves
-    if is_edit or "park" not in passes or not compiler.adds_or_removes_headers:
+    if is_edit or "park" not in passes or not compiler.is_worth_two_searches:
         return compiler.propose(memo)
     search_s = compiler.search_s()
     unshared_s = min(search_s, _UNSHARED_FACTOR * compiler.analysis_s)
@@ -197,7 +198,8 @@ class _Compiler:
         self._parts: Callable[[_Segments], list[Part]] = cache(partial(parts_of, abstraction))
         self._solve = partial(solve, abstraction.problem, measure=self._measure)
         self._left_s, self.improves = left_s, improves
-        self.adds_or_removes_headers = bool(abstraction.flow.departure.valid)
+        is_small = len(program.tables()) <= _MOST_TABLES_SEARCHED_TWICE
+        self.is_worth_two_searches = is_small and bool(abstraction.flow.departure.valid)
         self.analysis_s = at_first_s - left_s()
 
     def search_s(self) -> float:
