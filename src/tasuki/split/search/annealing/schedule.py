@@ -39,7 +39,6 @@ _LEAST_STRETCHES = 6
 _PATIENCE_ROUNDS = 4
 _ROUNDS_BEFORE_A_REFUSAL = 2
 _FAR_OFF_BYTES = 3
-_MILD_ROUNDS = 3
 _SEGMENT_WEIGHTS = (1.0, 0.3, 0.5, 1.0, 2.0, 0.3)
 _WEIGHT_IF_TOO_LONG = 16
 _WEIGHT_IF_OVER_BUDGET = 1 / 8
@@ -187,8 +186,7 @@ class _Search:
         """A hot run from an origin looks for a new order, which it returns. A warm one polishes the best."""
         moves_per_table = min(_MOST_MOVES_PER_TABLE, _FIRST_MOVES_PER_TABLE * _GROWTH**number)
         origin = self._deferring if number % 2 and not kept else self._origin
-        is_fierce = number >= _MILD_ROUNDS and number % 3 != 2
-        hot = _Run(moves_per_table, _HOT, self._segment_weight(2 * number), is_fierce=is_fierce)
+        hot = _Run(moves_per_table, _HOT, self._segment_weight(2 * number), is_fierce=number % 3 != 0)
         newcomer = self.run(origin, hot, kept)
         polishing = _Run(moves_per_table / 2, _WARM, self._segment_weight(2 * number + 1))
         self.run(self._best.assignment, polishing, kept)
