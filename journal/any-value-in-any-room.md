@@ -79,6 +79,10 @@ against 419 over the eight worst chains), so it is not in. Pricing a bit for eac
 against 22. Their worst packets have little room, and parking makes a point of every rewritten field, which the walk must then repeat its
 way around. Two other rules for choosing points gave 35 and 44. So such programs are now searched both ways.
 
+**The walk was too cold for wide cuts.** On a planted program it stuck at 53 bytes for every seed, where 46 works. Three times the first
+temperature and eight times the last found 46 for four seeds of four. Two rounds in three now run like that, in proportion to the cuts' width.
+Holding them back until the fourth round helped one chain, and left switch.p4 at 79 bytes instead of 46.
+
 ## What the fuzzer found
 
 One fault, in 1 of 800 runs: a parser copied a header, the copy left unchanged, and the original was taken for
