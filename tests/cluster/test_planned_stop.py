@@ -68,7 +68,7 @@ def test_a_stop_under_traffic_accounts_for_every_packet_though_its_leader_dies(t
         eventually(lambda: held_by(rig, "app")[0] == seen + 1)
 
 
-def test_a_cluster_starts_again_although_others_have_taken_some_of_its_ports(tmp_path):
+def test_it_comes_up_again_although_others_have_taken_some_of_its_ports(tmp_path):
     with running_rig(tmp_path) as rig:
         rig.deploy("app", 100)
         before = rig.cluster.directory()
