@@ -26,6 +26,9 @@ def connect(
     """Serve a deployment here as one P4Runtime switch, for your own controller.
 
     It stays in the foreground. Whoever can reach the address acts with your token.
+
+    Example:
+      tasuki connect firewall --listen 127.0.0.1:9559
     """
     from tasuki.addresses import host_and_port
     from tasuki.wire.directory import Address
