@@ -51,7 +51,7 @@ lint: install
 	$(BIN)/lint-imports
 
 test: lint
-	$(BIN)/pytest --numprocesses auto --maxprocesses 24
+	$(BIN)/pytest --numprocesses auto --maxprocesses 24 --dist worksteal
 
 # Fuzzes the packet engine under AddressSanitizer and UndefinedBehaviorSanitizer, in a copy of the package.
 FUZZ ?= 10
