@@ -5,7 +5,7 @@ python -m benchmarks.writes.faults --leader-kills 20 --store etcd
 
 Each tenant runs the probe program, and write n makes all its steps give n. So a packet that comes out with 0
 met half a write, and one with less than was answered before it was sent missed one. It exits 1 on either,
-or if an answered write is lost.
+if an answered write is lost, and if a packet arrives twice or is lost uncounted.
 """
 
 import argparse
@@ -36,6 +36,7 @@ from tasuki.workload import RMT, clos
 FABRIC = clos(pods=2, racks=2, planes=2, spines=3, model=replace(RMT, stages=3, reprogram_ms=100))
 DEPTH = probe.depth_for(FABRIC)
 PATIENCE_S = 120.0
+COUNTS_LAG_S = 5.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -93,8 +94,24 @@ class Tenant:
                 _, _, value, number = probe.FRAME.unpack(self._host.recv(2000)[VXLAN_HEADER_BYTES:])
                 self.arrivals.append((number, value, time.monotonic()))
 
-    def broken_promises(self) -> Counter[str]:
+    def _broken_counts(self) -> Counter[str]:
+        """Each packet arrives once or is counted, by the time that counts are due."""
+        arrived = {number for number, _, _ in self.arrivals}
+        lost, due_s = len(self.packets) - len(arrived), self.packets[-1] + 1 + COUNTS_LAG_S
+        while True:
+            asked_s = time.monotonic()
+            uncounted = lost - sum(self.client.deployment(self.name).drops.values())
+            if uncounted <= 0 or asked_s > due_s:
+                break
+            time.sleep(0.1)
         found: Counter[str] = Counter()
+        found["packets that were lost uncounted"] = uncounted
+        found["packets that arrived twice"] = len(self.arrivals) - len(arrived)
+        found["deployments that delivered nothing"] = not arrived
+        return +found
+
+    def broken_promises(self) -> Counter[str]:
+        found = self._broken_counts()
         answered_s = [write.answered_s for write in self.writes]
         for number, value, arrived_s in self.arrivals:
             if value == 0:
@@ -120,7 +137,7 @@ class Faults:
 
     def run(self, leader_kills: int) -> None:
         others: list[Callable[[], None]] = [self.kill_a_switch, self.pause_a_switch, self.edit, self.drain]
-        others += [self.pause_the_leader, self.kill_a_controller]
+        others += [self.pause_the_leader, self.kill_a_controller, self.kill_the_control_plane]
         for _, other in zip(range(leader_kills), itertools.cycle(others)):
             for fault in (self.kill_the_leader, other):
                 time.sleep(self._random.uniform(0.3, 1))
@@ -162,6 +179,15 @@ class Faults:
         self._cluster.signal(signal.SIGKILL, name)
         time.sleep(0.5)
         self._cluster.start(name)
+
+    def kill_the_control_plane(self) -> None:
+        """The store too, so that an answered write survives only if it was on disk."""
+        roles = ("store", "orchestrator", "controller")
+        names = [name for role in roles for name in self._cluster.processes(role)]
+        self._cluster.signal(signal.SIGKILL, *names)
+        time.sleep(0.5)
+        for name in names:
+            self._cluster.start(name)
 
     def kill_a_switch(self) -> None:
         self._kill(self._a_host())
@@ -213,7 +239,7 @@ def main() -> None:
     parser.add_argument("--leader-kills", type=int, default=20, help="another fault follows each")
     parser.add_argument("--tenants", type=int, default=3)
     parser.add_argument("--pps", type=float, default=2000, help="of each tenant")
-    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="fresh unless given")
     parser.add_argument("--store", default="etcd")
     parser.add_argument("--state", type=Path, help="a new folder in which to keep the cluster's logs")
     options = parser.parse_args()
@@ -230,10 +256,10 @@ def main() -> None:
             broken = sum((tenant.broken_promises() for tenant in tenants), Counter())
             drops = sum((Counter(each.client.deployment(each.name).drops) for each in tenants), Counter())
     sent, arrived = sum(len(each.packets) for each in tenants), sum(len(each.arrivals) for each in tenants)
-    print(f"faults: {dict(Counter(kind for _, kind in faults.log[1:]))}")
+    print(f"seed {options.seed}, faults: {dict(Counter(kind for _, kind in faults.log[1:]))}")
     print(f"{sum(len(each.writes) - 1 for each in tenants):,} writes; the longest, by the fault before it:")
     for kind, seconds in longest_waits_s(tenants, faults).items():
-        print(f"  {kind:20} {seconds:.2f} s")
+        print(f"  {kind:24} {seconds:.2f} s")
     print(f"{sent:,} packets sent, {sent - arrived:,} lost, reported as {dict(drops)}")
     print(f"broken promises: {dict(broken) or 'none'}")
     sys.exit(bool(broken))

@@ -45,8 +45,13 @@ def test_the_standby_has_the_saved_registers_too(tmp_path):
         eventually(lambda: rig.client.registers("app") and not rig.client.deployment("app").waiting_for)
         owner = rig.client.registers("app")[0].owner
         rig.cluster.stop(owner)
-        eventually(lambda: rig.client.registers("app")[0].owner not in (None, owner))
-        assert rig.client.registers("app")[0].cells == {3: 7}
+
+        def has_a_new_owner():
+            [register] = rig.client.registers("app")
+            assert register.owner is None or register.cells == {3: 7}
+            return register.owner not in (None, owner)
+
+        eventually(has_a_new_owner)
 
 
 def test_a_stop_under_traffic_accounts_for_every_packet_though_its_leader_dies(tmp_path):

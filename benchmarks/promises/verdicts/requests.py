@@ -63,12 +63,17 @@ def misfits_are_refused(seen: Evidence) -> Finding:
 
 def versions_go_live(seen: Evidence) -> Finding:
     """Rollouts that were cut short are finished, and `live_version` neither falls nor runs ahead."""
-    breaches = []
+    breaches = [
+        f"{name} was live ahead of its version, at {seen.record.when(reading['ended'])}"
+        for reading in seen.readings
+        for name, row in reading["rows"].items()
+        if (row["live_version"] or 0) > row["version"]
+    ]
     for life in seen.lives:
         highest, shown_at = 0, 0.0
         for row in life.readings:
             live = row["live_version"] or 0
-            if live > row["version"] or (live < highest and shown_at < row["asked"]):
+            if live < highest and shown_at < row["asked"]:
                 breaches.append(
                     f"{life.name}: live {live} after {highest}, at {seen.record.when(row['ended'])}"
                 )
