@@ -1,5 +1,6 @@
 """Packets whose next-hop group has no live hop, until one returns or a later generation resumes them."""
 
+import heapq
 from collections import deque
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -56,11 +57,11 @@ class PacketBuffer:
         return True
 
     def move(self, end: NoRoute, to: NoRoute) -> int:
-        """Says how many packets there were. They gain no time by it."""
+        """Says how many packets there were. They gain no time by it, and stay ahead of later ones."""
         if end not in self._lots:
             return 0
         lots = self._close(end)
-        self._open(to).extend(lots)
+        self._lots[to] = deque(heapq.merge(lots, self._open(to), key=lambda lot: lot.until_tick))
         return sum(len(lot.packets) for lot in lots)
 
     def take(self, end: NoRoute) -> list[Packet]:
