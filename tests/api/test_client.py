@@ -33,6 +33,14 @@ def losing_answers(leader):
         server.shutdown()
 
 
+def test_connections_are_probed_since_a_machine_that_loses_power_closes_none(rig):
+    with Client([rig.leader], rig.cluster.token) as client:
+        answer = client._transport._http.get(f"{rig.leader}/v1/cluster")
+        connection = answer.extensions["network_stream"].get_extra_info("socket")
+        assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+        assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) <= 5
+
+
 def test_a_request_whose_answer_was_lost_takes_effect_once(rig):
     with losing_answers(rig.leader) as lossy:
         assert Client([lossy, rig.leader], rig.cluster.token).apply("once", body(rig.vni())).version == 1

@@ -4,6 +4,7 @@ Every request of the API is safe to repeat, so one whose outcome is unknown is s
 """
 
 import itertools
+import socket
 import ssl
 import time
 from collections.abc import Mapping, Sequence
@@ -17,6 +18,8 @@ from tasuki import api, errors
 
 CONNECT_TIMEOUT_S = 2.0
 RETRY_AFTER_S = 0.2
+_KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 4}
+"""Probes begin after two idle seconds, and four that go unanswered end the connection."""
 
 _ERRORS: Mapping[int, type[errors.TasukiError]] = {
     401: errors.ForbiddenError,
@@ -52,7 +55,8 @@ class Transport:
             else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         )
         headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
-        self._http = httpx.Client(headers=headers, verify=context, trust_env=False)
+        connections = httpx.HTTPTransport(verify=context, trust_env=False, socket_options=_keepalive())
+        self._http = httpx.Client(headers=headers, transport=connections, trust_env=False)
 
     def close(self) -> None:
         self._http.close()
@@ -108,6 +112,15 @@ class Transport:
                 "were given for the cluster, so it gets no token. Add it, if you trust it."
             )
         self._leader = origin
+
+
+def _keepalive() -> list[tuple[int, int, int]]:
+    """Return socket options that notice a machine that has lost power, which closes no connection."""
+    options = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)]
+    for name, value in _KEEPALIVE.items():
+        if hasattr(socket, name):
+            options.append((socket.IPPROTO_TCP, getattr(socket, name), value))
+    return options
 
 
 def _origin(url: str) -> httpx.URL:
