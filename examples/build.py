@@ -23,13 +23,18 @@ STAMP_AT = 14
 PAYLOAD = bytes(16)
 
 
-def without_origins(part: Any) -> Any:
-    """p4c quotes the source, and its path, beside everything that it emits."""
+def without_paths(part: Any) -> Any:
+    """Keep the lines that p4c quotes from our files, for `tasuki trace`, but not where those files were."""
     if isinstance(part, list):
-        return [without_origins(item) for item in part]
-    if isinstance(part, dict):
-        return {k: without_origins(v) for k, v in part.items() if k not in ("source_info", "program")}
-    return part
+        return [without_paths(item) for item in part]
+    if not isinstance(part, dict):
+        return part
+    kept = {key: without_paths(value) for key, value in part.items() if key not in ("source_info", "program")}
+    if origin := part.get("source_info"):
+        name = Path(origin["filename"]).name
+        if (HERE / "p4" / name).exists():
+            kept["source_info"] = origin | {"filename": name}
+    return kept
 
 
 def packet(port: int, src: str, dst: str, transport: Any) -> Packet:
@@ -70,7 +75,7 @@ def vectors_of(deployment: Path) -> bytes:
 
 def main() -> None:
     for name in PROGRAMS:
-        compiled = without_origins(compile_p4(HERE / "p4" / f"{name}.p4"))
+        compiled = without_paths(compile_p4(HERE / "p4" / f"{name}.p4"))
         (HERE / "programs" / f"{name}.json").write_text(json.dumps(compiled, separators=(",", ":")) + "\n")
     for deployment in [*HERE.glob("deployments/*.json"), *HERE.glob("edits/*.json")]:
         (HERE / "vectors" / deployment.name).write_bytes(vectors_of(deployment))

@@ -85,5 +85,6 @@ while the machine was shared, and rank options rather than measure the system. F
 - [A deployment as one P4Runtime switch](one-big-switch.md)
 - [What a poll costs the leader](api-polling.md)
 - [How far `plan`, `drain --dry-run` and `trace` can be believed](dry-runs.md)
+- [A trace that speaks of the source](tracing-the-source.md)
 - [A live map of 1,200 switches](a-map-of-1200-switches.md)
 - [A family nobody had seen](a-family-nobody-had-seen.md)

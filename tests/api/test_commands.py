@@ -68,7 +68,7 @@ def test_every_reading_command_speaks_to_people_and_to_scripts(rig, tasuki, tmp_
         "explain app": "m.step",
         "graph app": "cluster_1",
         f"trace app --port 1 --frame {samples.frame(a=1).hex()}": "set(to=1001)",
-        "trace app --port 1 --dst 10.0.0.2:80 --misses": "miss",
+        "trace app --port 1 --dst 10.0.0.2:80": "miss",
         "counters app seen": "ingress.seen",
         "registers app latest": "4 cells of 16 bits",
         "drops app": "program",

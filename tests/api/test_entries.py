@@ -73,9 +73,8 @@ def test_the_very_next_packet_meets_a_write_and_no_switch_is_touched(app):
     assert (app.answer_to(2), app.answer_to(1)) == (0, 0)
     assert client.routes("app").generation == before
     traced = client.trace("app", api.TraceRequest(port=1, frame=samples.frame(a=2).hex()))
-    assert [each.hit for hop in traced.hops for each in hop.lookups if each.key] == [True] * (DEPTH - 1) + [
-        False
-    ]
+    lookups = [step.lookup for step in traced.steps if step.lookup and step.lookup.key]
+    assert [each.hit for each in lookups] == [True] * (DEPTH - 1) + [False]
 
 
 def action(to):

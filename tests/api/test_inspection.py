@@ -50,7 +50,7 @@ def test_a_trace_ends_as_the_real_packet_does(rig):
     found = trace(rig, "traced")
     assert (found.out_port, found.frame) == (2, delivered.hex())
     assert (found.hops[0].node, found.hops[-1].node) == RACKS[:2]
-    hit = {lookup.table for hop in found.hops for lookup in hop.lookups if lookup.hit}
+    hit = {step.text for step in found.steps if step.lookup and step.lookup.hit}
     assert hit == {f"step{i}" for i in range(DEPTH)}
     carried = {name: value for hop in found.hops for name, value in hop.values.items()}
     steps = {name: value for name, value in carried.items() if name.startswith("m.step")}

@@ -67,6 +67,7 @@ from tasuki.api.programs import (
     Segment,
     Trace,
     TraceRequest,
+    TraceStep,
 )
 from tasuki.api.rollouts import Reprogramming, Rollout, RolloutState, Wave
 
@@ -139,6 +140,7 @@ __all__ = [
     "TenantRequest",
     "Trace",
     "TraceRequest",
+    "TraceStep",
     "Use",
     "Version",
     "VniRange",

@@ -1,6 +1,6 @@
 """Inside a deployment: its segments, its tables and state, and one packet's way through them."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from pydantic import BeforeValidator, Field, PlainSerializer
 
@@ -79,6 +79,8 @@ class Explanation(Document):
     metadata_bytes: int
     segments: tuple[Segment, ...]
     savings: tuple[Saving, ...]
+    tables: tuple[str, ...] = ()
+    """All that the source declares. A table can be in several segments, or in none if it has no effect."""
 
 
 class GraphTable(Document):
@@ -91,6 +93,8 @@ class GraphTable(Document):
     segments: tuple[int, ...]
     sram_blocks: int
     tcam_blocks: int
+    is_declared: bool = True
+    """False for the statements between two tables, which go by their line, and for groups and sessions."""
 
 
 class GraphEdge(Document):
@@ -164,8 +168,24 @@ class Lookup(Document):
     table: str
     hit: bool
     key: dict[str, Value]
+    entry: dict[str, str]
+    """What the entry that was hit asks of each key, such as "10.1.0.0/16". It is empty on a miss."""
+    priority: int | None
     action: str | None
     arguments: dict[str, Value]
+
+
+class TraceStep(Document):
+    """One thing that the source program does. `source` is its "file:line", where p4c has noted that."""
+
+    kind: Literal["parser", "condition", "table", "statement", "replication"]
+    text: str
+    source: str = ""
+    holds: bool | None = None
+    """A condition's outcome."""
+    lookup: Lookup | None = None
+    switch: str | None = None
+    """None where no one switch does it: each parses, and conditions and moves are worked out where needed."""
 
 
 class Hop(Document):
@@ -175,7 +195,6 @@ class Hop(Document):
     tag: int | None
     """The tag with which the packet arrives. It has none at its first endpoint."""
     segment: int | None = None
-    lookups: tuple[Lookup, ...] = ()
     carried: str = ""
     values: dict[str, Value] = Field(default_factory=dict)
     """What the segment hands on, by name. Bits that no later table needs are 0."""
@@ -190,3 +209,6 @@ class Trace(Document):
     out_port: int | None = None
     frame: str | None = None
     drop: str | None = None
+    steps: tuple[TraceStep, ...] = ()
+    dropped_by: str | None = None
+    """Where `drop` is "program": the statement, its line, and what led to it."""

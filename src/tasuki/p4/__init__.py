@@ -18,6 +18,7 @@ from tasuki.p4.bmv2.load import load_program, load_segment
 from tasuki.p4.bmv2.omissions import Omission, OmissionKind, find_omissions
 from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.bmv2.profiles import ActionProfile, load_profiles
+from tasuki.p4.bmv2.source_map import LAST_CHOICE, Excerpt, map_source
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
 from tasuki.p4.expressions import (
     COMPARISONS,
@@ -150,6 +151,7 @@ __all__ = [
     "INGRESS_PORT",
     "INGRESS_SESSIONS",
     "INSTANCE_TYPE",
+    "LAST_CHOICE",
     "MCAST_GRP",
     "MULTICAST_GROUPS",
     "OUTGOING_ENVELOPE",
@@ -183,6 +185,7 @@ __all__ = [
     "Drop",
     "Entries",
     "Entry",
+    "Excerpt",
     "Exit",
     "Expression",
     "Extract",
@@ -261,6 +264,7 @@ __all__ = [
     "load_profiles",
     "load_program",
     "load_segment",
+    "map_source",
     "most_writes",
     "op",
     "operands",

@@ -1,9 +1,10 @@
 """What a table looks like to whoever writes its entries: all but where it runs and what its actions do."""
 
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from tasuki.p4.program import MatchKind, Parameter, Program, Table
+from tasuki.p4.program import MatchKind, Parameter, Program, Table, is_added
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,6 +32,13 @@ class TableSignature:
     has_selector: bool
     has_const_entries: bool
     has_const_default: bool
+
+    @property
+    def is_declared(self) -> bool:
+        """Whether the source has it. p4c makes tables of the statements between two, and of a `switch`."""
+        wraps_statements = not self.keys and self.name.startswith("tbl_")
+        is_a_switch = self.has_const_entries and re.fullmatch(r"switch_\d+_table", self.name) is not None
+        return not (is_added(self.name) or (self.has_const_default and (wraps_statements or is_a_switch)))
 
 
 def signature_of(table: Table, program: Program) -> TableSignature:

@@ -3,7 +3,6 @@
 A derived one has the names and ids that p4c would have given, unless the source sets its own with `@id`.
 """
 
-import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
@@ -39,7 +38,7 @@ def read_p4info(text: str) -> p4i.P4Info:
 def derive_p4info(program: p4.Program, schema: Schema) -> p4i.P4Info:
     """Describe a program. Headers named `packet_in` and `packet_out` are taken to be the controller's."""
     info = p4i.P4Info(pkg_info=p4i.PkgInfo(arch="v1model"))
-    tables = [table for table in program.tables().values() if not _is_compilers_own(table)]
+    tables = [table for table in program.tables().values() if p4.signature_of(table, program).is_declared]
     actions = {action.name: action for table in tables for action in table.actions}
     action_names = _preambles(p4i.P4Ids.ACTION, actions)
     for name, action in actions.items():
@@ -58,13 +57,6 @@ def derive_p4info(program: p4.Program, schema: Schema) -> p4i.P4Info:
     _add_meters(info, program)
     _add_controller_headers(info, program)
     return info
-
-
-def _is_compilers_own(table: p4.Table) -> bool:
-    """p4c makes tables of the statements between two tables, and of a `switch`, and hides both."""
-    wraps_statements = not table.keys and table.name.startswith("tbl_")
-    is_a_switch = bool(table.const_entries) and re.fullmatch(r"switch_\d+_table", table.name) is not None
-    return p4.is_added(table.name) or (table.const_default and (wraps_statements or is_a_switch))
 
 
 def _describe_table(

@@ -6,6 +6,7 @@ whole story.
 """
 
 from tasuki.split.graph import DependencyGraph, Edge, GraphTable, dependency_graph
+from tasuki.split.naming import stable_names
 from tasuki.split.optional import split_with_what_fits, tables_left_out
 from tasuki.split.result import ALL_PASSES, CarriedValue, Limits, Pass, RegisterShape, Segment, Solver, Split
 from tasuki.split.splitter import segment_entries, split
@@ -27,6 +28,7 @@ __all__ = [
     "segment_entries",
     "split",
     "split_with_what_fits",
+    "stable_names",
     "tables_left_out",
     "with_omissions",
 ]

@@ -15,6 +15,14 @@ _Next = str | p4.ByHit | p4.ByAction | None
 
 
 def with_stable_names(program: p4.Program) -> p4.Program:
+    """Return the program with the tables of `stable_names` renamed."""
+    names = stable_names(program)
+    if not names:
+        return program
+    return replace(program, ingress=_renamed(program.ingress, names), egress=_renamed(program.egress, names))
+
+
+def stable_names(program: p4.Program) -> dict[str, str]:
     """Each is named after the last table with a key before it. One that uses an array keeps its name."""
     names: dict[str, str] = {}
     count: Counter[str] = Counter()
@@ -27,9 +35,7 @@ def with_stable_names(program: p4.Program) -> p4.Program:
                 kind = "glue" if p4.is_glue(node) else "step"
                 count[f"{kind}_after_{landmark}"] += 1
                 names[node.name] = f"{PREFIX}{kind}_after_{landmark}_{count[f'{kind}_after_{landmark}']}"
-    if not names:
-        return program
-    return replace(program, ingress=_renamed(program.ingress, names), egress=_renamed(program.egress, names))
+    return names
 
 
 def redirected(table: p4.Table, onward: Callable[[str | None], str | None]) -> _Next:

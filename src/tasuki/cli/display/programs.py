@@ -18,6 +18,10 @@ def explanation(shown: api.Explanation) -> Lines:
         "widest cut.",
         "bold",
     )
+    held = [name for segment in shown.segments for name in segment.tables]
+    repeats = ", and some are in more than one" if len(held) > len(set(held)) else ""
+    tables, segments = counted(len(shown.tables), "table"), counted(len(shown.segments), "segment")
+    yield f"It has {tables} in {segments}{repeats}."
     for segment in shown.segments:
         yield ""
         yield from _segment(segment, is_last=segment is shown.segments[-1])
@@ -51,36 +55,41 @@ def _segment(segment: api.Segment, *, is_last: bool) -> Lines:
         yield indented(table(("VALUE", ">BITS", "WRITTEN BY", "READ BY"), rows))
 
 
-def trace(shown: api.Trace, *, misses: bool) -> Lines:
+def trace(shown: api.Trace) -> Lines:
+    if shown.steps:
+        rows = ((plain(step.source, "dim"), plain(step.switch or ""), _step(step)) for step in shown.steps)
+        yield table(("SOURCE", "SWITCH", "STEP"), rows)
+        yield ""
     for hop in shown.hops:
         yield Text.assemble(
             plain(hop.node, "bold"),
             ("" if hop.tag is None else f"  tag {hop.tag}", "dim"),
             "" if hop.segment is None else f"  runs segment {hop.segment}",
         )
-        if hop.segment is not None:
-            yield from _visit(hop, misses=misses)
+        if hop.segment is not None and (hop.values or hop.carried):
+            header = f" (header {hop.carried})" if hop.carried else ""
+            yield indented(plain(f"carries {_pairs(hop.values)}{header}", "cyan"))
     if shown.drop:
-        yield Text(f"Version {shown.version} drops it: {shown.drop}.", "red")
+        yield plain(f"Version {shown.version} drops it: {shown.dropped_by or shown.drop}.", "red")
     else:
         yield Text(f"Version {shown.version} sends it out of port {shown.out_port}, as:", "green")
         yield indented(Text(shown.frame or "", overflow="fold"))
 
 
-def _visit(hop: api.Hop, *, misses: bool) -> Lines:
-    listed = [lookup for lookup in hop.lookups if lookup.hit or misses]
-    rows = [(each.table, _outcome(each), f"{_pairs(each.key)} → {_call(each)}".strip()) for each in listed]
-    if rows:
-        yield indented(table(("", "", ""), rows))
-    if unlisted := len(hop.lookups) - len(listed):
-        yield indented(Text(f"{counted(unlisted, 'table')} took the default action", "dim"))
-    if hop.values or hop.carried:
-        header = f" (header {hop.carried})" if hop.carried else ""
-        yield indented(plain(f"carries {_pairs(hop.values)}{header}", "cyan"))
-
-
-def _outcome(lookup: api.Lookup) -> Text:
-    return Text("hit", "green") if lookup.hit else Text("miss", "dim")
+def _step(step: api.TraceStep) -> Text:
+    words, lookup = plain(step.text), step.lookup
+    if step.holds is not None:
+        return Text.assemble(words, (": true", "green") if step.holds else (": false", "dim"))
+    if lookup is None:
+        return words
+    outcome = (" hit", "green") if lookup.hit else (" miss", "yellow")
+    lines = [Text.assemble(words, outcome, plain(f" → {_call(lookup)}"))]
+    if lookup.key:
+        lines.append(plain(f"  key    {_pairs(lookup.key)}", "dim"))
+    if lookup.entry:
+        priority = "" if lookup.priority is None else f", priority {lookup.priority}"
+        lines.append(plain(f"  entry  {', '.join(lookup.entry.values())}{priority}", "dim"))
+    return Text("\n").join(lines)
 
 
 def _call(lookup: api.Lookup) -> str:

@@ -70,7 +70,8 @@ def graph(
         print(text)
         return
     file.write_text(text + "\n")
-    words = f"Wrote {file}: {len(found.tables)} tables in {len(found.carried_bytes)} segments."
+    declared = sum(table.is_declared for table in found.tables)
+    words = f"Wrote {file}: {declared} tables in {len(found.carried_bytes)} segments."
     session.say({"file": file, "format": form}, words)
 
 
@@ -86,9 +87,8 @@ def trace(
     ] = None,
     tcp: Annotated[bool, typer.Option("--tcp", help="A TCP SYN, instead of UDP.")] = False,
     frame: Annotated[str | None, typer.Option(metavar="HEX", help="Or a whole Ethernet frame.")] = None,
-    misses: Annotated[bool, typer.Option("--misses", help="Also list the tables that missed.")] = False,
 ) -> None:
-    """Follow one packet hop by hop, with the tables hit and the values carried. Nothing is sent.
+    """Follow one packet through the source program line by line, and over the switches. Nothing is sent.
 
     Examples:
       tasuki trace firewall --port 1 --src 10.0.1.1:4000 --dst 10.0.2.2:443 --tcp
@@ -102,7 +102,7 @@ def trace(
     packet = frames.build(source, destination, tcp=tcp) if destination else frames.from_hex(frame or "")
     with session.progress(f"{name}: tracing"):
         found = session.client.trace(name, api.TraceRequest(port=port, frame=packet.hex()))
-    session.show(found, lambda _: display.trace(found, misses=misses))
+    session.show(found, display.trace)
 
 
 @app.command(rich_help_panel=PANEL)

@@ -7,8 +7,9 @@ from functools import partial
 from tasuki import api, p4
 from tasuki.control import views
 from tasuki.control.builds import decode_split
+from tasuki.control.inspection.sources import SourceNames, sessions_left_out
 from tasuki.control.leader import Leader
-from tasuki.control.request import Request
+from tasuki.control.request import read_request
 from tasuki.rollout import Deployment, Release, Situation, version_key
 from tasuki.split import Edge, Split, dependency_graph
 
@@ -21,11 +22,28 @@ async def explain(
     leader: Leader, situation: Situation, deployment: Deployment, tenant: str | None
 ) -> api.Explanation:
     release = situation.state.target(deployment)
-    split = await split_of(leader, release)
-    shown = views.explanation(situation, release, split)
-    extras = await leader.workers.run(partial(_free_of_charge, split), tenant)
+    body, split = await _latest(leader, situation, deployment)
+    names, extras = await leader.workers.run(partial(_survey, deployment.name, body, split), tenant)
+    shown = views.explanation(situation, release, names.renamed(split))
     segments = [each.model_copy(update=extra) for each, extra in zip(shown.segments, extras, strict=True)]
-    return shown.model_copy(update={"segments": tuple(segments)})
+    return shown.model_copy(update={"segments": tuple(segments), "tables": tuple(names.tables)})
+
+
+async def _latest(leader: Leader, situation: Situation, deployment: Deployment) -> tuple[bytes, Split]:
+    """Return the latest version's document and its split."""
+    state, blobs = situation.state, leader.blobs
+    with blobs.reading(state):
+        body = await blobs.get(state.versions[version_key(deployment.id, deployment.version)].document)
+        return body, await split_of(leader, state.target(deployment))
+
+
+def _source(name: str, body: bytes, split: Split) -> p4.Program:
+    request = read_request(name, body)
+    return p4.load_program(request.program, request.entries, without=sessions_left_out(split))
+
+
+def _survey(name: str, body: bytes, split: Split) -> tuple[SourceNames, list[dict[str, int]]]:
+    return SourceNames(_source(name, body, split)), _free_of_charge(split)
 
 
 def _free_of_charge(split: Split) -> list[dict[str, int]]:
@@ -48,32 +66,33 @@ def _free_of_charge(split: Split) -> list[dict[str, int]]:
 async def graph(
     leader: Leader, situation: Situation, deployment: Deployment, tenant: str | None
 ) -> api.Graph:
-    state, blobs = situation.state, leader.blobs
-    with blobs.reading(state):
-        body = await blobs.get(state.versions[version_key(deployment.id, deployment.version)].document)
-        split = await split_of(leader, state.target(deployment))
-    request = (await leader.read(deployment.name, body, tenant)).request
-    return await leader.workers.run(partial(_graph, deployment, request, split), tenant)
+    body, split = await _latest(leader, situation, deployment)
+    return await leader.workers.run(partial(_graph, deployment, body, split), tenant)
 
 
-def _graph(deployment: Deployment, request: Request, split: Split) -> api.Graph:
+def _graph(deployment: Deployment, body: bytes, split: Split) -> api.Graph:
     """One edge for each pair of tables between which something flows. Mere ordering would bury those."""
-    found = dependency_graph(p4.load_program(request.program, request.entries), split)
+    program = _source(deployment.name, body, split)
+    found, names = dependency_graph(program, split), SourceNames(program)
+    tables = []
+    for table in found.tables:
+        named = {"name": names.of(table.name), "is_declared": names.is_table(table.name)}
+        tables.append(api.GraphTable.model_validate(table).model_copy(update=named))
     flows: dict[tuple[str, str], list[Edge]] = defaultdict(list)
     for edge in found.edges:
         if edge.bits or edge.kind == "match":
-            flows[edge.earlier, edge.later].append(edge)
+            flows[names.of(edge.earlier), names.of(edge.later)].append(edge)
     return api.Graph(
         name=deployment.name,
         version=deployment.version,
         carried_bytes=tuple(segment.carried_bytes for segment in split.segments),
-        tables=tuple(map(api.GraphTable.model_validate, found.tables)),
+        tables=tuple(tables),
         edges=tuple(
             api.GraphEdge(
                 writer=writer,
                 reader=reader,
                 bits=sum(edge.bits for edge in edges),
-                values=tuple(field for edge in edges for field in edge.fields),
+                values=tuple(names.of(field) for edge in edges for field in edge.fields),
             )
             for (writer, reader), edges in flows.items()
         ),

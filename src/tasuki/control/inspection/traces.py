@@ -1,14 +1,22 @@
-"""One packet's way, worked out from the very routes, segments and entries that the nodes were given."""
+"""One packet's way, worked out from the very routes, segments and entries that the nodes were given.
 
+The segments give the route, the carried values and the verdict. `narration` gives the steps of the source.
+"""
+
+import copy
 from bisect import bisect_right
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any
+from itertools import islice
 
 from tasuki import api, p4
 from tasuki.control.inspection.arrays import read_registers
+from tasuki.control.inspection.narration import Narrator, Passes, copies_of
+from tasuki.control.inspection.sources import document_of, sessions_left_out
 from tasuki.control.inspection.splits import split_of
 from tasuki.control.leader import Leader
+from tasuki.control.request import read_request
 from tasuki.entries import View
 from tasuki.errors import ConflictError, InputError
 from tasuki.forwarding import Deliver, Hop, Ingress, Run
@@ -16,17 +24,20 @@ from tasuki.forwarding.flows import flow_hash, share_bounds
 from tasuki.rollout import Deployment, Generation, Situation
 from tasuki.split import Split
 
+MOST_COPIES = 64
+"""Of one packet, that are searched for one which the program does not drop."""
+
 
 @dataclass(frozen=True, slots=True)
 class Snapshot:
-    """All that decides a packet's way."""
+    """All that decides a packet's way. Without its `document`, only the route can be told."""
 
+    name: str
     version: int
+    document: bytes | None
     generation: Generation
     split: Split
-    banks: tuple[bytes, ...]
-    written: View | None
-    """The present entries, unless they are just what the banks hold."""
+    entries: View
     registers: dict[str, dict[int, int]]
     down: frozenset[str]
     tenant_mtu_bytes: int
@@ -43,16 +54,14 @@ async def trace(
         raise InputError(f"{deployment.name} has no port {packet.port}, only {', '.join(map(str, ports))}.")
     with leader.blobs.reading(situation.state):
         split = await split_of(leader, release)
-        banks = tuple([await leader.blobs.get(bank) for bank in release.build.banks])
-    written = None
-    if leader.entries.has_writes(deployment.id):
-        written = (await leader.entries.read(deployment.name, View.copy, of=release)).found
+        document = await document_of(leader, situation.state, deployment, release.version)
     snapshot = Snapshot(
+        deployment.name,
         release.version,
+        document,
         current,
         split,
-        banks,
-        written,
+        (await leader.entries.read(deployment.name, View.copy, of=release)).found,
         {each.name: each.cells for each in await read_registers(leader, situation, deployment)},
         frozenset(situation.observed.down),
         situation.fabric.mtu_bytes - release.chain.metadata_bytes,
@@ -61,39 +70,134 @@ async def trace(
 
 
 def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:
-    """The steps of `forwarding.packets`, by the reference interpreter. It runs in a solver process."""
-    generation = snapshot.generation
-    hops: list[api.Hop] = []
+    """Trace a packet through the segments, and then through the source. It runs in a solver process."""
+    if snapshot.document is None:
+        return _Walker(snapshot).route(port, frame)
+    request = read_request(snapshot.name, snapshot.document)
+    narrator = Narrator(request.program, request.entries, without=sessions_left_out(snapshot.split))
+    walker = _Walker(replace(snapshot, split=narrator.names.renamed(snapshot.split)))
+    route = walker.route(port, frame)
+    switches = walker.switches_by_pass(route)
+    if not switches:
+        return route
+    source = _interpreter(narrator.program, snapshot, p4.State(copy.deepcopy(snapshot.registers)))
+    copies = list(islice(copies_of(source, port, frame, _most_passes(snapshot.generation)), MOST_COPIES))
+    return _narrated(route, narrator, copies, switches)
 
-    def ending(**how: Any) -> api.Trace:
-        return api.Trace(version=snapshot.version, generation=generation.number, hops=tuple(hops), **how)
 
-    at, state, carried = _entrance(generation, port), p4.State(snapshot.registers), ""
-    while at is not None:
-        entry = generation.routing.entries[at.node][at.entry]
-        hop = api.Hop(
-            node=at.node, tag=generation.first_tags[at.node] + at.entry if hops else None, carried=carried
-        )
-        group: int | None = 0
-        match entry.action:
+def _narrated(
+    route: api.Trace, narrator: Narrator, copies: list[Passes], switches: list[dict[str, str]]
+) -> api.Trace:
+    """Add the steps of the copy that took this route, and why the first is dropped if that is another."""
+    passes = next((each for each in copies if not each[-1].dropped), copies[0])
+    steps: list[api.TraceStep] = []
+    for number, outcome in enumerate(passes):
+        if number:
+            steps.append(api.TraceStep(kind="replication", text=f"pass {number + 1}"))
+        steps += narrator.steps(outcome, switches[number] if number < len(switches) else {})
+    if passes is not copies[0]:
+        text = f"the packet itself, or its first copy, is dropped: {narrator.why_dropped(copies[0][-1])}"
+        steps.append(api.TraceStep(kind="replication", text=text))
+    is_dropped = route.drop == "program" and passes[-1].dropped
+    dropped_by = narrator.why_dropped(passes[-1]) if is_dropped else None
+    return route.model_copy(update={"steps": tuple(steps), "dropped_by": dropped_by})
+
+
+class _Walker:
+    """Takes the steps of `forwarding.packets`, with the reference interpreter for the segments."""
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        self._snapshot = snapshot
+        state = p4.State(copy.deepcopy(snapshot.registers))
+        programs = (p4.load_segment(segment.program) for segment in snapshot.split.segments)
+        self._segments = [_interpreter(program, snapshot, state) for program in programs]
+
+    def route(self, port: int, frame: bytes) -> api.Trace:
+        """Return the way of the first copy that the program does not drop, or else of the first of all."""
+        entrance = _entrance(self._snapshot.generation, port)
+        endings = list(islice(self._walk(entrance, frame, ()), MOST_COPIES))
+        return next((ending for ending in endings if ending.drop != "program"), endings[0])
+
+    def switches_by_pass(self, route: api.Trace) -> list[dict[str, str]]:
+        """For each pass, give the first switch on the route that has each table."""
+        passes: list[dict[str, str]] = []
+        for hop in route.hops:
+            if hop.segment == 0:
+                passes.append({})
+            if hop.segment is not None:
+                for table in self._segments[hop.segment].program.tables():
+                    passes[-1].setdefault(table, hop.node)
+        return passes
+
+    def _walk(self, at: Hop | None, frame: bytes, before: tuple[api.Hop, ...]) -> Iterator[api.Trace]:
+        """Yield how each copy ends, for a packet that has come as far as `at`."""
+        if at is None:
+            yield self._ending(before, "no_path")
+            return
+        generation = self._snapshot.generation
+        tag = generation.first_tags[at.node] + at.entry if before else None
+        hop = api.Hop(node=at.node, tag=tag, carried=before[-1].carried if before else "")
+        hops = (*before, hop)
+        match generation.routing.entries[at.node][at.entry].action:
+            case Deliver(port=port):
+                yield self._ending(hops).model_copy(update={"out_port": port, "frame": frame.hex()})
+            case Ingress() if len(frame) > self._snapshot.tenant_mtu_bytes:
+                yield self._ending(hops, "too_big")
             case Ingress(shares=shares):
-                group = bisect_right(share_bounds(shares), flow_hash(frame))
+                yield from self._leave(at, bisect_right(share_bounds(shares), flow_hash(frame)), frame, hops)
             case Run() as run:
-                hop, group, frame = _run(snapshot, state, run, hop, frame)
-        hops.append(hop)
-        carried = hop.carried
-        if isinstance(entry.action, Deliver):
-            return ending(out_port=entry.action.port, frame=frame.hex())
-        if isinstance(entry.action, Ingress) and len(frame) > snapshot.tenant_mtu_bytes:
-            return ending(drop="too_big")
+                for outcome in self._segments[run.segment].process_copies(run.in_port, frame):
+                    hops = (*before, self._after_segment(hop, run.segment, outcome))
+                    yield from self._leave(at, outcome.port, outcome.frame, hops)
+            case _:
+                yield from self._leave(at, 0, frame, hops)
+
+    def _leave(
+        self, at: Hop, group: int | None, frame: bytes, hops: tuple[api.Hop, ...]
+    ) -> Iterator[api.Trace]:
+        entry = self._snapshot.generation.routing.entries[at.node][at.entry]
         if group is None:
-            return ending(drop="program")
-        if group == p4.PASS_PORT and group not in entry.groups:
-            return ending(drop="too_many_passes")
-        if group not in entry.groups:
-            return ending(drop="no_such_port" if isinstance(entry.action, Run) else "no_path")
-        at = next((each for each in entry.groups[group] if each.node not in snapshot.down), None)
-    return ending(drop="no_path")
+            yield self._ending(hops, "program")
+        elif group == p4.PASS_PORT and group not in entry.groups:
+            yield self._ending(hops, "too_many_passes")
+        elif group not in entry.groups:
+            yield self._ending(hops, "no_such_port" if isinstance(entry.action, Run) else "no_path")
+        else:
+            alive = (each for each in entry.groups[group] if each.node not in self._snapshot.down)
+            yield from self._walk(next(alive, None), frame, hops)
+
+    def _ending(self, hops: tuple[api.Hop, ...], drop: str | None = None) -> api.Trace:
+        snapshot = self._snapshot
+        return api.Trace(
+            version=snapshot.version, generation=snapshot.generation.number, hops=hops, drop=drop
+        )
+
+    def _after_segment(self, hop: api.Hop, index: int, outcome: p4.Outcome) -> api.Hop:
+        carried = outcome.frame[: self._snapshot.split.segments[index].carried_bytes]
+        values = {} if outcome.dropped else self._handed_on(index, outcome.frame)
+        return hop.model_copy(update={"segment": index, "carried": carried.hex(), "values": values})
+
+    def _handed_on(self, index: int, packet: bytes) -> dict[str, int]:
+        """Values are packed, coded and parked, so the next segment is asked what it makes of them."""
+        carried = self._snapshot.split.segments[index].carried
+        if not carried:
+            return {}
+        steps = p4.Interpreter(self._segments[index + 1].program).process(0, packet, trace=True).trace
+        fields = steps[0].values if steps else {}
+        return {value.name: fields.get(value.received_as, 0) for value in carried if value.received_as}
+
+
+def _interpreter(program: p4.Program, snapshot: Snapshot, state: p4.State) -> p4.Interpreter:
+    return p4.Interpreter(program, snapshot.entries.entries(program.tables()), state=state)
+
+
+def _most_passes(generation: Generation) -> int:
+    earlier_passes = 0
+    for entries in generation.routing.entries.values():
+        for entry in entries:
+            if isinstance(entry.action, Run):
+                earlier_passes = max(earlier_passes, entry.action.earlier_passes)
+    return earlier_passes + 1
 
 
 def _entrance(generation: Generation, port: int) -> Hop | None:
@@ -102,50 +206,3 @@ def _entrance(generation: Generation, port: int) -> Hop | None:
             if isinstance(entry.action, Ingress) and entry.action.port == port:
                 return Hop(node, index)
     return None
-
-
-def _run(
-    snapshot: Snapshot, state: p4.State, run: Run, hop: api.Hop, frame: bytes
-) -> tuple[api.Hop, int | None, bytes]:
-    """Gives the visit, the output port and the packet as it leaves."""
-    segment = snapshot.split.segments[run.segment]
-    program = p4.load_segment(segment.program)
-    if snapshot.written:
-        entries = snapshot.written.entries(segment.tables)
-    else:
-        entries = p4.load_entries(snapshot.banks[run.segment], program)
-    interpreter = p4.Interpreter(program, entries, state=state)
-    outcome = interpreter.process(run.in_port, frame, trace=True)
-    tables = program.tables()
-    lookups = [_lookup(tables[step.node], step) for step in outcome.trace if step.node in segment.tables]
-    details = {
-        "segment": run.segment,
-        "lookups": tuple(lookups),
-        "carried": outcome.frame[: segment.carried_bytes].hex(),
-        "values": _handed_on(snapshot.split, run.segment, outcome.frame) if outcome.port is not None else {},
-    }
-    return hop.model_copy(update=details), outcome.port, outcome.frame
-
-
-def _handed_on(split: Split, index: int, packet: bytes) -> dict[str, int]:
-    """Values are packed, coded and parked, so the next segment is asked what it makes of them."""
-    if not split.segments[index].carried:
-        return {}
-    steps = (
-        p4.Interpreter(p4.load_segment(split.segments[index + 1].program))
-        .process(0, packet, trace=True)
-        .trace
-    )
-    fields = steps[0].values if steps else {}
-    return {v.name: fields.get(v.received_as, 0) for v in split.segments[index].carried if v.received_as}
-
-
-def _lookup(table: p4.Table, step: p4.Step) -> api.Lookup:
-    parameters = [each.name for each in table.action(step.call.action).parameters] if step.call else []
-    return api.Lookup(
-        table=table.name,
-        hit=step.hit,
-        key={key.name: value for key, value in zip(table.keys, step.key, strict=True)},
-        action=step.call.action if step.call else None,
-        arguments=dict(zip(parameters, step.call.arguments if step.call else (), strict=True)),
-    )

@@ -40,6 +40,7 @@ class Step:
     key: tuple[int, ...]
     call: Call | None
     values: Mapping[Field, int]
+    entry: Entry | None = None
 
 
 _Steps = list[Step] | None
@@ -49,13 +50,16 @@ _Steps = list[Step] | None
 class Outcome:
     """`port` is None where the program dropped the packet.
 
-    `emitted` gives each deparsed header's size in bytes, in wire order. `trace` is empty unless asked for.
+    `emitted` gives each deparsed header's size in bytes, in wire order. `trace`, and the parser's `states`
+    and error code, are given only if asked for.
     """
 
     port: int | None
     frame: bytes = b""
     emitted: tuple[tuple[str, int], ...] = ()
     trace: tuple[Step, ...] = ()
+    states: tuple[str, ...] = ()
+    parser_error: int = 0
 
     @property
     def dropped(self) -> bool:
@@ -97,6 +101,9 @@ class Interpreter:
             self._queue(packet, out_port, now_us)
             for leaving, all_steps in self._run(egress, egress.start, packet, steps):
                 outcomes.append(self._leave(leaving, out_port, all_steps))
+        if trace:
+            states = tuple(arrived.states)
+            return [replace(each, states=states, parser_error=arrived.error_code) for each in outcomes]
         return outcomes
 
     def process_passes(self, port: int, frame: bytes, max_passes: int, *, now_us: int = 0) -> list[Outcome]:
@@ -128,7 +135,7 @@ class Interpreter:
         packet.put(INGRESS_PORT, port)
         packet.put(PACKET_LENGTH, len(frame))
         packet.put_intrinsic(ARRIVAL_TIME, now_us)
-        error = parse(packet)
+        packet.error_code = parse(packet)
         wrong = any(
             packet.calculate(checksum.calculation) != packet.get(checksum.target)
             for checksum in self.program.checksums
@@ -136,7 +143,7 @@ class Interpreter:
             and packet.is_valid(checksum.target.header)
             and packet.evaluate(checksum.condition)
         )
-        packet.put_intrinsic(PARSER_ERROR, error)
+        packet.put_intrinsic(PARSER_ERROR, packet.error_code)
         packet.put_intrinsic(CHECKSUM_ERROR, int(wrong))
         return packet
 
@@ -197,5 +204,5 @@ class Interpreter:
         if call:
             packet.run(table.action(call.action).body, call.arguments)
         if steps is not None:
-            steps.append(Step(table.name, entry is not None, key, call, dict(packet.values)))
+            steps.append(Step(table.name, entry is not None, key, call, dict(packet.values), entry))
         return table.next_after(call.action if call else None, hit=entry is not None)

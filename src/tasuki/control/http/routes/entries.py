@@ -102,6 +102,7 @@ async def list_tables(name: str, context: Context) -> list[api.TableSummary]:
                 max_size=table.max_size,
             )
             for table in view.schema.tables.values()
+            if table.is_declared
         ]
 
     return (await context.leader.entries.read(context.full_name(name), pick)).found

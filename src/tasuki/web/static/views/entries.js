@@ -35,8 +35,7 @@ export class EntriesView {
 
   async load({ deployments, choices }) {
     const deployment = deployments.find(({ name }) => name === choices.deployment) ?? deployments[0];
-    const all = (deployment && (await find(["deployments", deployment.name, "tables"]))) ?? [];
-    const tables = all.filter(({ keys }) => keys.length);
+    const tables = (deployment && (await find(["deployments", deployment.name, "tables"]))) ?? [];
     const chosen = tables.find(({ name }) => name === choices.table) ?? tables.find(({ entries }) => entries);
     const query = { table: chosen?.name, limit: MOST_ROWS };
     const held = chosen && (await find(["deployments", deployment.name, "entries"], query));
@@ -141,9 +140,8 @@ function value(given, name, bits) {
   return bits === 32 && /addr|src|dst|target|hop|ip$/i.test(name) ? bytes(4).join(".") : given;
 }
 
-function traced({ version, hops, out_port, drop }) {
-  const lookups = hops.flatMap((hop) => hop.lookups.map((lookup) => ({ ...lookup, node: hop.node })));
-  const verdict = drop ? `drops it: ${drop}` : `sends it out of port ${out_port}`;
+function traced({ version, hops, steps, out_port, drop, dropped_by }) {
+  const verdict = drop ? `drops it: ${dropped_by ?? drop}` : `sends it out of port ${out_port}`;
   return [
     h(
       "p",
@@ -152,12 +150,18 @@ function traced({ version, hops, out_port, drop }) {
     ),
     table(
       [
-        { title: "Table", cell: (lookup) => h("span.name", lookup.table) },
-        { title: "", cell: ({ hit }) => (hit ? "hit" : "miss") },
-        { title: "Action", kind: "wide", cell: ({ action }) => action },
-        { title: "Switch", cell: ({ node }) => h("span.name", node) },
+        { title: "Source", cell: ({ source }) => h("span.name", source) },
+        { title: "Switch", cell: (step) => h("span.name", step.switch ?? "") },
+        { title: "Step", cell: ({ text }) => h("span.name", text) },
+        { title: "Outcome", kind: "wide", cell: outcome },
       ],
-      lookups,
+      steps,
     ),
   ];
+}
+
+function outcome({ holds, lookup }) {
+  if (!lookup) return String(holds ?? "");
+  const found = lookup.hit ? `hit ${Object.values(lookup.entry).join(", ")}` : "miss";
+  return `${found} → ${lookup.action ?? "no action"}`;
 }

@@ -116,7 +116,7 @@ function summary({ name, state, tenant_mtu_bytes, delivered, waiting_for, strand
     waiting_for && h("p.muted", `Waiting for ${waiting_for}.`),
     facts(
       ["Version", explanation.version],
-      ["Tables", new Set(explanation.segments.flatMap(({ tables }) => tables)).size],
+      ["Tables", explanation.tables.length],
       ["Segments", explanation.segments.length],
       ["Added bytes", [explanation.metadata_bytes, h("small", ` / ${explanation.budget_bytes}`)]],
       ["Tenant MTU", number(tenant_mtu_bytes)],
