@@ -15,6 +15,7 @@ from tasuki.emulator.engine import Cells, Compiler, NativeLoop, RunningSegment, 
 from tasuki.emulator.engine.jit.translate import TooLargeError
 from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.forwarding.packets import Exit, PacketLoop, Rule, record
+from tasuki.p4.replication.editing import replaced
 from tasuki.split import Limits, Split, segment_entries, split
 from tasuki.workload import RMT
 from tests.support.chains import copies_from
@@ -131,10 +132,25 @@ def test_copies_and_passes_mean_the_same(seed):
     assert again and check_agreement(program, entries, again)
 
 
+def without_draws(program):
+    """The engine and the interpreter draw different numbers, and a draw may choose what to clone."""
+
+    def settle(statement):
+        return [p4.Assign(statement.target, statement.low) if isinstance(statement, p4.Random) else statement]
+
+    def settled(pipeline):
+        nodes = dict(pipeline.nodes)
+        for name, node in nodes.items():
+            if isinstance(node, p4.Table):
+                actions = (replace(action, body=replaced(action.body, settle)) for action in node.actions)
+                nodes[name] = replace(node, actions=tuple(actions))
+        return p4.Pipeline(pipeline.start, nodes)
+
+    return replace(program, ingress=settled(program.ingress), egress=settled(program.egress))
+
+
 def check_whole_and_split(program, seed):
-    """A program that draws random numbers gets no sessions, since the draw may choose what to clone."""
-    draws = any(isinstance(s, p4.Random) for node in program.nodes() for s in p4.statements_in(node))
-    entries, packets = draw(program, seed, ports=PORTS, groups=not draws)
+    entries, packets = draw(program, seed, ports=PORTS, groups=True)
     check_agreement(program, entries, packets)
     for stages in (3, 6, 12):
         limits = Limits(replace(RMT, stages=stages), carried_budget_bytes=999)
@@ -158,7 +174,7 @@ def test_real_programs_and_their_segments_mean_the_same(seed):
     paths = [path for path in Path(CORPUS).glob("programs/*.json") if ".entries" not in path.name]
     assert paths
     for path in sorted(paths):
-        check_whole_and_split(p4.load_program(path.read_bytes()), seed)
+        check_whole_and_split(without_draws(p4.load_program(path.read_bytes())), seed)
 
 
 def test_a_parser_that_never_ends_times_out():
