@@ -94,6 +94,10 @@ def test_one_rate_holds_for_all_ports_from_the_file_and_from_a_controller(rig):
     assert shown.segments > 1 and not shown.warnings
     assert policer.offer(20) == {AS_SENT: 4, DEMOTED: 6}
 
+    # An edit that gives the same allowance does not give it afresh.
+    policer.apply(policer.document({"meter": "Policer.allowances", "config": bursts(4, 10)}))
+    assert not policer.offer(4)
+
     controller.bid(1)
     (meter,) = controller.get_pipeline().p4info.meters
     cell = {"meter_id": meter.preamble.id, "index": {"index": 1}}

@@ -22,7 +22,7 @@ from tasuki.p4 import (
     load_profiles,
     load_program,
     load_segment,
-    rated_meters,
+    read_settings,
 )
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
@@ -66,7 +66,7 @@ def compile_version(
 
     `written_rows` counts, by table, the rows that writes have put beside the earlier builds' banks.
     """
-    source = digest(request.program + "\n".join(rated_meters(request.entries)).encode())
+    source = digest(request.program + read_settings(request.entries).encode())
     previous = decode_split(blobs[job.earlier[-1].split]) if job.earlier else None
 
     def load(without: tuple[str, ...]) -> tuple[Program, Entries]:

@@ -3,6 +3,7 @@
 All of this runs in a worker. It is apart from the server so that a worker need not import that.
 """
 
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any
 
@@ -15,7 +16,7 @@ from google.protobuf.message import DecodeError
 from tasuki.control.request import read_request
 from tasuki.entries import Schema
 from tasuki.errors import InputError
-from tasuki.p4 import find_omissions, load_profiles, load_program, rated_meters
+from tasuki.p4 import find_omissions, load_profiles, load_program, read_settings
 from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 
 _REPLACED_KEYS = ("program", "entries", "keep_entries", "p4info", "cookie")
@@ -42,13 +43,14 @@ def program_in(name: str, body: bytes) -> bytes:
 
 
 def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> bytes:
-    """Return a deployment's document with another program and no entries. A repeat gives the same bytes."""
+    """Return a deployment's document with another program and no rows. A repeat gives the same bytes."""
     config = p4r.ForwardingPipelineConfig.FromString(encoded_config)
     present = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
     keys: dict[str, object] = {key: raw for key, raw in present.items() if key not in _REPLACED_KEYS}
     keys["program"] = program = _json_in(config.p4_device_config)
-    if meters := _meters_still_rated(bytes(program), present.get("entries")):
-        keys["entries"] = {"meter_entries": [{"meter": meter} for meter in meters]}
+    old_entries = bytes(present.get("entries", b"null"))
+    if old_entries != b"null" and (settings := _settings_that_apply(old_entries, bytes(program))):
+        keys["entries"] = settings
     if config.p4info != p4i.P4Info():
         keys["p4info"] = text_format.MessageToString(config.p4info, as_one_line=True)
     if config.HasField("cookie"):
@@ -58,14 +60,19 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
     return msgspec.json.encode(keys)
 
 
-def _meters_still_rated(program: bytes, old_entries: msgspec.Raw | None) -> list[str]:
-    """Return the meters that could be given rates until now, and that the new program also has."""
-    rated = () if old_entries is None or bytes(old_entries) == b"null" else rated_meters(bytes(old_entries))
-    if not rated:
-        return []
-    return [
-        each.name for each in find_omissions(program) if each.kind == "meter_rates" and each.name in rated
-    ]
+def _settings_that_apply(old_entries: bytes, program: bytes) -> dict[str, list[object]]:
+    """Return an entries file that names the same meters and fills the same value sets, in a new program.
+
+    A controller could not put either back.
+    """
+    settings, kept = read_settings(old_entries), defaultdict[str, list[object]](list)
+    for each in find_omissions(program):
+        if each.kind == "meter_rates" and each.name in settings.rated_meters:
+            kept["meter_entries"].append({"meter": each.name})
+        elif each.kind == "value_sets" and each.name in settings.value_sets:
+            members = settings.value_sets[each.name]
+            kept["value_set_entries"].append({"value_set": each.name, "members": members})
+    return kept
 
 
 def _json_in(device_config: bytes) -> msgspec.Raw:

@@ -44,7 +44,7 @@ from tasuki.p4.hashes import HASHES
 from tasuki.p4.interpreter.state import State
 from tasuki.p4.interpreter.switch import Interpreter, Outcome, Step
 from tasuki.p4.interpreter.values import apply_operator, stored
-from tasuki.p4.metering.rates import MeterConfig, rate_row, rate_tables, rated_meters, rates_in
+from tasuki.p4.metering.rates import MeterConfig, rate_row, rate_tables, rates_in
 from tasuki.p4.program import (
     ARRIVAL_TIME,
     CHECKSUM_ERROR,
@@ -107,6 +107,7 @@ from tasuki.p4.runtime import (
     fit_together,
     load_entries,
 )
+from tasuki.p4.settings import read_settings
 from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
 from tasuki.p4.statements import (
     Assign,
@@ -270,8 +271,8 @@ __all__ = [
     "operands",
     "rate_row",
     "rate_tables",
-    "rated_meters",
     "rates_in",
+    "read_settings",
     "reads",
     "rewrite",
     "rewrite_statement",

@@ -1,6 +1,8 @@
 """Errors that name their place, such as "table 'acl': action 'deny': there is no field 'ipv4.tll'"."""
 
 import difflib
+import ipaddress
+import re
 from collections.abc import Iterable, Mapping
 from types import TracebackType
 from typing import Any, Protocol, TypeVar
@@ -11,9 +13,11 @@ from tasuki.errors import InputError
 from tasuki.p4.limits import MAX_DOCUMENT_BYTES, MAX_FIELD_BITS
 
 Document = bytes | Mapping[str, Any]
+Value = int | bool | str
 T = TypeVar("T")
 _SHOWN_LENGTH = 120
 _CANDIDATES = 2000
+_MAC = re.compile(r"[0-9a-fA-F]{1,2}(:[0-9a-fA-F]{1,2}){5}")
 
 
 class Named(Protocol):
@@ -82,6 +86,22 @@ def hexadecimal(text: object) -> int:
     except ValueError:
         pass
     raise InputError(f"{shown(text)} is not a hexadecimal number of at most {MAX_FIELD_BITS} bits")
+
+
+def read_number(given: Value, bits: int) -> int:
+    """Read a value of an entries file: an integer, or an IPv4, IPv6 or MAC address."""
+    try:
+        if not isinstance(given, str):
+            value = int(given)
+        elif _MAC.fullmatch(given):
+            value = int.from_bytes(bytes(int(part, 16) for part in given.split(":")))
+        else:
+            value = int(ipaddress.ip_address(given)) if "." in given or ":" in given else int(given, 0)
+    except ValueError:
+        raise InputError(f"{shown(given)} is not an integer or an IPv4, IPv6 or MAC address") from None
+    if value < 0 or value.bit_length() > bits:
+        raise InputError(f"{shown(given)} does not fit in {bits} bits")
+    return value
 
 
 def decode(document: Document, schema: type[T]) -> T:

@@ -161,7 +161,7 @@ class Case:
 class ParserState:
     """Runs its steps, then takes the first case that matches, or else `default`. None accepts.
 
-    Nothing can fill a value set, so the loader leaves out the cases that use one.
+    The loader writes out a value set as one case for each of its members.
     """
 
     name: str

@@ -1,7 +1,5 @@
 """Reads and writes entries in the P4 tutorials' runtime format."""
 
-import ipaddress
-import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Annotated, Any
@@ -10,29 +8,27 @@ import msgspec
 
 from tasuki.errors import InputError
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence
-from tasuki.p4.faults import Document, Place, by_name, decode, find, shown, unknown
+from tasuki.p4.faults import Document, Place, Value, by_name, decode, find, read_number, shown, unknown
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE, words
 from tasuki.p4.metering.rates import MeterEntry, rate_entries
 from tasuki.p4.program import Program, Table
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, rows_for
+from tasuki.p4.settings import ValueSetEntry
 from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
-
-_Value = int | bool | str
-_MAC = re.compile(r"[0-9a-fA-F]{1,2}(:[0-9a-fA-F]{1,2}){5}")
 
 
 class _Member(msgspec.Struct, forbid_unknown_fields=True):
     action_name: str
-    action_params: dict[str, _Value] = {}
+    action_params: dict[str, Value] = {}
 
 
 class WrittenRow(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     """One of a file's `table_entries`."""
 
     table: str
-    match: dict[str, _Value | list[_Value]] = {}
+    match: dict[str, Value | list[Value]] = {}
     action_name: str | None = None
-    action_params: dict[str, _Value] = {}
+    action_params: dict[str, Value] = {}
     actions: list[_Member] = []
     priority: Annotated[int, msgspec.Meta(ge=0, le=MAX_SIZE)] = 0
     default_action: bool = False
@@ -45,6 +41,7 @@ class _File(msgspec.Struct, forbid_unknown_fields=True):
     multicast_group_entries: list[MulticastGroup] = []
     clone_session_entries: list[CloneSession] = []
     meter_entries: list[MeterEntry] = []
+    value_set_entries: list[ValueSetEntry] = []  # `load_program` reads these.
     target: Any = None
     p4info: Any = None
     bmv2_json: Any = None
@@ -184,12 +181,12 @@ class RowReader:
             raise InputError("it has several actions, and the table has no selector")
         return tuple(self._call(each.action_name, each.action_params) for each in row.actions)
 
-    def _call(self, action: str, given: Mapping[str, _Value]) -> Call:
+    def _call(self, action: str, given: Mapping[str, Value]) -> Call:
         parameters = find(self._table.actions, action, "action")
         arguments = []
         for parameter in parameters:
             try:
-                arguments.append(_number(given[parameter.name], parameter.bits))
+                arguments.append(read_number(given[parameter.name], parameter.bits))
             except KeyError:
                 break
             except InputError as error:
@@ -205,7 +202,7 @@ class RowReader:
         return Call(action, tuple(arguments))
 
 
-def _read_match(given: _Value | list[_Value] | None, key: KeySignature) -> Match:
+def _read_match(given: Value | list[Value] | None, key: KeySignature) -> Match:
     """Like simple_switch, ignores the bits of a value that the key's own mask hides."""
     bits, visible = key.bits, key.visible_bits
     ones = (1 << bits) - 1
@@ -213,39 +210,24 @@ def _read_match(given: _Value | list[_Value] | None, key: KeySignature) -> Match
     if key.kind == "exact":
         if len(values) != 1:
             raise InputError("an exact key needs one value")
-        return Masked(_number(values[0], bits) & visible, ones)
+        return Masked(read_number(values[0], bits) & visible, ones)
     if not values:
         return Range(0, ones) if key.kind == "range" else Masked(0, 0)
     if len(values) != 2:
         form = {"lpm": "[value, prefix_length]", "ternary": "[value, mask]", "range": "[low, high]"}[key.kind]
         raise InputError(f"expected {form}")
-    first, second = _number(values[0], bits), values[1]
+    first, second = read_number(values[0], bits), values[1]
     if key.kind == "range":
-        if first > (high := _number(second, bits)):
+        if first > (high := read_number(second, bits)):
             raise InputError("the range ends before it starts")
         return Range(first & visible, high)
     if key.kind == "ternary":
-        mask = _number(second, bits)
+        mask = read_number(second, bits)
     elif isinstance(second, int) and 0 <= second <= bits:
         mask = ones & -1 << bits - second
     else:
         raise InputError(f"{shown(second)} is not a prefix length from 0 to {bits}")
     return Masked(first & mask & visible, mask)
-
-
-def _number(given: _Value, bits: int) -> int:
-    try:
-        if not isinstance(given, str):
-            value = int(given)
-        elif _MAC.fullmatch(given):
-            value = int.from_bytes(bytes(int(part, 16) for part in given.split(":")))
-        else:
-            value = int(ipaddress.ip_address(given)) if "." in given or ":" in given else int(given, 0)
-    except ValueError:
-        raise InputError(f"{shown(given)} is not an integer or an IPv4, IPv6 or MAC address") from None
-    if value < 0 or value.bit_length() > bits:
-        raise InputError(f"{shown(given)} does not fit in {bits} bits")
-    return value
 
 
 def _written_call(call: Call, table: TableSignature) -> dict[str, Any]:

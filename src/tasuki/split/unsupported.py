@@ -16,7 +16,7 @@ _EFFECTS: dict[p4.OmissionKind, str] = {
     "digests": "Digests are not sent to a controller",
     "idle_timeouts": "Entries of these tables never time out",
     "queue_depths": "Queue depths and delays always read 0",
-    "value_sets": "Value sets cannot be filled, so they match nothing",
+    "value_sets": "These value sets are not in `value_set_entries`, so they match nothing",
     "hash_parameters": "These hashes keep simple_switch's default parameters, which cannot be changed",
     "assertions": "Assertions are not checked",
     "log_messages": "Messages are not logged",

@@ -11,7 +11,6 @@ from tasuki.p4.bmv2.primitives import writable
 from tasuki.p4.expressions import VALID, Const, op, valid
 from tasuki.p4.faults import Document, Place, by_name, decode, find
 from tasuki.p4.limits import MAX_FIELD_BITS, MAX_FIELDS, MAX_HEADER_BITS
-from tasuki.p4.metering.rates import rated_meters
 from tasuki.p4.metering.rewriting import rewrite_meters
 from tasuki.p4.program import (
     EGRESS_PORT,
@@ -28,6 +27,7 @@ from tasuki.p4.program import (
     Program,
 )
 from tasuki.p4.replication.rewriting import FieldLists, rewrite_replication
+from tasuki.p4.settings import Member, read_settings
 from tasuki.p4.statements import Calculation, Literal
 
 
@@ -36,7 +36,7 @@ def load_program(
 ) -> Program:
     """Raises `InputError` with the place at fault, or `UnsupportedError` with the feature's name.
 
-    Only the meters that `entries` names can have rates.
+    `entries` says which meters can have rates, and fills the value sets.
     `without` names tables of clone sessions to leave out, as if they would always be empty.
     """
     program, field_lists = _read(document, entries)
@@ -53,7 +53,7 @@ def load_segment(document: Document) -> Program:
 
 
 def _read(document: Document, entries: Document | None) -> tuple[Program, FieldLists]:
-    rated = rated_meters(entries)
+    settings = read_settings(entries)
     with Place("program"):
         raw = decode(document, schema.Program)
         _refuse_unsupported(raw)
@@ -63,10 +63,12 @@ def _read(document: Document, entries: Document | None) -> tuple[Program, FieldL
         for calculation in by_name(raw.calculations, "calculation").values():
             with Place("calculation", calculation.name):
                 scope.calculations[calculation.name] = scope.calculation(calculation)
+        _check_value_sets(raw, settings.value_sets)
+        parser = find(by_name(raw.parsers, "parser"), "parser", "parser")
         pipelines, reader = by_name(raw.pipelines, "pipeline"), PipelineReader(raw, scope)
         program = Program(
             headers=headers,
-            parser=read_parser(find(by_name(raw.parsers, "parser"), "parser", "parser"), scope),
+            parser=read_parser(parser, scope, settings.value_sets),
             ingress=reader.read(find(pipelines, "ingress", "pipeline")),
             egress=reader.read(find(pipelines, "egress", "pipeline")),
             deparser=_deparser(find(by_name(raw.deparsers, "deparser"), "deparser", "deparser"), headers),
@@ -79,7 +81,7 @@ def _read(document: Document, entries: Document | None) -> tuple[Program, FieldL
         by_name(program.nodes(), "table or conditional")
         _check_standard_metadata(program, scope)
         scope.spend(0)
-        return rewrite_meters(program, _meter_units(raw, rated)), list(scope.field_lists)
+        return rewrite_meters(program, _meter_units(raw, settings.rated_meters)), list(scope.field_lists)
 
 
 def _refuse_unsupported(raw: schema.Program) -> None:
@@ -174,6 +176,14 @@ def _meter_units(raw: schema.Program, names: Iterable[str]) -> dict[str, str]:
             raise UnsupportedError(f"rates for the direct meter {name!r} are not supported")
         units[name] = meters[name].type
     return units
+
+
+def _check_value_sets(raw: schema.Program, given: Mapping[str, list[Member]]) -> None:
+    declared = {value_set.name: value_set for value_set in raw.parse_vsets}
+    for name, members in given.items():
+        size = find(declared, name, "value set").max_size
+        if len(members) > size:
+            raise InputError(f"value set {name!r} is given {len(members)} members, and its size is {size}")
 
 
 def _errors(raw: schema.Program) -> dict[str, int]:

@@ -3,7 +3,7 @@
 A `Program` has no trace of these things, so this reads p4c's JSON itself.
 """
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from typing import Literal
 
@@ -12,7 +12,7 @@ from msgspec import Raw, Struct
 from tasuki.p4.bmv2.pipelines import source_line
 from tasuki.p4.bmv2.schema import SourceInfo
 from tasuki.p4.faults import Document, decode, shown
-from tasuki.p4.metering.rates import rated_meters
+from tasuki.p4.settings import read_settings
 
 OmissionKind = Literal[
     "meter_rates", "direct_meters", "digests", "idle_timeouts", "queue_depths", "value_sets",
@@ -77,9 +77,13 @@ class _Program(Struct):
 
 def find_omissions(document: Document, entries: Document | None = None) -> tuple[Omission, ...]:
     """Return each use once, although p4c repeats an action for every table that has it."""
-    found, rated = [], rated_meters(entries)
+    settings, found = read_settings(entries), []
+    given: dict[OmissionKind, Container[str]] = {
+        "meter_rates": set(settings.rated_meters),
+        "value_sets": settings.value_sets,
+    }
     for kind, name, part in _uses(decode(document, _Program)):
-        if kind != "meter_rates" or name not in rated:
+        if name not in given.get(kind, ()):
             found.append(Omission(kind, name, source_line(part.source_info)))
     return tuple(dict.fromkeys(found))
 

@@ -1,6 +1,6 @@
 """Reads the parser."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.bmv2 import schema
@@ -9,7 +9,7 @@ from tasuki.p4.bmv2.primitives import assign, parameters_of, read_primitive
 from tasuki.p4.bmv2.schema import Operand
 from tasuki.p4.entries import Masked
 from tasuki.p4.expressions import Const, Field, LastField, Lookahead
-from tasuki.p4.faults import Place, by_name, find, hexadecimal, shown
+from tasuki.p4.faults import Place, by_name, find, hexadecimal, read_number, shown
 from tasuki.p4.limits import words
 from tasuki.p4.program import (
     Advance,
@@ -22,10 +22,11 @@ from tasuki.p4.program import (
     SelectKey,
     Verify,
 )
+from tasuki.p4.settings import Member
 from tasuki.p4.statements import Exit, If, Truncate
 
 
-def read_parser(raw: schema.Parser, scope: Scope) -> Parser:
+def read_parser(raw: schema.Parser, scope: Scope, value_sets: Mapping[str, list[Member]]) -> Parser:
     declared = by_name(raw.parse_states, "parser state")
     find(declared, raw.init_state, "parser state")
     states = {}
@@ -35,12 +36,12 @@ def read_parser(raw: schema.Parser, scope: Scope) -> Parser:
             for transition in state.transitions:
                 if transition.next_state is not None:
                     find(declared, transition.next_state, "parser state")
-            states[state.name] = _state(state, scope)
+            states[state.name] = _state(state, scope, value_sets)
     scope.in_parser = False
     return Parser(raw.init_state, states)
 
 
-def _state(raw: schema.State, scope: Scope) -> ParserState:
+def _state(raw: schema.State, scope: Scope, value_sets: Mapping[str, list[Member]]) -> ParserState:
     steps = tuple(step for operation in raw.parser_ops for step in _steps(operation, scope))
     if any(isinstance(step, If | Exit | Truncate) for step in steps):
         raise UnsupportedError(
@@ -51,9 +52,14 @@ def _state(raw: schema.State, scope: Scope) -> ParserState:
     scope.spend(sum(map(words, widths)) * len(raw.transitions))
     cases, default = [], None
     for transition in raw.transitions:
-        if transition.type == "default" or transition.value == "default":
+        if transition.type == "parse_vset":
+            members = value_sets.get(transition.value or "", [])
+            scope.spend(sum(map(words, widths)) * len(members))
+            with Place("value set", transition.value):
+                cases += [_case_of_member(member, transition, widths) for member in members]
+        elif transition.type == "default" or transition.value == "default":
             default = transition.next_state
-        elif keys and transition.type == "hexstr" and (match := _match(transition, widths)):
+        elif keys and (match := _match(transition, widths)):
             cases.append(Case(match, transition.next_state))
     return ParserState(raw.name, steps, keys, tuple(cases), default)
 
@@ -110,6 +116,20 @@ def _key_bits(key: SelectKey, scope: Scope) -> int:
     if kind.varbit:
         raise UnsupportedError("selecting on a varbit is not supported")
     return kind.bits
+
+
+def _case_of_member(member: Member, transition: schema.Transition, widths: Sequence[int]) -> Case:
+    """Return the case that a member of a value set stands for. The transition's mask applies to it too."""
+    values = member if isinstance(member, list) else [member]
+    if len(values) != len(widths):
+        raise InputError(f"a member needs {len(widths)} values, and one has {len(values)}")
+    mask = -1 if transition.mask is None else hexadecimal(transition.mask)
+    match = []
+    for value, bits in reversed(list(zip(values, widths, strict=True))):
+        own_mask = mask & (1 << bits) - 1
+        match.append(Masked(read_number(value, bits) & own_mask, own_mask))
+        mask >>= -(-bits // 8) * 8
+    return Case(tuple(reversed(match)), transition.next_state)
 
 
 def _match(raw: schema.Transition, widths: Sequence[int]) -> tuple[Masked, ...] | None:

@@ -70,6 +70,11 @@ class Parser(Struct):
     parse_states: list[State]
 
 
+class ValueSet(Struct):
+    name: Name
+    max_size: Size = MAX_SIZE
+
+
 class Deparser(Struct):
     name: Name
     order: list[Name]
@@ -220,5 +225,6 @@ class Program(Struct):
     errors: list[tuple[Name, Size]] = []
     field_aliases: list[tuple[Name, tuple[Name, Name]]] = []
     field_lists: list[FieldList] = []
+    parse_vsets: list[ValueSet] = []
     header_unions: list[Declared] = []
     extern_instances: list[Declared] = []

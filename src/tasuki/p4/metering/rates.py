@@ -7,7 +7,7 @@ import msgspec
 
 from tasuki.errors import InputError
 from tasuki.p4.entries import Call, Entry, Masked, Match, TableEntries
-from tasuki.p4.faults import Document, Place, decode, find
+from tasuki.p4.faults import find
 from tasuki.p4.program import ADDED_PREFIX, Program, Table
 
 METER_PREFIX = f"{ADDED_PREFIX}meter"
@@ -45,17 +45,6 @@ class MeterEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     meter: str
     index: Annotated[int, msgspec.Meta(ge=0)] | None = None
     config: MeterConfig | None = None
-
-
-class _File(msgspec.Struct):
-    meter_entries: list[MeterEntry] = []
-
-
-def rated_meters(entries: Document | None) -> tuple[str, ...]:
-    """Return the names of the meters that an entries file mentions, in order."""
-    with Place("entries"):
-        file = _File() if entries is None else decode(entries, _File)
-    return tuple(sorted({entry.meter for entry in file.meter_entries}))
 
 
 def rate_tables(program: Program) -> dict[str, Table]:

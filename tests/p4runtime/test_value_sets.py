@@ -1,0 +1,79 @@
+"""A value set is filled from the entries file, on a running cluster too, and outlasts a new pipeline."""
+
+import json
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from tasuki import p4
+from tasuki.errors import InputError
+from tasuki.p4 import Assign, Const, op, valid
+from tasuki.split import ALL_PASSES
+from tests.support.chains import differences, split_at_random
+from tests.support.programs import samples
+from tests.support.programs.samples import OUT, A, B, frame
+
+
+def program(mask: str | None = None) -> dict:
+    """A label is parsed where (a, b) is in the set, and `out` says whether one was."""
+    label = samples.running().stacks["label"][0]
+    first = samples.step("first", Assign(OUT, op("+", valid(label), 1)), then="second")
+    source = samples.program([first, samples.step("second", Assign(p4.EGRESS_SPEC, Const(2)))])
+    start = p4.ParserState("start", (p4.Extract("h"),), (A, B))
+    states = {"start": start, "label": p4.ParserState("label", (p4.ExtractNext("label"),))}
+    written = json.loads(p4.dump_program(replace(source, arrays={}, parser=p4.Parser("start", states))))
+    written["parse_vsets"] = [{"name": "pairs", "id": 0, "compressed_bitwidth": 16, "max_size": 2}]
+    (state,) = (each for each in written["parsers"][0]["parse_states"] if each["name"] == "start")
+    state["transitions"].insert(
+        0, {"type": "parse_vset", "value": "pairs", "mask": mask, "next_state": "label"}
+    )
+    return written
+
+
+def filled(*members, name: str = "pairs") -> dict:
+    return {"value_set_entries": [{"value_set": name, "members": members}]}
+
+
+def matches(switch, a: int, b: int) -> bool:
+    switch.send(frame(a=a, b=b))
+    return int.from_bytes(switch.delivered()[5:13]) == 2
+
+
+def test_members_match_and_an_edit_of_them_alone_takes_effect(new_switch):
+    keys = {"program": program(), "p4info": None, "cpu_port": None}
+    switch = new_switch(entries={}, **keys)
+    assert [warning.code for warning in switch.rig.client.deployment(switch.name).warnings] == ["value_sets"]
+    assert not matches(switch, 1, 2)
+
+    switch.deploy(entries=filled([1, 2], [3, "0x04"]), **keys)
+    assert not switch.rig.client.deployment(switch.name).warnings
+    assert matches(switch, 1, 2) and matches(switch, 3, 4) and not matches(switch, 2, 1)
+
+    switch.deploy(entries=filled([2, 1]), **keys)
+    assert matches(switch, 2, 1) and not matches(switch, 1, 2)
+
+    switch.primary().set_pipeline(p4info=None, p4_device_config=json.dumps(program()).encode())
+    assert matches(switch, 2, 1)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_masked_set_matches_the_same_wherever_the_program_is_cut(seed):
+    loaded = p4.load_program(program(mask="0xff0f"), filled([1, 0x12]))
+    packets = [(1, frame(a=1, b=0x32)), (1, frame(a=1, b=0x13))]
+    assert [samples.out_of(p4.Interpreter(loaded).process(*packet)) for packet in packets] == [2, 1]
+    assert not differences(loaded, split_at_random(loaded, Random(seed), ALL_PASSES), p4.Entries(), packets)
+
+
+@pytest.mark.parametrize(
+    ("entries", "complaint"),
+    [
+        (filled(name="pair"), "did you mean 'pairs'"),
+        (filled(1), "needs 2 values"),
+        (filled([1, 256]), "does not fit in 8 bits"),
+        (filled([1, 1], [2, 2], [3, 3]), "its size is 2"),
+    ],
+)
+def test_wrong_members_are_an_error(entries, complaint):
+    with pytest.raises(InputError, match=complaint):
+        p4.load_program(program(), entries)
