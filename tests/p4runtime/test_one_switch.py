@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 
 import grpc
 import pytest
@@ -242,3 +243,13 @@ def test_a_cleared_counter_and_a_written_register_survive_the_crash_of_their_swi
     (owner,) = (each.owner for each in client.registers(switch.name))
     switch.rig.cluster.signal(signal.SIGKILL, owner)
     assert controller.read(register, counter) == [register, counter]
+
+
+def test_a_controller_that_overtakes_the_end_of_its_last_stream_is_the_primary_again(switch):
+    last, again = switch.primary(), switch.controller()
+    again.send(arbitration={"device_id": 1, "election_id": {"low": 10}})
+    time.sleep(0.2)
+    last.close()
+    assert again.receive().arbitration.status.code == 0
+    with pytest.raises(grpc.RpcError, match="Another controller has that election id"):
+        switch.controller().bid(10)

@@ -48,7 +48,7 @@ class Arbiter:
         """`highest_known` is what an earlier leader last told this controller, which must still hold."""
         role, rights = self._role_for(controller, update.role), _read_rights(update.role)
         bid = election_id_of(update)
-        if bid is not None and any(b == bid and c is not controller for c, b in role.bids.items()):
+        if self.rival(controller, update) is not None:
             raise invalid("Another controller has that election id.")
         before = role.primary, role.highest, role.rights
         self._role_of[controller], role.bids[controller] = role, bid
@@ -56,6 +56,15 @@ class Arbiter:
         if update.HasField("role") and (role.primary is controller or role.described is None):
             role.described, role.rights = update.role, rights
         return [controller] if before == (role.primary, role.highest, role.rights) else list(role.bids)
+
+    def rival(self, controller: Hashable, update: p4r.MasterArbitrationUpdate) -> Hashable | None:
+        """Return the other controller that holds this bid's election id, if one does."""
+        role, bid = self._roles.get(_role_name(update.role.name, update.role.id)), election_id_of(update)
+        if role is None or bid is None:
+            return None
+        return next(
+            (other for other, held in role.bids.items() if held == bid and other is not controller), None
+        )
 
     def leave(self, controller: Hashable) -> list[Hashable]:
         role = self._role_of.pop(controller, None)

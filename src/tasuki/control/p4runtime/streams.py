@@ -8,6 +8,7 @@ To take a new kind of request, name its handler in `_REQUESTS`. To send a new ki
 """
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections import deque
@@ -30,6 +31,8 @@ from tasuki.wire.p4runtime.calls import Call
 MOST_QUEUED = 256
 """Of the messages that wait for one controller, and of its packet-outs."""
 _RETRY_AFTER_S = 0.05
+_TIME_TO_LEAVE_S = 2.0
+"""A controller that reconnects can overtake the end of its last stream, which holds its election id."""
 
 
 class Controller:
@@ -40,6 +43,7 @@ class Controller:
         self.highest_known: int | None = None
         self.has_bid = False
         self.is_replaced = asyncio.Event()
+        self.has_left = asyncio.Event()
         self.packets_out: asyncio.Queue[bytes] = asyncio.Queue(MOST_QUEUED)
         self.standing_changed = asyncio.Event()
         self._is_owed_standing = False
@@ -154,6 +158,9 @@ async def _bid(controller: Controller, request: p4r.StreamMessageRequest) -> Non
     if controller.has_bid and update.device_id != switch.device_id:
         raise GRPCError(Status.FAILED_PRECONDITION, "A stream keeps its device id.")
     switch.require_device(update.device_id)
+    if isinstance(rival := switch.controllers.arbiter.rival(controller, update), Controller):
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(rival.has_left.wait(), _TIME_TO_LEAVE_S)
     if not controller.is_replaced.is_set():
         _tell(switch.controllers.arbiter.bid(controller, update, highest_known=controller.highest_known))
         controller.has_bid = True
@@ -161,6 +168,7 @@ async def _bid(controller: Controller, request: p4r.StreamMessageRequest) -> Non
 
 def _leave(controller: Controller) -> None:
     _tell(controller.switch.controllers.arbiter.leave(controller))
+    controller.has_left.set()
 
 
 def _tell(controllers: Iterable[Hashable]) -> None:
