@@ -39,6 +39,7 @@ def test_every_promise_holds_on_a_seed_that_once_broke_one(seed):
         pytest.param(1949, id="a drain that cuts flows off ends before a late copy is loaded"),
         pytest.param(1994, id="drops are allowed while the owner of a register is out of reach"),
         pytest.param(2073, id="two rollouts count on the same detour round a drained switch"),
+        pytest.param(3946, id="an edit's own reserved detour leaves no room to drain its switches"),
         pytest.param(4808, id="late copies can be loaded in one order only"),
         pytest.param(5625, id="a drain ends, an edit counts on that, and the drain is asked for again"),
         pytest.param(5693, id="a paused edit's segments are loaded, and then reprogrammed away"),

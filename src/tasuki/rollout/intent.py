@@ -119,11 +119,12 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     if reasons := _retarget(situation, deployment, edit.version, build, placement):
         return Refusal(reasons)
     situation.update_deployment(deployment, version=edit.version, stuck=(), stuck_release=None)
-    # A failure may delay an edit, and must not refuse it. So no switch is taken to be dead for good.
+    # The reservation is rehearsed too: it may take the room that a drain on the way needs.
+    reserve_detour(situation, deployment, state.target(state.deployments[deployment.id]))
     release = state.target(state.deployments[deployment.id])
+    # A failure may delay an edit, and must not refuse it. So no switch is taken to be dead for good.
     if obstacle := find_obstacle(given, situation, deployment, release, dead=frozenset()):
         return obstacle
-    reserve_detour(situation, deployment, release)
     _remember(situation, edit, build.chain.metadata_bytes)
     return state
 
