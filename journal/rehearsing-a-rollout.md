@@ -34,6 +34,7 @@ With the first rehearsal, 10 of 240 such seeds did not come to rest. Hardly any 
 | A drain was harmless only because a failure had already cut the flows off. | It is also judged on the healed fabric. |
 | Traffic flipped before a second copy was loaded, and then made that switch impossible to drain. | The flip waits for copies that can still be had. |
 | Two rollouts counted on the same detour. Late copies could be loaded in one order only. | The rehearsal assumes no order, and a release's own way round a drained switch is reserved. |
+| That way round was reserved after the rehearsal, and took the room that the edit's own drains needed (seed 3946). | It is reserved first, so the state that is rehearsed is the one that is saved. |
 | A drain with leave to drop routed round a register's owner that was only out of reach, and lost its cells. | It is blocked until that node answers. |
 | A failure drove two deployments onto each other's links, and neither would return first. | Routes that overload a link may always return to their own room. |
 
@@ -76,5 +77,24 @@ The rehearsal is evidence, and no proof. The detours for a reprogramming are cho
 full to a few percent the planner can still choose worse than the rehearsal did. The edit is then placed again, and if that fails it is
 reported as stuck, with the link at fault. Reserving each rehearsed detour would close the gap, and would hold room that others could use.
 
-Of the last 5,200 seeds, two did not come to rest, both on links that hold one or two ports' traffic. On 3946 an edit waits
-while a drain lasts. On 4341 a version is live, and one of its spare copies is never loaded. Neither has been traced to its cause.
+Only an edit reserves its way round drained switches. A release that is placed again (`intent.rearrange`) is rehearsed, and reserves
+none. No seed is known to fail for that.
+
+**A flip during a failure can cost a spare copy for good.** Of the last 5,200 seeds, two did not come to rest. One was 3946, above.
+The other, 4341, still fails: its version is live, and one segment stays on a single copy.
+
+1. The first release of `a` needs s01. Then s07 dies, so `b` cannot do without s01, which is blocked.
+2. A drain asks for two other switches of `a`. It fits nowhere else, and is noted as stuck.
+3. `routes._awaits_a_copy` takes blocked and stuck to mean that the copy cannot be had, and traffic flips without it.
+4. s07 is back 0.4 s later. But now the traffic of `a` itself crosses s01, and has no detour: 4.2 Mbit/s on a link of 3.
+
+Both reasons were passing, and the flip made the obstacle last. With the flip held back by hand until s07 was in service, the seed passes.
+The rollout's status names the switch and the link, and no packet is lost by it.
+
+| a way out | why it was not taken |
+|---|---|
+| Hold the flip while any failure is younger than `rebuild_after_s` | It covers a failure of 4 s, as here, and not the same one lasting 10 s. |
+| Hold it if the rehearsal can load the copy before the flip and not after | That mends the class. But a switch that never returns then keeps an edit from going live, for the sake of a spare. |
+| Refuse a placement unless each copy can also be loaded after the flip | That mends the class too, and refuses edits that finish whenever nothing fails. |
+
+The second looks best, in place of the test for blocked and stuck, once an operator can say that a switch is gone for good.
