@@ -37,6 +37,11 @@ def test_names_may_be_cut_short_and_each_kind_of_match_has_its_form():
         rows.parse_row(TABLE, ["Ingress.froward"])
 
 
+def test_a_name_that_is_near_no_other_is_answered_with_the_choices():
+    with pytest.raises(InputError, match=r"no key 'dst'\. Choose from hdr\.ipv4\.dstAddr, hdr\.ipv6"):
+        rows.parse_row(TABLE, ["dst=10.0.0.0/8"])
+
+
 def test_addresses_are_shown_as_such_and_wildcards_left_out():
     match = dict(
         zip((key.name for key in TABLE.keys), ([10 << 24, 8], [1, 255], [0, 65535], 1 << 24), strict=True)

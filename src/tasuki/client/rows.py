@@ -9,6 +9,7 @@ from tasuki import api
 from tasuki.errors import InputError
 from tasuki.p4.faults import unknown
 
+_MOST_LISTED = 24
 _SEPARATORS = {"lpm": "/", "ternary": "&&&", "range": ".."}
 _IPV4_NAME = re.compile(
     r"addr|src|dst|source|dest|hop|gateway|subnet|target|(?<![a-z])[a-z]?ip(v4|4)?(?![a-z])|ip$", re.I
@@ -22,7 +23,9 @@ def resolve(wanted: str, names: Collection[str], kind: str) -> str:
     if len(found) > 1:
         raise InputError(f"The {kind} {wanted!r} could be any of {', '.join(found)}.")
     if not found:
-        raise InputError(f"T{str(unknown(kind, wanted, names))[1:]}")
+        choices = f". Choose from {', '.join(names)}." if 0 < len(names) <= _MOST_LISTED else ""
+        complaint = f"T{str(unknown(kind, wanted, names))[1:]}"
+        raise InputError(complaint if complaint.endswith("?") else complaint + choices)
     return found[0]
 
 

@@ -199,9 +199,6 @@ def plan(shown: api.Plan, changes: Sequence[Change]) -> Lines:
             ("live in", f"about {shown.expected_s:g} s{waves}"),
         )
     )
-    if shown.discarded_writes:
-        writes = counted(shown.discarded_writes, "write")
-        yield plain(f"Its entries would discard {writes}. `keep_entries: true` keeps them.", "yellow")
     for move in shown.moves:
         how = "be split again and move" if move.split_again else "move"
         where = f"to {few(move.switches)}" if move.switches else "its routes"
