@@ -6,6 +6,7 @@ import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -110,19 +111,46 @@ def is_listening(url: str) -> bool:
         return probe.connect_ex((urlsplit(url).hostname, urlsplit(url).port)) == 0
 
 
-@pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
-def test_several_machines_run_one_cluster_over_tls(tmp_path):
-    """Each is called at an address of its own, but calls from 127.0.0.1. Machine c has no nodes."""
+@pytest.fixture
+def cluster_file(tmp_path):
+    """Each machine is called at an address of its own, but calls from 127.0.0.1. Machine c has no nodes."""
+    if find_etcd() is None:
+        pytest.skip("etcd is not installed: run `make etcd`")
     authority = Authority()
     machines = {name: authority.certify(name, f"127.0.0.{n}") for n, name in enumerate("abc", 2)}
-    with ExitStack() as stack:
-        ports = stack.enter_context(closing(PortClaims()))
+    with closing(PortClaims()) as ports:
         blueprint = drafting.blank(machines, "etcd", authority=authority.pem)
         blueprint = drafting.with_control(blueprint, TWO_PODS, ["b", "c"], ports.take, orchestrators=2)
         drafting.with_nodes(blueprint, TWO_PODS, ["a", "b"], ports.take).write(tmp_path / "file")
-        a, b, _ = (
-            stack.enter_context(running_machine(tmp_path / "file", name, tmp_path / name)) for name in "abc"
-        )
+        yield tmp_path / "file"
+
+
+def start_machines(stack: ExitStack, file: Path) -> list:
+    return [stack.enter_context(running_machine(file, name, file.parent / name)) for name in "abc"]
+
+
+def test_new_secrets_shut_out_the_old_ones_and_keep_the_deployments(cluster_file):
+    rotated = cluster_file.with_name("rotated")
+    assert tasuki("cluster", "rotate", cluster_file, "--out", rotated).returncode == 0
+    with closing(Tenant("across", 100, "pod0-rack0", "pod1-rack0")) as tenant:
+        with ExitStack() as stack:
+            before, b, _ = start_machines(stack, cluster_file)
+            tenant.deploy(b)
+            old_token, old_secret = before.token, before.directory().secret
+            with Client.from_state(b.state.path) as client:
+                client.stop_cluster()
+        with ExitStack() as stack:
+            a, _, _ = start_machines(stack, rotated)
+            eventually(lambda: tenant.gets_through(a, timeout_s=1))  # Once it has been loaded again.
+            assert a.directory().secret != old_secret
+            refused = tasuki("status", "--state", a.state.path, "--token", old_token)
+            assert refused.returncode != 0
+            assert "token" in refused.stderr
+
+
+def test_several_machines_run_one_cluster_over_tls(cluster_file):
+    with ExitStack() as stack:
+        a, b, _ = start_machines(stack, cluster_file)
         assert ("pod0-rack0" in a.processes()) != ("pod1-rack0" in a.processes())
         tenant = stack.enter_context(closing(Tenant("across", 100, "pod0-rack0", "pod1-rack0")))
         tenant.deploy(b)

@@ -165,11 +165,9 @@ def init(
     """
     from tasuki.cluster.layout.blueprint import LOOPBACK_ONLY
     from tasuki.cluster.layout.machines import draft_cluster
-    from tasuki.errors import ConflictError
     from tasuki.fabric import load_fabric
 
-    if out.exists():
-        raise ConflictError(f"{out} exists, and a cluster may depend on its secrets. Remove it first.")
+    _require_absent(out)
     blueprint = draft_cluster(
         load_fabric(fabric.read_bytes()),
         _hosts(machine),
@@ -185,6 +183,24 @@ def init(
         typer.echo(
             f"  tasuki up --cluster {out.name} --machine {name} --state DIR  # {_census(blueprint, name)}"
         )
+
+
+@cluster_app.command()
+def rotate(
+    file: Annotated[Path, typer.Argument(help="The cluster file in use.", dir_okay=False, exists=True)],
+    out: Annotated[Path, typer.Option(help="The cluster file to write. It holds every secret.")],
+) -> None:
+    """Write a cluster file with all new secrets and certificates. Changing to it takes a planned stop.
+
+    Example:
+      tasuki cluster rotate kestrel.cluster --out kestrel-2.cluster
+    """
+    from tasuki.cluster.layout.blueprint import Blueprint
+    from tasuki.cluster.layout.machines import with_new_secrets
+
+    _require_absent(out)
+    with_new_secrets(Blueprint.read(file)).write(out)
+    typer.echo(f"Wrote {out}. Run `tasuki cluster stop`, end every `tasuki up`, and start from it.")
 
 
 @cluster_app.command("stop")
@@ -211,6 +227,13 @@ def start_cluster(session: "Session") -> None:
     """
     session.client.start_cluster()
     session.say({"stopped": False}, "The deployments are being loaded.")
+
+
+def _require_absent(out: Path) -> None:
+    from tasuki.errors import ConflictError
+
+    if out.exists():
+        raise ConflictError(f"{out} exists, and a cluster may depend on its secrets. Remove it first.")
 
 
 def _hosts(options: list[str]) -> dict[str, str]:

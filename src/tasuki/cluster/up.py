@@ -67,7 +67,7 @@ def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Condu
     if machine not in blueprint.machines:
         raise InputError(f"The cluster file has no machine {machine}, only {', '.join(blueprint.machines)}.")
     with state.held():
-        if state.blueprint_file.exists() and Blueprint.read(state.blueprint_file).secret != blueprint.secret:
+        if state.blueprint_file.exists() and Blueprint.read(state.blueprint_file).id != blueprint.id:
             raise ConflictError(f"{state.path} holds the state of another cluster.")
         Service(machine, state, conduct, fit=None).run(blueprint)
 

@@ -1,7 +1,6 @@
 """The supervisor's care of one etcd member: its settings, its admission, and its word to the others."""
 
 import asyncio
-import hashlib
 import shutil
 import sys
 from collections.abc import Callable
@@ -111,7 +110,7 @@ class Member:
             "listen-peer-urls": ",".join(url(self._name, port) for port in peer_ports),
             "initial-advertise-peer-urls": url(self._name, peer_ports[0]),
             "initial-cluster": ",".join(f"{name}={url(name, peer_ports[0])}" for name in members),
-            "initial-cluster-token": hashlib.sha256(self.blueprint.secret).hexdigest()[:16],
+            "initial-cluster-token": self.blueprint.id,
             "initial-cluster-state": "new" if founding else "existing",
         }
         if self._tls:

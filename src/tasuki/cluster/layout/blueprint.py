@@ -1,5 +1,6 @@
 """What runs where, on which ports, and with which secrets. Written out, it is the cluster file."""
 
+import hashlib
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -64,6 +65,12 @@ class Blueprint:
     vxlan_host: str | None = None
     exact_timing: bool = False
     local_store_tls: bool = False
+    inherited_id: str = ""
+
+    @property
+    def id(self) -> str:
+        """Tells clusters apart. It comes from the first secret, and outlasts it."""
+        return self.inherited_id or hashlib.sha256(self.secret).hexdigest()[:16]
 
     @classmethod
     def read(cls, path: Path) -> Self:

@@ -5,6 +5,7 @@ import ipaddress
 import socket
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -53,6 +54,23 @@ def draft_cluster(
     control = list(control_hosts or hosts)
     blueprint = drafting.with_control(blueprint, fabric, control, take_port, orchestrators=orchestrators)
     return drafting.with_nodes(blueprint, fabric, list(hosts), take_port)
+
+
+def with_new_secrets(blueprint: Blueprint) -> Blueprint:
+    """Return the same cluster, with another operator's token, secret, authority and certificates."""
+    if not blueprint.authority:
+        raise InputError("That is no file from `tasuki cluster init`.")
+    authority = Authority()
+    machines = {name: authority.certify(name, machine.host) for name, machine in blueprint.machines.items()}
+    fresh = drafting.blank(machines, blueprint.store)
+    return replace(
+        blueprint,
+        machines=machines,
+        authority=authority.pem,
+        operator_token=fresh.operator_token,
+        secret=fresh.secret,
+        inherited_id=blueprint.id,
+    )
 
 
 class Authority:
