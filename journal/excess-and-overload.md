@@ -51,5 +51,10 @@ limit. Such a queue also slashes the excess, which at 8% a step would not have b
 
 ## What remains
 
+The targets for overload are missed. Offered 4.5 Mpps, a machine that carries 2.5 delivered 2.1 after 30 s, at a median of 3 s.
+The generator was itself overflowing, so part of that delay is its own. An earlier run, before the change above, had
+reached 2.4 to 2.8 Mpps at 90 to 260 ms by then. They were on different hosts, so it is not known whether the change did harm.
+Shedding is not free either: sending and reading a datagram costs 2.7 µs before any policer sees it.
+
 Only the deployments that cross an overloaded node are told. If one tenant's excess fills the whole machine, and it is
 another's switch that falls behind, the other is shed after 2 s though it is within its demand.
