@@ -1,5 +1,7 @@
 """Maintenance is a request: what can be granted is, and the rest is explained."""
 
+import itertools
+
 import pytest
 
 from tasuki.rollout import hosts_of, intent, maintenance_progress, packet_counts
@@ -61,6 +63,29 @@ def test_allowed_drops_hit_only_the_cut_off_flows_and_are_counted():
     assert {packet.deployment for packet in lost} == {"a"}
     assert packet_counts(cluster.leader.state)["a"]["no_path"] == len(lost)
     assert not cluster.leader.state.current("a").routing.stranded
+
+
+def test_a_drain_with_allowed_drops_is_granted_though_edits_never_stop():
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    letters = {name: itertools.cycle("pqrstuvw") for name in "bcd"}
+    cluster.deploy("a", "x", racks=(0, 1))
+    for name in letters:
+        cluster.deploy(name, "x", racks=(2, -1), blocks=1)
+
+    def keep_editing():
+        for name, coming in letters.items():
+            if cluster.deployment(name).live_version == cluster.deployment(name).version:
+                cluster.submit(name, next(coming), racks=(2, -1), blocks=1)
+                cluster.wait(0.03)
+
+    def is_granted():
+        keep_editing()
+        return maintenance_progress(cluster.situation, cluster.leader.state.maintenance["m"]).state == "ready"
+
+    keep_editing()
+    switches = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches
+    cluster.change(intent.request_maintenance, "m", tuple(switches), "operator", allow_drops=True)
+    cluster.until(is_granted, within_s=10)
 
 
 @pytest.mark.parametrize(

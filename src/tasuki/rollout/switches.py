@@ -163,12 +163,16 @@ def claim(situation: Situation) -> Procedure[Situation]:
         if switch not in maintained and switch not in lacking:
             situation.update_node(switch, blocked=())
 
-    to_drain = _due(situation, _ready_to_drain(situation))
+    ready = _ready_to_drain(situation)
+    to_drain = _due(situation, ready)
     situation = yield from _claim_harmless(situation, to_drain)
     if not situation.reprogramming():
         refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]
         to_force = [switch for switch in refused if switch in state.may_drop()]
         situation = yield from _claim_or_halve(situation, to_force, allow_drops=True)
+    elif any(situation.in_service(switch) for switch in state.may_drop().intersection(ready)):
+        # Drops are allowed only once all that are away for a moment are back, so no more may leave.
+        return situation
 
     if _are_flows_waiting(situation):
         # They have no routes yet, so nothing would show that they need the next switch too.
