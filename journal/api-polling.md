@@ -30,4 +30,4 @@ and it has not been measured on a quiet machine.
 
 **Not done.** Answering without confirming would be cheaper still, but a paused and deposed leader would then
 report an old `version`. A poll still costs far more than it should: at 600 a second, a third of a core or more.
-A request that waits until a version is live would remove polling, but the contract's clients poll.
+A request that waits until a version is live would remove polling, but existing clients poll.

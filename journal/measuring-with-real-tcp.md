@@ -30,9 +30,9 @@ Bytes over the time of the last reply said that adding 132 bytes *raised* the go
 the baseline had 1.33 Mbit/s of 2. The likely cause is one connection in a timeout at the end, with the link idle. Counting
 only while the backlog lasts gives -14% (-14 to -13), and for small calls it agrees with counting bytes to within a point.
 
-## The brief's 25%
+## The operator's 25%
 
-It is inside what we measure, for the mean of mixed calls: +18% at half load and +33% at 80%. But the brief
+It is inside what we measure, for the mean of mixed calls: +18% at half load and +33% at 80%. But the operator
 blames fragmentation, and that is not the main cause. Small calls almost never gain a packet, and still lose
 51%, because the same calls fill more of the link. A reply that just fills a packet does lose 21% to our 6
 bytes alone, so near 25% can be had for any number of bytes by choosing the size. That case is shown apart.

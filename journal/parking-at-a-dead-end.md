@@ -1,6 +1,6 @@
 # Parking packets at a dead end
 
-**The problem.** The contract lets a failure cost one second of packets, and after that only those with no path.
+**The problem.** A failure may cost one second of packets, and after that only those with no path.
 A hop has one backup, so two failures on one lane leave a *dead end*, where packets were dropped until the leader
 had laid new routes. The independent check found it. After 80 of kestrel's switches were killed at once, 571
 packets that had a path were lost, the last 5.1 s after the failure.

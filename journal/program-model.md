@@ -15,7 +15,7 @@ The alternative, dataclasses that mirror the JSON, was not built: this was decid
 | `_jump`, `_jump_if_zero` | `If` | Inserting a statement shifts no target. |
 | a stack indexed at run time | a search over its elements | No reader needs a variable address. |
 | exact, lpm, ternary and valid rows | value and mask, in order of precedence | One lookup rule: the first match wins. |
-| clones, digests, logging, value sets | nothing | The contract configures nothing that they would act on. |
+| clones, digests, logging, value sets | nothing | At the time nothing could configure them. |
 
 The price is that a jump out of several levels repeats the code that follows it, which can be
 exponential. Every operand and every repetition counts against one budget (`limits.MAX_PARTS`), and a test
@@ -25,10 +25,10 @@ holds a 90-primitive action that would unfold to 2^30 against it.
 for `i < 10`. Adding a loop to the model would have cost every reader a case, and the switch its bound on
 time for a packet. So the loader unrolls loops that constants bound (c67d1e5), and refuses the rest by name.
 
-**Two meanings of "reads".** The contract's stage rules go by what a primitive names. True behaviour
+**Two meanings of "reads".** The switch model's stage rules go by what a primitive names. True behaviour
 needs more: a drop also clears `mcast_grp`, a selector reads its inputs, and a hash or a key depends on
 validity. One set for both would either cost stages that the outside checks do not ask for, or split
-wrongly. So `reads` and `writes` are the contract's, and `implicit_reads` and `implicit_writes` the
+wrongly. So `reads` and `writes` are the stage rules', and `implicit_reads` and `implicit_writes` the
 remainder. On 6,562 nodes of real, generated and p4c sample programs, ours equalled the outside checks'
 on the written program. Writing turned no glue into a stage. It added a read to three tables, each the
 index of a stack that they write, which the outside checks count as written in the source.

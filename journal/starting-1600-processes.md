@@ -28,7 +28,7 @@ With everything running (`benchmarks/control/startup.py`, one run each, under a 
 | until all have stopped | 1.7 s | 3.3 s |
 
 **Ports.** Letting the kernel choose gives ephemeral ports, and while a node is dead any outgoing connection may take its
-port. A loopback address for each cluster would be simplest, but the contract shows 127.0.0.1. So clusters claim blocks of
+port. A loopback address for each cluster would be simplest, but the fixed interface shows 127.0.0.1. So clusters claim blocks of
 ports below the ephemeral range, by binding an abstract socket that is named after the block. There is no lock file to go
 stale.
 

@@ -3,12 +3,13 @@
 import select
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import replace
 from random import Random
 
 import pytest
 
+from tasuki.cluster.layout.ports import PortClaims
 from tasuki.emulator.engine import (
     connected_socket,
     listening_socket,
@@ -184,10 +185,16 @@ def forwarding(fabric, deliver_to):
         fabric.socket.close()
 
 
-def test_the_reports_of_a_sending_and_a_receiving_machine_add_up():
+@pytest.fixture
+def spare_port():
+    """One that the kernel will give to nobody else before the generator binds it."""
+    with closing(PortClaims()) as ports:
+        yield ports.take()
+
+
+def test_the_reports_of_a_sending_and_a_receiving_machine_add_up(spare_port):
     fabric = Fabric()
-    with listening_socket("127.0.0.2", 0) as free:
-        sink = f"127.0.0.2:{free.getsockname()[1]}"
+    sink = f"127.0.0.2:{spare_port}"
     west, east = (Traffic([tenant(sink, 300)], fabric.vxlan, hosts={h}) for h in ("127.0.0.1", "127.0.0.2"))
     with west, east, forwarding(fabric, sink):
         west.set_scale(1)
@@ -230,10 +237,9 @@ def test_a_counter_that_flows_share_may_hold_anything():
             assert bench.check(bench.outputs()) == {}
 
 
-def test_a_tenant_that_is_sent_by_one_process_and_checked_by_another_is_counted_once():
+def test_a_tenant_that_is_sent_by_one_process_and_checked_by_another_is_counted_once(spare_port):
     fabric = Fabric()
-    with listening_socket("127.0.0.1", 0) as free:
-        sink = f"127.0.0.1:{free.getsockname()[1]}"
+    sink = f"127.0.0.1:{spare_port}"
     with Traffic([tenant(sink, 300)], fabric.vxlan, processes=2) as traffic, forwarding(fabric, sink):
         traffic.set_scale(1)
         while traffic.report().total.right < 100:
