@@ -50,6 +50,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [What the simulator found](what-the-simulator-found.md)
 - [Parking packets at a dead end](parking-at-a-dead-end.md)
 - [Taking back a switch that was only paused](taking-back-a-paused-switch.md)
+- [What the promise check found](what-the-promise-check-found.md)
 - [A stricter promise check](a-stricter-promise-check.md)
 - [Counting a crash's losses within 5 s](repairing-in-time.md)
 - [A control plane that shares its cores with 1,600 nodes](a-starved-control-plane.md)

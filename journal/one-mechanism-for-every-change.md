@@ -42,7 +42,7 @@ endpoints count what enters and leaves, every node counts its drops, and when a 
 remainder is `switch_failure`. It needs no state per batch, and holds for any number of switch failures.
 
 I took a killed endpoint's lost counts for a harmless gap, and the simulator excused all accounts once one had
-died. That was wrong. The [promise check](../docs/promise-check-history.md) twice found one packet too few counted
+died. That was wrong. The [promise check](what-the-promise-check-found.md) twice found one packet too few counted
 (772 of at least 773, and 376 of 377), each time after an endpoint was killed. What had entered there since
 its last report was missing from the sum, while the deliveries were in it, and so cancelled real losses. With
 the excuse narrowed to packets that no surviving node could know of, 4 of 2,000 seeds failed (31, 299, 435, 755).

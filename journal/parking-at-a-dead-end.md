@@ -32,7 +32,7 @@ In the simulator, with up to five switches of one deployment's routes failing to
 | frozen, without parking | 37 | 2,105 of 3,640 |
 | killed or frozen, with parking | 0 | 0 |
 
-The runs on real clusters are in [the promise check's history](../docs/promise-check-history.md).
+The runs on real clusters are in [the promise check's history](what-the-promise-check-found.md).
 
 **What I missed.** A reviewer found that only *proposing* a flip waited for parked packets. One that was already
 pending was committed over them, and lost 19 to 41 packets in three layouts. And parking does nothing for a flow that

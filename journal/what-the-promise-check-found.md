@@ -1,0 +1,86 @@
+# What the promise check found
+
+[The check](../docs/promise-check.md) has been run on two bodies of code: the first, with a packet path in Python, and the present one.
+In no run of either was an acknowledgement lost, a packet mixed or duplicated, or a limit or the budget passed. Every
+finding was about the fifth promise, or about time.
+
+## The first code: runs 1 to 79
+
+Most were of `kestrel`, often on 8 cores at loads of 100 to 300. Nearly a third of them failed. They were judged by [a more lenient check](a-stricter-promise-check.md).
+
+| what was found | what came of it |
+|---|---|
+| A new leader showed counts 13 s old. A dead endpoint, and a dead machine's racks, left counts a few packets short. | Fixed. |
+| With several switches of one route out, packets that had a path were dropped for up to 5.1 s. | They are [buffered](parking-at-a-dead-end.md). |
+| While 80 switches restarted, the leader was deposed four times. | Fixed. |
+| After mass failures counts were up to 13 s behind, or withheld for 31 s. | Three rounds: [repairs first](repairing-in-time.md), [priority](a-starved-control-plane.md), and [counting at the dead links](counting-at-the-dead-links.md). |
+| That last change made a leader that had been absent show counts without the packets that it was about to drop. | Four soaks caught it. Such a leader waits for the repairs. |
+| With a machine of switches out, counts were withheld for 15 s, for a deployment that had been deleted. | Fixed. |
+| After a partition healed, or an empty machine started, traffic took up to 10.4 s to return. | Brought to 7.2 s, of which 5 were the starting of processes. |
+| On 8 cores, copies took up to 65 s to return and edits 20 s to resume, against 30 and 10. | Only reported. On 16 and 32 cores copies took up to 35 s. |
+
+The check was itself wrong at least six times: about time with no leader, packets that overtook others, a lost answer to a deletion, a packet
+that was buffered before the segment that drops it, [packets in flight](was-it-still-in-flight.md), and missing readings of the copies. **At least four of the
+replacements were too loose**, and each time a reviewer showed it by hiding a loss behind the new rule. Those lies are now the doctor's.
+And all 79 runs missed that [a paused switch needed a leader](taking-back-a-paused-switch.md), since the check allowed what the system did.
+
+### Soaks
+
+The last, of 90 minutes on 16 cores, had 6,902 acknowledgements and 10.9 million packets, and met every promise and target. Edits resumed
+within 5.8 s, traffic within 7 ms, and copies within 25 s. Memory, tags and room [levelled off](what-creeps.md) in all of the last seven.
+The store did in three: its files are a high-water mark, which runs with fewer edits were still reaching.
+
+On eight machines the store outlived power loss on all members, three full disks, and the loss of the leader's machine.
+Backups were decoded without the system's code, and held each version byte for byte.
+
+## The present code: runs 80 on
+
+These were on virtual machines of 8 cores, each at fresh seeds. *Lanes* is a second checker, written separately and not in this repository. Its tenants
+race, undo, pause and delete, about three requests a second in all, while nine kinds of fault run side by side. *Scenarios* is a third, which plays one kind of fault at a time.
+*Machines* is this check on `medium`, spread over five machines: power loss on each of three control machines and then on all, each of them cut off,
+half the fabric cut off for 30 s, and power loss on the other half. Its leader had 2 cores.
+
+| run | check | workload, its seed | seed | result |
+|---|---|---|---|---|
+| 80 | promises | medium, 441318 | 486691 | held |
+| 81 | promises | tangled medium, 763475 | 38568 | held |
+| 82 | promises, mostly `together` | medium, 713692 | 960538 | held |
+| 83 | writes, twice | | 231166, 362937 | held |
+| 84 | scenarios | medium, 297403 | 831369 | held |
+| 85 | lanes, twice | small, 510604 | 468738, 779823 | held |
+| 86 | lanes | medium, 634142 | 638233 | **A** (46 packets), **B** |
+| 87 | lanes | mixed, 52688 | 252737 | no breach, but one of the checker's own faults crashed |
+| 88 | lanes | planted-clos, 71946 | 683850 | **C**: 8 edits, 4 drains |
+| 89 | lanes | planted-wan, 916204 | 352084 | **C**: 18 edits, 6 drains |
+| 90 | machines | medium, 511310 | 172114 | **A** (6,282 packets), **D, E, F**; counts once withheld for 6 s |
+| 91 | promises | medium, 520220 | 943726 | held |
+| 92 | writes, twice | | 791943, 371309 | held |
+| 93 | lanes, all and then node faults | medium, 938606 and 971152 | 26513, 294692 | held |
+| 94 | lanes, three times, once on SQLite | small, 555277 and 762524 | 695834, 88169, 451522 | held |
+| 95 | lanes, node faults | planted-clos, 312544 | 754078 | **A** (261 packets), **C** |
+| 96 | lanes, node faults | planted-wan, 815634 | 362571 | **A** (88 packets), **C** |
+| 97 | lanes, drains only | planted-clos, 950731; planted-wan, 643732 | 710603, 668205 | **C** in both |
+| 98 | machines, with D and E fixed | medium, 399715 | 483722 | **A** (1,587 packets), **F, G** |
+| 99 | promises, with `leader` and `mass` | medium, 332465 | 570801 | held |
+| 100 | promises | mixed, 298479; wan, 576723 | 924729, 47402 | held |
+| 101 | promises, 30,000 packets a second asked | planted small, 298964 | 5355 | held |
+| 102 | lanes | mixed, 127875 | 103013 | **C**: 1 edit |
+| 103 | multicast and clones, twice | the mirror | 210724, 223549 | held |
+
+| | what was found | what came of it |
+|---|---|---|
+| A | An endpoint that was paused or cut off is left out of the routes. Once it was back, its flows were dropped as `no_path` until the next flip: up to 2.4 s after a pause, and 5.7 s after a partition. Twice the flip that stranded them came after it had woken. | Open. |
+| B | A drain that allowed drops never began. It waited for a moment with no reprogramming anywhere, which steady edits never left. | Fixed. |
+| C | On links that are half full, the leader spent half its time in slow steps. Edits got no answer in 150 s, drains did not end in 60 s, and rollouts took up to 130 s. Where the checker gave up and the edit landed later, it also blamed a version that nobody had acknowledged. | Open. It costs time only. |
+| D | A write waited 180 s on a leader whose machine had lost power, while another was leading. | The client probes idle connections. Such a write then took 6.5 s. |
+| E | Packets that were moved to a later generation's buffer went behind newer ones, so they came out in reverse and could overstay. | Fixed. |
+| F | After half the fabric restarted, packets were still buffered, and so overtaken, up to 19 s later. The check allows 10 s for a flow's order to return. | Open. |
+| G | 546 packets were lost up to 5.3 s after that power loss. For 505 the check had no reading of the copies, and the leader said that none was left. | Not resolved. |
+
+### The review of the checks
+
+- The stricter check had gained a phase and no time, so each phase had shrunk by a quarter. It also no longer looked in every reading for a live version ahead of its version. Both are restored.
+- The check of writes never killed the store, and passed whatever became of the packets. It now kills it, and counts them.
+- The second checker took a pause for failed unless it got 200, and the API answers 204. So it had never checked a held version. It was corrected before run 85.
+- The simulator excused every lost copy of a packet that a once-fenced switch had ever made. That rule was widened after seed 283 failed. Narrowed to copies that were never reported, that seed still fails.
+- One of the doctor's lies assumes an edit every second. In run 91 the last phase left one edit in 87 s, so that lie was none, and went unnoticed.
