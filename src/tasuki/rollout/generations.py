@@ -10,7 +10,7 @@ from dataclasses import replace
 from tasuki.forwarding import Phase
 from tasuki.rollout import accounts, losses
 from tasuki.rollout.phases import note_moments
-from tasuki.rollout.routes import would_abandon_packets
+from tasuki.rollout.routes import gives_paths_back, would_abandon_packets
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Stage, State
 
@@ -43,7 +43,7 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
     release = state.release(pending.release)
     if release not in (state.release(deployment.serving), state.next_release(deployment)):
         return True
-    if would_abandon_packets(situation, deployment, release):
+    if would_abandon_packets(situation, deployment, release) or _strands_in_vain(situation, pending):
         return True
     is_overdue = situation.now_s > pending.created_s + situation.policy.install_timeout_s
     if is_overdue and not _is_ready(situation, pending):
@@ -53,6 +53,18 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
         if not situation.up(node) or (progress and progress.cut):
             return True
     return not all(map(situation.in_service, pending.routing.lasting))
+
+
+def _strands_in_vain(situation: Situation, pending: Generation) -> bool:
+    """Say whether it leaves out an endpoint that is back, whose flows it would drop until the next flip.
+
+    One that only gives paths back goes ahead, or endpoints that return in turn would all wait for the last.
+    """
+    release = situation.state.release(pending.release)
+    if release is None or gives_paths_back(situation.state, pending):
+        return False
+    left_out = pending.missing.intersection(port.endpoint for port in release.chain.service.ports)
+    return any(map(situation.up, left_out))
 
 
 def _is_ready(situation: Situation, pending: Generation) -> bool:

@@ -186,14 +186,16 @@ def _first_versions_that_wait(situation: Situation) -> set[str]:
 
 
 def _is_repairing(situation: Situation) -> bool:
-    """Say whether other work should wait for the generations that a failure has hit to close.
+    """Say whether other work should wait, for damaged generations to close or stranded flows to get a path.
 
-    A claim would replace their successors with later ones, and any routing delays the steps that follow.
+    A claim would replace the new routes with later ones, and any routing delays the steps that follow.
     """
-    for _, successor in losses.Damage(situation).under_repair():
-        if situation.now_s < successor.created_s + situation.policy.right_of_way_s:
-            return True
-    return False
+    state = situation.state
+    repairs = [successor for _, successor in losses.Damage(situation).under_repair()]
+    for generation in state.generations.values():
+        if generation.stage is Stage.PENDING and routes.gives_paths_back(state, generation):
+            repairs.append(generation)
+    return any(situation.now_s < repair.created_s + situation.policy.right_of_way_s for repair in repairs)
 
 
 def _forget(situation: Situation) -> None:

@@ -29,7 +29,7 @@ class Policy:
     """The news of a mass failure is taken to be complete after this silence."""
     longest_wait_for_a_lull_s: float = 0.75
     right_of_way_s: float = 5.0
-    """Other work waits this long, at most, for the generations that a failure has hit to close."""
+    """Other work waits this long, at most, for damaged generations to close or stranded flows to flow."""
     hold_down_s: float = 5.0
     """New routes keep off a link that has broken for this long."""
     urgent_hold_down_s: float = 0.5

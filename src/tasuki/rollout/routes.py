@@ -201,6 +201,15 @@ def newly_stranded(old: Routing, new: Routing) -> tuple[Reason, ...]:
     return tuple(reason for reason in new.stranded if reason.subjects not in already)
 
 
+def gives_paths_back(state: State, pending: Generation) -> bool:
+    """Say whether a pending generation has a path for a flow that is stranded now, and strands no other."""
+    current = state.current(pending.deployment)
+    if current is None or pending.release is None:
+        return False
+    old, new = current.routing, pending.routing
+    return len(new.stranded) < len(old.stranded) and not newly_stranded(old, new)
+
+
 def worsened_links(old: Routing, new: Routing) -> tuple[Reason, ...]:
     """List the links that the new routes overload, and on which they put more than the old ones do."""
     worsened = []
