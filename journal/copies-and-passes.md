@@ -45,6 +45,21 @@ not be given one on its second pass.
 - *A clone costs only its own values.* Any truncation turned off the pass that lets values travel in the room by which a packet will grow, and
   every program that clones now has one. NetCache went from 7 bytes to 84. A session's truncation is the port's doing, so it no longer counts.
 
+## A loss that the checker excused
+
+Seed 283 lost four packets and counted three. The first answer was to let the copies of any switch that was ever taken for dead count
+once for each packet. That was an excuse: it waived copies that had been reported, and a review caught it. The rule again covers only
+copies whose maker was killed before a report of them was stored.
+
+The review guessed that the missing packet was one of those copies. Printing each generation's balances showed that they were counted
+exactly, and that the fault was in an earlier generation. Its copier crashed, restarted and was ordered to reload before the generation
+closed. A newer pipeline was taken as proof that a switch had closed in order, so nothing was added for its unreported copies.
+They were delivered, the balance came to -10, and one real loss vanished in it. On a busy switch it could have been any number.
+
+A tally now records which generations its node has reported as closed, and only that clears a copier or its neighbour.
+Asking whether a neighbour's link to it was cut would have needed no stored field, but says nothing if the neighbour died too.
+The price is the usual upper bound: that seed now shows 69 for its 4 losses.
+
 ## What it costs
 
 Carried bytes, and after the plus the envelope. One search of 2 s each on a loaded machine, so a few bytes are noise.

@@ -139,7 +139,7 @@ class CopyingPromises(WritePromises):
         super().check_accounts(state, nodes_failed=nodes_failed, endpoints_died=endpoints_died)
 
     def _countable_packets(self) -> Iterator[Packet]:
-        """Lost copies that their maker may not have reported count as one loss for each packet."""
+        """Lost copies whose maker was killed before it reported them count as one loss for each packet."""
         unknown, with_a_loss = {}, set()
         for packet in self.packets:
             history = self.histories.get(id(packet))
@@ -153,7 +153,7 @@ class CopyingPromises(WritePromises):
 
     def _may_be_unreported(self, copy: History) -> bool:
         is_unstored = self._stored_sequences[copy.made_at.boot] <= copy.made_at.sequence
-        return copy.maker in self.taken_for_dead or (is_unstored and copy.made_at.boot in self.killed_boots)
+        return is_unstored and copy.made_at.boot in self.killed_boots
 
 
 class CopyingWorld(WritingWorld):

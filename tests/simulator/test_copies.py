@@ -25,6 +25,10 @@ def test_every_promise_holds_for_copies_and_passes(first):
     assert copies and later_passes
 
 
+def test_a_copier_that_crashed_and_was_reprogrammed_hides_no_loss_behind_its_unreported_copies():
+    CopyingWorld.of(283).run()
+
+
 def test_the_checks_notice_a_leader_that_forgets_the_copies_which_a_failed_switch_had_not_reported(
     monkeypatch,
 ):

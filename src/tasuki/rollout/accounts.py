@@ -47,7 +47,10 @@ def absorb(state: State, node: str, report: NodeReport, before_restart: NodeRepo
     balances = {number: each for number, each in tally.balances.items() if number in state.generations}
     earlier = {**tally.admitted, **report.once_admitted}
     admitted = {number: each for number, each in earlier.items() if number in state.generations}
+    closed = {number for number in tally.closed if number in state.generations}
     for number, progress in report.generations.items():
+        if progress.phase is Phase.CLOSED:
+            closed.add(number)
         if progress.balance or number in balances:
             balances[number] = progress.balance
         if progress.admitted:
@@ -63,6 +66,7 @@ def absorb(state: State, node: str, report: NodeReport, before_restart: NodeRepo
         admitted=admitted,
         deleted=tuple(name for name in report.counts if name not in kept),
         elsewhere={number: each for number, each in tally.elsewhere.items() if number in state.generations},
+        closed=tuple(sorted(closed)),
     )
 
 

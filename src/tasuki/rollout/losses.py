@@ -158,7 +158,7 @@ def unseen_entries(situation: Situation, closed: Generation) -> int:
     copiers = _failed_copiers(situation, closed)
     for copier in copiers:
         neighbours = _neighbours(closed).get(copier, ())
-        witnesses[copier] = tuple(name for name in neighbours if not _was_emptied(situation, name, closed))
+        witnesses[copier] = tuple(name for name in neighbours if not _left_in_order(situation, name, closed))
     most = 0
     for source, names in witnesses.items():
         if source in silent and not silent.isdisjoint(names):
@@ -169,7 +169,15 @@ def unseen_entries(situation: Situation, closed: Generation) -> int:
 
 def _failed_copiers(situation: Situation, closed: Generation) -> list[str]:
     gone = (name for name in closed.routing.copiers if not situation.holds(name, closed))
-    return [name for name in gone if not _was_emptied(situation, name, closed)]
+    return [name for name in gone if not _left_in_order(situation, name, closed)]
+
+
+def _left_in_order(situation: Situation, switch: str, closed: Generation) -> bool:
+    """Say whether a switch gave its final counts before it was emptied.
+
+    That it was emptied does not show it, since a switch that has crashed is reprogrammed too.
+    """
+    return _was_emptied(situation, switch, closed) and closed.number in situation.state.tallies[switch].closed
 
 
 def is_final(situation: Situation, endpoint: str, closed: Generation) -> bool:

@@ -219,6 +219,7 @@ class Tally:
     """The last counts heard from a node, kept because the node may die.
 
     `deleted` are the deployments that no longer exist, and of which the node still reports counts.
+    `closed` are the generations that it has reported as closed, in this boot or an earlier one.
     """
 
     boot: str = ""
@@ -230,6 +231,7 @@ class Tally:
     admitted: Mapping[int, Mapping[str, int]] = field(default_factory=dict)
     deleted: tuple[str, ...] = ()
     elsewhere: Mapping[int, Elsewhere] = field(default_factory=dict)
+    closed: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
