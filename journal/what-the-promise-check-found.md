@@ -82,5 +82,5 @@ half the fabric cut off for 30 s, and power loss on the other half. Its leader h
 - The stricter check had gained a phase and no time, so each phase had shrunk by a quarter. It also no longer looked in every reading for a live version ahead of its version. Both are restored.
 - The check of writes never killed the store, and passed whatever became of the packets. It now kills it, and counts them.
 - The second checker took a pause for failed unless it got 200, and the API answers 204. So it had never checked a held version. It was corrected before run 85.
-- The simulator excused every lost copy of a packet that a once-fenced switch had ever made. That rule was widened after seed 283 failed. Narrowed to copies that were never reported, that seed still fails.
+- The simulator excused every lost copy of a packet that a once-fenced switch had ever made. That rule was widened after seed 283 failed. Narrowed to copies that were never reported, that seed still failed. The accounts were then [fixed](copies-and-passes.md#a-loss-that-the-checker-excused), and the narrow rule stands.
 - One of the doctor's lies assumes an edit every second. In run 91 the last phase left one edit in 87 s, so that lie was none, and went unnoticed.
