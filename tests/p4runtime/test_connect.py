@@ -18,6 +18,7 @@ from finsy.proto import p4r
 from benchmarks.p4runtime.departures import DEPARTURES
 from tasuki.client import Client
 from tasuki.cluster import running_cluster, running_machine
+from tasuki.cluster.etcd import find_etcd
 from tasuki.cluster.layout import drafting
 from tasuki.cluster.layout.machines import Authority
 from tasuki.cluster.layout.ports import PortClaims
@@ -41,10 +42,17 @@ PAGE = (ROOT / "docs" / "controllers.md").read_text()
 ENTRY = exact("hosts", 1, action("forward", 2))
 
 
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-def test_a_controller_sees_only_a_delay_when_the_leader_changes(tmp_path, fault):
-    """A write that took effect twice, or not at all, would end as ALREADY_EXISTS or NOT_FOUND."""
-    with running_rig(tmp_path) as rig, ExitStack() as stack, ThreadPoolExecutor(1) as pool:
+@pytest.mark.parametrize(
+    ("fault", "store"), [(signal.SIGKILL, "sqlite"), (signal.SIGKILL, "etcd"), (signal.SIGSTOP, "etcd")]
+)
+def test_a_controller_sees_only_a_delay_when_the_leader_changes(tmp_path, fault, store):
+    """A write that took effect twice, or not at all, would end as ALREADY_EXISTS or NOT_FOUND.
+
+    A leader that is paused while it holds SQLite's lock cannot be replaced, as docs/operating.md says.
+    """
+    if store == "etcd" and find_etcd() is None:
+        pytest.skip("etcd is not installed: run `make etcd`")
+    with running_rig(tmp_path, store) as rig, ExitStack() as stack, ThreadPoolExecutor(1) as pool:
         rig.client.wait_until_live("switch", rig.client.apply("switch", document(rig.vni())).version)
         address = stack.enter_context(connected(tmp_path, "switch", ["--device-id", "0"]))
         primary, backup = (stack.enter_context(Controller(address, device_id=0)) for _ in range(2))

@@ -129,6 +129,9 @@ class Rig:
 
 
 @contextmanager
-def running_rig(state: Path) -> Iterator[Rig]:
-    with running_cluster(FABRIC, state, orchestrators=2) as cluster, Client.from_state(state) as client:
+def running_rig(state: Path, store: str = "sqlite") -> Iterator[Rig]:
+    with (
+        running_cluster(FABRIC, state, store=store, orchestrators=2) as cluster,
+        Client.from_state(state) as client,
+    ):
         yield Rig(cluster, client)
