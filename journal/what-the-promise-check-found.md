@@ -2,7 +2,7 @@
 
 [The check](../docs/promise-check.md) has been run on two bodies of code: the first, with a packet path in Python, and the present one.
 In no run of either was an acknowledgement lost, a packet mixed or duplicated, or a limit or the budget passed. Every
-finding was about the fifth promise, or about time.
+finding was about the fifth promise, about order, or about time.
 
 ## The first code: runs 1 to 79
 
@@ -66,16 +66,34 @@ half the fabric cut off for 30 s, and power loss on the other half. Its leader h
 | 101 | promises, 30,000 packets a second asked | planted small, 298964 | 5355 | held |
 | 102 | lanes | mixed, 127875 | 103013 | **C**: 1 edit |
 | 103 | multicast and clones, twice | the mirror | 210724, 223549 | held |
+| | **the final code** | | | |
+| 104 | promises | medium, 389201; tangled medium, 688861 | 176803, 970580 | held; the doctor's lies were all found |
+| 105 | promises, mostly `together` | medium, 75551 | 935556 | held |
+| 106 | writes, twice | | 722901, 834243 | held |
+| 107 | scenarios; multicast and clones | medium, 469818; the mirror | fresh; 349360 | held |
+| 108 | lanes | medium, 195899 | 128954 | **one drain** had not ended after 66 s, over 30 of them with no leader |
+| 109 | lanes | mixed, 272171 | 496656 | **A** (348 packets); one drain had not ended after 62 s, 26 of them with no leader |
+| 110 | lanes | planted-clos, 593318 | 855548 | **C**: 1 edit, 3 drains, 2 rollouts |
+| 111 | lanes | planted-wan, 968918 | 441160 | **C**: 3 edits, 3 drains, 1 rollout; **H** |
+| 112 | machines | medium, 411182 | 883290 | **A** (1,612 packets), **G** |
+| 113 | promises | medium, 647090 | 162270 | held |
+| 114 | lanes | medium, 869101 | 870211 | held |
+| 115 | run 86 again | medium, 634142 | 638233 | **H** (7 packets) |
+| 116 | run 95 again | planted-clos, 312544 | 754078 | **A** (902 packets); **C**: 5 drains, 5 rollouts |
+
+Each run on machines also had two writers of entries. No write was lost, and no packet met half of one. Their 4,000 to 6,600 uncounted packets each
+match the time for which their entrance had no power.
 
 | | what was found | what came of it |
 |---|---|---|
-| A | An endpoint that was paused or cut off is left out of the routes. Once it was back, its flows were dropped as `no_path` until the next flip: up to 2.4 s after a pause, and 5.7 s after a partition. Twice the flip that stranded them came after it had woken. | Open. |
+| A | An endpoint that was paused or cut off is left out of the routes. Once it was back, its flows were dropped as `no_path` until the next flip: up to 2.4 s after a pause, and 5.7 s after a partition. Twice the flip that stranded them came after it had woken. | [Narrowed](a-returning-endpoint.md), and still open: 3.2 s after the partition of run 112. In run 109 it woke while there was no leader, and the last loss was 24 s later. In run 116, which was worse than run 95, a leader whose steps took up to 8.4 s needed 19 s. |
 | B | A drain that allowed drops never began. It waited for a moment with no reprogramming anywhere, which steady edits never left. | Fixed. |
-| C | On links that are half full, the leader spent half its time in slow steps. Edits got no answer in 150 s, drains did not end in 60 s, and rollouts took up to 130 s. Where the checker gave up and the edit landed later, it also blamed a version that nobody had acknowledged. | Open. It costs time only. |
+| C | On links that are half full, the leader spent half its time in slow steps. Edits got no answer in 150 s, drains did not end in 60 s, and one rollout had not ended after 306 s. Where the checker gave up and the edit landed later, it also blamed a version that nobody had acknowledged. | Open. It also makes A longer. |
 | D | A write waited 180 s on a leader whose machine had lost power, while another was leading. | The client probes idle connections. Such a write then took 6.5 s. |
 | E | Packets that were moved to a later generation's buffer went behind newer ones, so they came out in reverse and could overstay. | Fixed. |
-| F | After half the fabric restarted, packets were still buffered, and so overtaken, up to 19 s later. The check allows 10 s for a flow's order to return. | Open. |
-| G | 546 packets were lost up to 5.3 s after that power loss. For 505 the check had no reading of the copies, and the leader said that none was left. | Not resolved. |
+| F | After half the fabric restarted, packets were still buffered, and so overtaken, up to 19 s later. The check allows 10 s for a flow's order to return. | Open. Not seen in run 112. |
+| G | After that power loss, 546 packets were blamed in run 98 and 1,230 in run 112. For all but 41, the check had no reading of the copies, and the leader said that none was left. Its readings had stalled, once for 103 s. | Not resolved, nor is it known why they stalled. |
+| H | Several switches failed while there was no leader, and packets with a path were lost: 87 in run 111, and 7 in run 115. They seem to have been buffered until their 20 s ran out. | A [stated limit](../docs/promises.md). |
 
 ### The review of the checks
 
