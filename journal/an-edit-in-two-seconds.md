@@ -102,3 +102,36 @@ that also decodes some 8,000 reports in a burst, answers every client's polls an
 the orchestrators stay near one core throughout. What is left to try is to take that work out of the process: controllers could sum up a generation's
 reports, and a follower could answer polls. A slow single edit is a large program's split, 0.5 to 0.8 s, and often one switch that a bypass had to
 leave, 0.2 to 0.5 s.
+
+## Three versions in turn
+
+The first version is b85342e, 0.1.0 is dd0bb7a, and "now" is b96ee49. They ran in the order of the table, on 32 cores of an EPYC, as
+`nobody`. The first version ran only `edits`, to save time.
+
+```sh
+make_workload.py kestrel WORKLOAD --seed 771304    # and with --tangled
+check_live.py WORKLOAD edits burst drain:random --store etcd --edits 25 --gap 2 --seed 771313
+```
+
+The second seed was chosen beforehand, as the first from 771304 whose 25 gaps add up to between 48 and 50 s. One of the 25 edits must be refused, and
+counts with the time to its refusal. Pairs are the median and the slowest, in seconds.
+
+| round | | first deployments | 25 edits | burst of 60 | drain of 80 | most bytes | packets sent |
+|---|---|---|---|---|---|---|---|
+| 1, disturbed | b85342e | 39.00, 70.02 | 10.01, 17.41 | | | 10 | 172,765 |
+| 1, disturbed | dd0bb7a | 15.67, 23.65 | 2.73, 5.49 | 16.25, 23.53 | 12.68 | 5 | 312,163 |
+| 1 | b96ee49 | 15.70, 20.26 | 1.84, 3.12 | 11.62, 14.12 | 7.94 | 5 | 255,967 |
+| 1 | b96ee49, tangled | 18.61, 20.33 | 1.59, 3.11 | 14.59, 19.80 | 8.53 | 16 | 284,975 |
+| 2 | b85342e | 17.21, 39.76 | 2.40, 5.24 | | | 10 | 163,960 |
+| 2 | dd0bb7a | 9.27, 15.01 | 2.32, 4.38 | 10.85, 13.50 | 8.89 | 5 | 256,570 |
+| 2 | b96ee49 | 15.12, 15.89 | 1.69, 2.79 | 11.37, 14.20 | 8.05 | 5 | 255,564 |
+| 3 | b85342e | 14.87, 31.99 | 2.56, 5.24 | | | 8 | 164,191 |
+| 3 | dd0bb7a | 10.70, 18.21 | 2.00, 3.41 | 11.68, 15.09 | 7.64 | 5 | 258,162 |
+| 3 | b96ee49 | 17.10, 18.46 | 1.61, 2.64 | 10.91, 14.23 | 6.20 | 5 | 249,620 |
+
+Each had 0 faults and lost no packet. During the two disturbed runs the machine's cores waited 1,378 s in all for its host, and
+during the others 2 to 37 s. A second tangled run was stopped by the time limit while its packets were being judged, so it has
+no figures and no verdict.
+
+Routing a crowd of first versions once did not do what the model promised. The last is live no sooner than in 0.1.0, and the median
+5 to 8 s later. That the crowds are the cause is inferred from how close the median is to the last; no run had them turned off.
