@@ -54,6 +54,7 @@ def test_programs_that_add_and_remove_headers_carelessly_survive_any_cuts(seed, 
 @thorough
 @given(seeds, some_passes)
 @example(1757, ALL_PASSES)  # a lookahead sees bits that nothing else will read
+@example(2971, frozenset({"overlay"}))  # a decider mentions the result of a table that was pruned
 def test_programs_that_use_every_construct_survive_any_cuts(seed, passes):
     try:
         assert_equivalent(strange_tenant_program(seed), seed, passes)
