@@ -15,7 +15,7 @@ import struct
 from array import array
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
@@ -94,11 +94,17 @@ class Event(enum.IntEnum):
 
 
 class Exit(NamedTuple):
-    """Where a group leads at present. `most_bytes` leaves out the tag."""
+    """Where a group leads at present, and where if that link dies. `most_bytes` leaves out the tag."""
 
     outlet: int
     tag: int
     most_bytes: int = LARGEST_PACKET_BYTES
+    backup: "Exit | None" = None
+
+    def with_backups(self) -> Iterator["Exit"]:
+        yield self
+        if self.backup:
+            yield from self.backup.with_backups()
 
 
 class Allowance:
@@ -168,6 +174,12 @@ class Loop(Protocol):
 
 def origin(revision: int, tag: int, group: int) -> int:
     return revision << REVISION_SHIFT | tag << ORIGIN_SHIFT | group
+
+
+def split_origin(word: int) -> tuple[int, int, int]:
+    """Returns the revision, the tag and the group."""
+    revision, place = divmod(word, REVISIONS)
+    return revision, *divmod(place, 1 << ORIGIN_SHIFT)
 
 
 def record(tag: int, packet: bytes) -> bytes:
@@ -261,6 +273,19 @@ class PacketLoop:
         rule = self._rules.get(tag)
         return rule.exits.get(0) if rule and link in rule.sources and not rule.runner else None
 
+    def fail_over(self, dead_links: Collection[int]) -> None:
+        """Moves what waits for links that have died to the backups. A packet that has none stays."""
+        for link in dead_links:
+            records, origins = self.outlets.pop(link, (bytearray(), array("Q")))
+            for each, (next_tag, frame) in zip(origins, split_records(records), strict=True):
+                revision, tag, group = split_origin(each)
+                packet = _Packet(frame, next_tag & EXCESS, revision)
+                if backup := self._first_live_exit(tag, group, dead_links):
+                    self._counts[tag, Event.DEPARTED + link] -= 1
+                    self._leave(tag, group, backup, packet)
+                else:
+                    self._append(tag, group, Exit(link, next_tag), packet)
+
     def take(self) -> list[tuple[int, bytes, bytes]]:
         """Empties the outlets. For each that has packets: its number, their records, and their origins."""
         outlets, self.outlets, self.excess_s = self.outlets, {}, 0
@@ -269,7 +294,7 @@ class PacketLoop:
     def take_counts(self) -> list[tuple[int, int, int]]:
         """Each tag, event and how often it happened since the last call."""
         counts, self._counts = self._counts, Counter()
-        return [(tag, event, count) for (tag, event), count in counts.items()]
+        return [(tag, event, count) for (tag, event), count in counts.items() if count]
 
     def with_markers(self, link: int, records: bytes | bytearray, origins: bytes, /) -> bytes:
         """Returns what to send on a link for these records, which must then be sent."""
@@ -285,6 +310,15 @@ class PacketLoop:
         """The link's session has ended, and both ends start the next one with no markers."""
         self._sent_markers.pop(link, None)
         self._received_markers.pop(link, None)
+
+    def _first_live_exit(self, tag: int, group: int, dead_links: Collection[int]) -> Exit | None:
+        entrances = (rule for rule in self._ingress.values() if rule and rule.tag == tag)
+        rule = self._rules.get(tag) or next(entrances, None)
+        first = rule.exits.get(group) if rule else None
+        for exit_ in first.with_backups() if first else ():
+            if exit_.outlet not in dead_links:
+                return exit_
+        return None
 
     def _pass(self, tag: int, rule: Rule, packet: _Packet) -> None:
         if rule.runner is None:

@@ -14,10 +14,19 @@ import pytest
 
 from tasuki.emulator.datapath import Rate, Upcall, frames, native_datapath, python_datapath
 from tasuki.emulator.engine import connected_socket, listening_socket
-from tasuki.forwarding.packets import EXCESS, Exit, IngressRule, Rule, record, split_records, vxlan_header
+from tasuki.forwarding.packets import (
+    EXCESS,
+    Event,
+    Exit,
+    IngressRule,
+    Rule,
+    record,
+    split_records,
+    vxlan_header,
+)
 from tests.support.waiting import PATIENCE_S
 
-IN, OUT, TAG, NEXT_TAG, VNI = 1, 2, 5, 6, 77
+IN, OUT, BACKUP, LAST_BACKUP, TAG, NEXT_TAG, VNI = 1, 2, 3, 4, 5, 6, 77
 NO_LIMIT = Rate(1e18, 1e18)
 BOTH = [native_datapath, python_datapath]
 
@@ -37,13 +46,13 @@ class Bench:
         self.datapath, self.loop = new_datapath(48, fence_s)
         self.datapath.lock()
         self.sockets, self.far_ends = contextlib.ExitStack(), {}
-        for link in (IN, OUT):
+        for link in (IN, OUT, BACKUP, LAST_BACKUP):
             near, self.far_ends[link] = map(self.sockets.enter_context, socket.socketpair())
             near.setblocking(False)
             self.far_ends[link].setblocking(False)
             self.datapath.add_link(link, 0, credit_bytes, reserve_bytes)
             self.datapath.set_session(link, near.fileno())
-        exits = {0: Exit(OUT, NEXT_TAG)}
+        exits = {0: Exit(OUT, NEXT_TAG, backup=Exit(BACKUP, 30, 100, backup=Exit(LAST_BACKUP, 40)))}
         self.loop.set_rule(TAG, Rule(frozenset({IN}), exits))
         self.loop.set_ingress(VNI, IngressRule(TAG + 2, (), exits, 1500, too_big=99))
         self.intake = self.sockets.enter_context(listening_socket("127.0.0.1", 0, trains=False))
@@ -79,9 +88,9 @@ class Bench:
             del stream[: frames.HEADER.size + len(found[-1][1])]
         return found
 
-    def sent(self):
+    def sent(self, link=OUT):
         self.datapath.poll()
-        batches = [body for kind, body in self.frames_on(OUT) if kind == frames.PACKETS]
+        batches = [body for kind, body in self.frames_on(link) if kind == frames.PACKETS]
         return list(split_records(b"".join(batches)))
 
 
@@ -149,6 +158,55 @@ def test_packets_for_a_quiet_neighbour_wait_for_the_answer_to_a_probe(new_bench)
     assert bench.upcalls() == [(Upcall.HEARD, OUT, b"")]
 
 
+def counts_of(loop):
+    counts = Counter()
+    for tag, event, count in loop.take_counts():
+        counts[tag, event] += count
+    return counts
+
+
+@pytest.mark.parametrize(("dead", "live", "tag"), [([OUT], BACKUP, 30), ([BACKUP, OUT], LAST_BACKUP, 40)])
+def test_packets_take_a_backup_before_python_hears_of_a_dead_link(new_bench, dead, live, tag):
+    bench = new_bench()
+    for link in dead:
+        bench.far_ends[link].close()
+    bench.feed(packets(b"one") + packets(b"two", tag=TAG | EXCESS))
+    bench.enter(bytes(60))
+    assert bench.sent(live) == [(tag, b"one"), (tag | EXCESS, b"two"), (tag | EXCESS, bytes(60))]
+    departures = {key: count for key, count in counts_of(bench.loop).items() if key[1] >= Event.DEPARTED}
+    assert departures == {(TAG, Event.DEPARTED + live): 2, (TAG + 2, Event.DEPARTED + live): 1}
+    assert sorted(bench.upcalls()) == [(Upcall.ENDED, link, b"") for link in sorted(dead)]
+
+
+def test_packets_that_waited_for_a_probe_take_the_backup_if_they_fit_it(new_bench):
+    bench = new_bench(fence_s=2)
+    time.sleep(0.4)
+    bench.feed(packets(b"held", bytes(101)))
+    counts = counts_of(bench.loop)
+    bench.far_ends[OUT].close()
+    bench.datapath.poll()
+    bench.feed(frame(frames.ALIVE), BACKUP)
+    assert bench.sent(BACKUP) == [(30, b"held")]
+    counts.update(counts_of(bench.loop))
+    assert +counts == {
+        (TAG, Event.ARRIVED + IN): 2,
+        (TAG, Event.DEPARTED + BACKUP): 1,
+        (TAG, Event.TOO_BIG): 1,
+    }
+
+
+@pytest.mark.parametrize(("dead", "queued_bytes"), [([OUT], 64), ([OUT, BACKUP, LAST_BACKUP], 0)])
+def test_packets_stay_for_python_behind_an_outbox_or_with_no_live_backup(new_bench, dead, queued_bytes):
+    bench = new_bench()
+    bench.datapath.set_queue(OUT, bool(queued_bytes), queued_bytes)
+    for link in dead:
+        bench.far_ends[link].close()
+    bench.feed(packets(b"stays"))
+    assert [(outlet, records) for outlet, records, _ in bench.loop.take()] == [
+        (OUT, record(NEXT_TAG, b"stays"))
+    ]
+
+
 def test_excess_leaves_the_reserve_to_packets_within_their_demand(new_bench):
     bench, body = new_bench(credit_bytes=1000, reserve_bytes=500), bytes(96)
     bench.feed(packets(*[body] * 9, tag=TAG | EXCESS) + packets(body, body))
@@ -209,7 +267,7 @@ def draw_stream(random):
 
 
 def outcome_of(new_datapath, stream, piece_sizes):
-    messages, counts = [], Counter()
+    messages = []
     with contextlib.closing(Bench(new_datapath)) as bench:
         while stream:
             size = next(piece_sizes)
@@ -217,9 +275,7 @@ def outcome_of(new_datapath, stream, piece_sizes):
             stream = stream[size:]
             while upcalls := bench.datapath.take_upcalls():
                 messages += [upcall for upcall in upcalls if upcall[0] > Upcall.SEGMENT_RAN]
-        for tag, event, count in bench.loop.take_counts():
-            counts[tag, event] += count
-        return messages, counts, bench.sent()
+        return messages, counts_of(bench.loop), bench.sent()
 
 
 @pytest.mark.parametrize("seed", range(60))

@@ -1,15 +1,18 @@
 """The thread that moves a node's packets, so that Python sees only control events.
 
 It reads links and hosts' sockets, passes what it reads through the packet loop, and sends what comes out. It
-also answers and sends probes. It decides nothing: rules, holds, backups and fences are the forwarding
-machine's, and whatever is not routine goes up to Python as an *upcall*, or stays in the loop's outlets.
+also answers and sends probes, and turns to the backups of a link that dies. It decides nothing: rules, holds,
+fences and the order of backups are the forwarding machine's. Whatever is not routine goes up to Python as an
+*upcall*, or stays in the loop's outlets.
 
-The machine stays right beside it for three reasons.
+The machine stays right beside it for four reasons.
 
 - One lock covers the loop and all else here, and Python holds it whenever it uses the machine. So the machine
   never sees a packet half way, just as when it runs alone in the simulator.
 - A packet that cannot be sent yet stays in its outlet. There the machine finds it, before it closes an entry
-  or turns to a backup, and moves it to the link's outbox. Nothing is sent past an outbox that is not empty.
+  or gives a link up, and moves it to the link's outbox. Nothing is sent past an outbox that is not empty.
+- The backup that a packet takes is the one that the machine will choose when it hears of the dead link. That
+  is before it does anything else, since each of its turns begins with the upcalls.
 - A message holds up the packets behind it on its link until Python has handled it. Only register writes do
   not, since no packet may use a register before the `Close` that follows them.
 

@@ -59,6 +59,9 @@ class Link:
         self.queued, self.queued_bytes = False, 0.0  # Python has something to send first.
 
     def _end_session(self) -> None:
+        """Its packets take their backups at once, unless they would overtake any that Python holds."""
+        if not self.queued_bytes:
+            self._shared.dead_links.append(self._number)
         self.close_session()
         self._tell(Upcall.ENDED)
 

@@ -23,6 +23,7 @@ class Shared:
         self.moved = self.wants_python = False
         self.overloaded_at = -math.inf
         self.upcalls: list[tuple[int, int, bytes]] = []
+        self.dead_links: list[int] = []  # Those that Python has yet to hear of.
         self._upcall_bytes = 0
 
     def read_clock(self) -> None:
@@ -53,6 +54,7 @@ class Shared:
         if self.loop.ran:
             self.upcall(Upcall.SEGMENT_RAN, 0)
         upcalls, self.upcalls, self._upcall_bytes = self.upcalls, [], 0
+        self.dead_links.clear()
         self.moved = self.loop.ran = self.wants_python = False
         return upcalls
 

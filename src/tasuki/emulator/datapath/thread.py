@@ -117,6 +117,7 @@ class PythonDatapath:
             self._watch_at = min(self._watch_at, self._shared.now + WATCH * self._shared.fence_s)
 
     def _empty_outlets(self) -> None:
+        self._shared.loop.fail_over(self._shared.dead_links)
         outlets = self._shared.loop.outlets
         for number, (records, origins) in list(outlets.items()):
             if number in self._deliveries:

@@ -67,4 +67,8 @@ def _words(numbers: Iterable[int]) -> bytes:
 
 
 def _exits(exits: Mapping[int, Exit | None]) -> bytes:
-    return _words(word for group, exit_ in exits.items() for word in (group, *(exit_ or _NO_ROUTE), 0, 0))
+    words: list[int] = []
+    for group, first in exits.items():
+        for exit_ in (first or _NO_ROUTE).with_backups():
+            words += (group, exit_.outlet, exit_.tag, exit_.most_bytes, 0, 0)
+    return _words(words)

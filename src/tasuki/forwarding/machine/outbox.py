@@ -13,6 +13,7 @@ from tasuki.forwarding.packets import (
     REVISIONS,
     origin,
     record,
+    split_origin,
     split_records,
 )
 
@@ -41,8 +42,8 @@ class Batch(NamedTuple):
         for each, (_, frame) in zip(
             memoryview(self.origins).cast("Q"), split_records(self.records), strict=True
         ):
-            revision, place = divmod(each, REVISIONS)
-            yield *divmod(place, 1 << ORIGIN_SHIFT), Packet(frame, revision)
+            revision, tag, group = split_origin(each)
+            yield tag, group, Packet(frame, revision)
 
     def tags(self) -> Iterator[int]:
         return (each % REVISIONS >> ORIGIN_SHIFT for each in memoryview(self.origins).cast("Q"))

@@ -343,10 +343,12 @@ class Traffic:
             vertex.generation.net_sent[neighbour] += packets
 
     def _exit(self, vertex: Vertex, group: int) -> Exit:
-        if (hop := vertex.next_hop(group)) is None:
-            return Exit(_NO_ROUTE, vertex.tag)
-        tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
-        return Exit(self.links[hop.node], tag, self._most_bytes[hop.node])
+        """Chains a group's live hops, so that the loop can turn to the next as soon as a link dies."""
+        exit_ = None
+        for hop in filter(vertex.is_live, reversed(vertex.entry.groups.get(group, ()))):
+            tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
+            exit_ = Exit(self.links[hop.node], tag, self._most_bytes[hop.node], backup=exit_)
+        return exit_ or Exit(_NO_ROUTE, vertex.tag)
 
     def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
         return {

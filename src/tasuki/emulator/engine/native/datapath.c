@@ -61,6 +61,7 @@ static void serve_event(Datapath *self, struct epoll_event event) {
 
 static void empty_outlets(Datapath *self) {
     Loop *loop = self->loop;
+    loop_fail_over(loop, self->dead_links);
     for (size_t place = loop->outlet_count; place-- > 0;) {
         Outlet *outlet = &loop->outlets[place];
         Link *link = find_link(self, outlet->number);
@@ -242,7 +243,7 @@ static void datapath_dealloc(Datapath *self) {
     FOR_EACH(Link, link, self->links)
         close_session(self, link);
     Buffer *buffers[] = {&self->upcalls, &self->spare, &self->links, &self->intakes, &self->policers,
-                         &self->deliveries};
+                         &self->deliveries, &self->dead_links};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++)
         release(buffers[i]);
     free(self->slots);
@@ -286,6 +287,7 @@ static PyObject *take_upcalls(Datapath *self, PyObject *arguments) {
                                      (Py_ssize_t)header.length));
     }
     release(&self->upcalls);
+    release(&self->dead_links);
     self->activity = self->wants_python = 0;
     return taken;
 }

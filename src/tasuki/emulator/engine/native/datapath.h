@@ -72,12 +72,11 @@ typedef struct {
     size_t probe_count; /* of those that are neither answered nor reported */
     Buffer upcalls, spare;
     Buffer links, intakes, policers, deliveries; /* arrays of those structures */
+    Buffer dead_links; /* the numbers of those that Python has yet to hear of */
     Policer *last_policer;
     DatagramSlots *slots;
 } Datapath;
 
-#define FOR_EACH(Type, item, buffer) \
-    for (Type *item = (Type *)(buffer).bytes; item != NULL && (u8 *)item < (buffer).bytes + (buffer).used; item++)
 #define INDEX_IN(buffer, item) ((item) - (typeof(item))(buffer).bytes)
 
 static inline void refill(Bucket *self, double now, double depth) {

@@ -53,7 +53,10 @@ void close_session(Datapath *self, Link *link) {
                    .reserve_bytes = link->reserve_bytes, .credit = link->credit};
 }
 
+/* Its packets take their backups at once, unless they would overtake any that Python holds. */
 static void end_session(Datapath *self, Link *link) {
+    if (!link->queued_bytes)
+        append(&self->dead_links, &(i64){INDEX_IN(self->links, link)}, sizeof(i64));
     close_session(self, link);
     tell(self, link, ENDED, (Frame){0});
 }

@@ -60,15 +60,18 @@ void loop_shrink(Loop *self) {
     release(&self->marked);
 }
 
+static inline void add_packet(Outlet *outlet, u16 tag, Frame packet, u64 origin) {
+    append_record(&outlet->records, tag, packet);
+    append(&outlet->origins, &origin, sizeof origin);
+    if (tag & EXCESS)
+        outlet->excess_bytes += RECORD_HEADER_BYTES + packet.length;
+}
+
 static inline void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 mark, u32 revision) {
     size_t place = exit->place;
     bool is_open = place < self->outlet_count && self->outlets[place].number == exit->outlet;
     Outlet *outlet = is_open ? &self->outlets[place] : open_outlet(self, exit);
-    u64 origin = (u64)revision << 32 | (u32)rule->tag << 16 | (u16)exit->group;
-    append_record(&outlet->records, exit->tag | mark, packet);
-    append(&outlet->origins, &origin, sizeof origin);
-    if (mark)
-        outlet->excess_bytes += RECORD_HEADER_BYTES + packet.length;
+    add_packet(outlet, exit->tag | mark, packet, (u64)revision << 32 | (u32)rule->tag << 16 | (u16)exit->group);
 }
 
 static inline void leave(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 mark, u32 revision) {
@@ -299,6 +302,65 @@ const Exit *loop_next_hop(Loop *self, i64 link, u16 tag) {
         if (rule->numbers[i] == link)
             return find_exit(rule, 0);
     return NULL;
+}
+
+/* Failing over */
+
+static bool is_among(Buffer numbers, i64 wanted) {
+    FOR_EACH(i64, number, numbers)
+        if (*number == wanted)
+            return true;
+    return false;
+}
+
+static Rule *rule_with_tag(Loop *self, i64 tag) {
+    Rule *found = *find_rule(self, tag);
+    for (size_t i = 0; i < BUCKET_COUNT && !found; i++)
+        for (found = self->buckets[i]; found && found->tag != tag;)
+            found = found->next;
+    return found;
+}
+
+/* Sends a packet to the first live exit of its group. False if there is none. */
+static bool take_backup(Loop *self, Buffer dead, i64 outlet, u64 origin, Frame packet, u16 mark) {
+    Rule *rule = rule_with_tag(self, (u16)(origin >> 16));
+    Exit *taken = NULL;
+    for (size_t i = 0; rule && i < rule->exit_count; i++) {
+        Exit *exit = &rule->exits[i];
+        if (exit->group != (u16)origin)
+            continue;
+        if (exit->outlet == outlet)
+            taken = exit;
+        else if (taken && !is_among(dead, exit->outlet)) {
+            mark_counted(self, rule);
+            taken->departures--;
+            leave(self, rule, exit, packet, mark, origin >> 32);
+            return true;
+        }
+    }
+    return false;
+}
+
+static void fail_over(Loop *self, Outlet *outlet, Buffer dead) {
+    Outlet failed = *outlet;
+    outlet->records = outlet->origins = (Buffer){0};
+    loop_clear_outlet(self, outlet);
+    Frame rest = contents(failed.records), packet;
+    u64 *origin = (u64 *)failed.origins.bytes;
+    for (u16 tag; next_record(&rest, &tag, &packet); origin++)
+        if (!take_backup(self, dead, failed.number, *origin, packet, tag & EXCESS))
+            add_packet(open_outlet(self, &(Exit){.outlet = failed.number}), tag, packet, *origin);
+    release(&failed.records);
+    release(&failed.origins);
+}
+
+void loop_fail_over(Loop *self, Buffer dead) {
+    FOR_EACH(i64, number, dead)
+        for (size_t place = 0; place < self->outlet_count; place++)
+            if (self->outlets[place].number == *number) {
+                fail_over(self, &self->outlets[place], dead);
+                break;
+            }
 }
 
 /* What Python sees */

@@ -8,7 +8,8 @@ enum {
 };
 enum { BUCKET_COUNT = 256, VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08, PASS_PORT = 511 };
 
-/* ../loop.py packs these as 64-bit words. `place` is where the outlet was last found. */
+/* ../loop.py packs these as 64-bit words, each group's backups behind its first exit. `place` is where the
+ * outlet was last found. */
 typedef struct {
     i64 group, outlet, tag, most_bytes, place, departures;
 } Exit;
@@ -56,6 +57,9 @@ void loop_enter(Loop *, Frame datagram, u16 mark);
 Frame loop_with_markers(Loop *, i64 link, Frame records, Frame origins);
 /* Returns where a tag from this link is passed on to, if its entry does nothing else, or NULL. */
 const Exit *loop_next_hop(Loop *, i64 link, u16 tag);
+
+/* Moves what waits for links that have died to the backups. `dead` is an array of their numbers. */
+void loop_fail_over(Loop *, Buffer dead);
 
 /* Forgets an outlet's packets, which have been sent. The last outlet takes its place. */
 void loop_clear_outlet(Loop *, Outlet *);

@@ -13,6 +13,9 @@ typedef struct {
     size_t used, room;
 } Buffer;
 
+#define FOR_EACH(Type, item, buffer) \
+    for (Type *item = (Type *)(buffer).bytes; item != NULL && (u8 *)item < (buffer).bytes + (buffer).used; item++)
+
 static inline Frame from(Frame frame, size_t start) {
     return start < frame.length ? (Frame){frame.bytes + start, frame.length - start} : (Frame){frame.bytes, 0};
 }
