@@ -165,7 +165,7 @@ def place_in_orders(folder: Path, options: argparse.Namespace) -> int:
     for order in range(options.orders):
         deployments = Random(order).sample(workload.deployments, len(workload.deployments))
         shuffled = replace(workload, deployments=tuple(deployments))
-        plan = place_workload(shuffled, time_limit_s=10, cores=options.cores, overrun=True)
+        plan = place_workload(shuffled, time_limit_s=10, cores=options.cores)
         worst_bytes = max(deployment.chain.metadata_bytes for deployment in plan.deployments)
         print(
             f"{folder}, order {order}: {len(plan.deployments)} placed, {len(plan.refused)} refused,"

@@ -147,9 +147,9 @@ def test_switches_that_are_down_are_not_used(tmp_path):
     assert hosts(planned).union(*(route["path"] for route in planned["routes"])).isdisjoint(down)
 
 
-def test_with_no_time_it_still_writes_a_plan(tmp_path):
+def test_nothing_is_refused_for_lack_of_time(tmp_path):
     done, plan = place(tmp_path, {"d": deployment(10, program(6))}, "--time-limit", "0")
-    assert (done.returncode, plan["refused"][0]["reasons"][0]["code"]) == (3, "time_limit")
+    assert (done.returncode, plan["refused"], len(plan["deployments"])) == (0, [], 1)
 
 
 @pytest.mark.parametrize(

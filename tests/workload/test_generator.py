@@ -44,7 +44,7 @@ def test_a_seed_gives_one_workload_and_it_can_be_placed(tmp_path):
     versions = {name.partition("/")[2] for name in files if name.startswith(("deployments", "edits"))}
     assert len(versions) == 6
     assert all(json.loads(files[f"vectors/{name}"])["packets"] for name in versions)
-    plan = place_workload(read_workload(tmp_path / "first"), time_limit_s=1, cores=1, overrun=True)
+    plan = place_workload(read_workload(tmp_path / "first"), time_limit_s=1, cores=1)
     assert len(plan.deployments) == 2
     with pytest.raises(InputError, match="not empty"):
         write_workload(PRESETS["tiny"], tmp_path / "first")

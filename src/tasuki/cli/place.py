@@ -30,10 +30,7 @@ class SolverName(enum.StrEnum):
     SOURCE_ORDER = "source-order"
 
 
-_TimeLimit = Annotated[
-    float | None,
-    typer.Option(min=0, max=1e6, metavar="SECONDS", help="For the whole command.", show_default="30"),
-]
+_TimeLimit = Annotated[float, typer.Option(min=0, max=1e6, metavar="SECONDS", help="For the whole command.")]
 _Solver = Annotated[SolverName, typer.Option(help="plain and hermes are baselines to compare with.")]
 _Cores = Annotated[int | None, typer.Option(min=1, help="Processes that split.", show_default="all")]
 
@@ -42,7 +39,7 @@ _Cores = Annotated[int | None, typer.Option(min=1, help="Processes that split.",
 def place(
     workload: Annotated[Path, typer.Argument(help="A folder with fabric.json and deployments/.")],
     out: Annotated[Path, typer.Option(metavar="DIR", help="Where plan.json and the segments go.")],
-    time_limit: _TimeLimit = None,
+    time_limit: _TimeLimit = DEFAULT_TIME_LIMIT_S,
     down: Annotated[Path | None, typer.Option(metavar="CASE.json", help="Switches to do without.")] = None,
     solver: _Solver = SolverName.DEFAULT,
     cores: _Cores = None,
@@ -50,8 +47,8 @@ def place(
 ) -> None:
     """Split and place every deployment of a workload on its empty fabric. Starts nothing.
 
-    Whatever has no place when a given --time-limit is up is refused. Without that option the search
-    ends after 30 s, but every deployment gets its turn, however long that takes.
+    The search for fewer bytes ends at the time limit. Nothing is refused for lack of time: a deployment
+    that has no place by then still gets its turn, and the command ends late.
 
     Examples:
       tasuki place workload --out plan
@@ -70,11 +67,10 @@ def place(
     kept_s = time.monotonic() - started_s + START_AND_EXIT_S + writing_s
     plan = place_workload(
         given,
-        time_limit_s=(DEFAULT_TIME_LIMIT_S if time_limit is None else time_limit) - kept_s,
+        time_limit_s=time_limit - kept_s,
         solver=solver.value,
         cores=cores,
         seed=seed,
-        overrun=time_limit is None,
     )
     file = write_plan(plan, out)
     _report(plan, len(given.fabric.switches))

@@ -2,7 +2,8 @@
 
 Workers split, a slice at a time. This process places: first each deployment in name order, as they
 would be submitted, and then again whenever one has a better split. So at the deadline there is nothing
-left to do but to write the plan.
+left to do but to write the plan. The deadline ends only the search for fewer bytes: a deployment that has
+no place by then still gets its turn, since a slow machine is no reason to refuse it.
 
 One that does not fit has others moved for it, then is split in other ways, and as a last chance has those
 that could not move split in other ways too.
@@ -38,10 +39,9 @@ from tasuki.place import (
 )
 from tasuki.split import Solver
 
-_FIRST_PASS = 0.4
-"""The part of the time that first splits may take, where later slices can improve on them."""
-
 _ONLY_PASS = 0.7
+"""The part of the time that is for splitting, with a solver that cannot improve on its first split."""
+
 _SLICES = 8
 _LONGEST_SLICE_S = 4.0
 _SHORTEST_SLICE_S = 1.5
@@ -63,15 +63,11 @@ def place_workload(
     solver: Solver = "default",
     cores: int | None = None,
     seed: int = 0,
-    overrun: bool = False,
 ) -> Plan:
-    """Splits and places every deployment.
-
-    Those that have no place when time is up are refused, unless it may `overrun` for them.
-    """
+    """Splits and places every deployment. It passes the time limit only for those that still lack a place."""
     deadline_s = time.monotonic() + time_limit_s
     with Workers(cores or available_cores()) as workers:
-        return _Schedule(workload, workers, solver, seed, deadline_s, overrun=overrun).run()
+        return _Schedule(workload, workers, solver, seed, deadline_s).run()
 
 
 class _Schedule:
@@ -82,15 +78,12 @@ class _Schedule:
         solver: Solver,
         seed: int,
         deadline_s: float,
-        *,
-        overrun: bool,
     ) -> None:
         self._network = Network(workload.fabric)
         self._workers = workers
         self._solver: Solver = solver
         self._seed = seed
         self._deadline_s = deadline_s
-        self._overrun = overrun
         self._had_last_chance: set[str] = set()
         self._bookings = Bookings()
         self._placing_s: deque[float] = deque(maxlen=8)
@@ -99,14 +92,13 @@ class _Schedule:
             d.name: Tenant(d, first_limits(self._network, d.service)) for d in workload.deployments
         }
         self._slice_s = min(_LONGEST_SLICE_S, max(_SHORTEST_SLICE_S, self._left_s() / _SLICES))
-        first_pass_s = self._left_s() * (_FIRST_PASS if solver == "default" else _ONLY_PASS)
-        self._first_slices_s = _shares(workload.deployments, first_pass_s, workers.cores)
+        self._only_slices_s = _shares(workload.deployments, _ONLY_PASS * self._left_s(), workers.cores)
 
     def _left_s(self) -> float:
         return self._deadline_s - time.monotonic()
 
     def run(self) -> Plan:
-        while self._left_s() > 0 or (self._overrun and (self._unsettled() or self._awaiting_last_chance())):
+        while self._left_s() > 0 or self._unsettled() or self._awaiting_last_chance():
             self._dispatch()
             has_placed = self._place_first() or self._give_last_chance() or self._place_again()
             if not has_placed and not any(tenant.running for tenant in self._tenants.values()):
@@ -136,10 +128,13 @@ class _Schedule:
         self._backlog_s = _CAUTION * len(self._unsettled()) * fmean(self._placing_s or [0.0])
         for _ in range(self._workers.idle):
             if first := next((tenant for tenant in tenants if not tenant.jobs), None):
-                slice_s = self._first_slices_s[first.deployment.name]
-                self._submit(first, min(slice_s, self._slice_s) if self._solver == "default" else slice_s)
+                self._submit(first, self._first_slice_s(first))
             elif worst := max(filter(self._wants_a_slice, tenants), key=Tenant.urgency, default=None):
                 self._submit(worst, self._slice_s)
+
+    def _first_slice_s(self, tenant: Tenant) -> float:
+        """The default solver gives its quickest answer, and so shows where more time is best spent."""
+        return 0.0 if self._solver == "default" else self._only_slices_s[tenant.deployment.name]
 
     def _wants_a_slice(self, tenant: Tenant) -> bool:
         in_time = tenant.best is None or self._left_s() > 2 * _LAST_PLACING_S + self._backlog_s
@@ -160,7 +155,7 @@ class _Schedule:
             to_beat=best.cost if best else None,
             seed=self._seed + tenant.jobs,
             slice_s=slice_s,
-            deadline_s=math.inf if self._overrun and not best else self._deadline_s - _LAST_PLACING_S,
+            deadline_s=self._deadline_s - _LAST_PLACING_S if best or not tenant.unsplit else math.inf,
         )
         self._workers.submit(job)
         tenant.jobs += 1
@@ -170,7 +165,7 @@ class _Schedule:
         """Runs these jobs ahead of any other, waits for them, and returns their splits by deployment."""
         splits: dict[str, list[Compiled]] = defaultdict(list)
         unsent, unfinished = list(jobs), len(jobs)
-        while unfinished and (self._overrun or self._left_s() > 0):
+        while unfinished:
             while unsent and self._workers.idle:
                 self._workers.submit(unsent.pop())
             for done in self._workers.collect(timeout_s=_POLL_S):
@@ -184,13 +179,6 @@ class _Schedule:
         return splits
 
     # Placing
-
-    def _placing_ms(self) -> float:
-        """The time that may go on finding one deployment a place. All who still lack one get as much."""
-        if self._overrun:
-            return math.inf
-        lacking = len(self._unsettled()) + len(self._awaiting_last_chance())
-        return 1000 * (self._left_s() - _LAST_PLACING_S) / (_CAUTION * max(1, lacking))
 
     def _place_first(self) -> bool:
         """Places the next deployment that has no place, and says whether there was one.
@@ -258,7 +246,6 @@ class _Schedule:
     ) -> RoomMade | NoRoom:
         """Places a split by moving others, who may change to one of their `other_splits`."""
         chains = {name: [other.chain for other in splits] for name, splits in other_splits.items()}
-        most_ms = min(most_ms, self._placing_ms())
         found = make_room(
             self._network,
             compiled.chain,
@@ -294,8 +281,7 @@ class _Schedule:
         chain, tenant.candidate = compiled.chain, None
         earlier = self._bookings.release(chain.name)
         occupancy = self._bookings.occupancy()
-        time_ms = 1000 * self._left_s() / _CAUTION if earlier else self._placing_ms()
-        thorough = time_ms > thorough_ms(self._network)
+        thorough = not earlier or 1000 * self._left_s() / _CAUTION > thorough_ms(self._network)
         found = place(self._network, chain, occupancy, seed=self._seed, thorough=thorough)
         if not isinstance(found, Refusal):
             faults = gate(self._network.fabric, chain, found, occupancy)

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
-from tasuki.fabric import Reason, Refusal
+from tasuki.fabric import Refusal
 from tasuki.offline.jobs import Compiled, Done
 from tasuki.offline.workload import Deployment
 from tasuki.place import Attempt, refusal_of
@@ -16,7 +16,6 @@ _RETRIES = 3
 """Slices that a program gets while the splitter refuses it without proof."""
 
 _MOST_ATTEMPTS = 10
-_OUT_OF_TIME = Reason("time_limit", "No placement was found in time.", remedy="Raise --time-limit.")
 
 
 @dataclass(slots=True)
@@ -95,6 +94,4 @@ class Tenant:
 
     def refusal(self) -> Refusal:
         """Says why it has no place."""
-        if not self.attempts:
-            return self.unsplit or Refusal((_OUT_OF_TIME,))
         return refusal_of(self.attempts)

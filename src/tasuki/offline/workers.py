@@ -4,6 +4,7 @@ The standard pools cannot: one waits for its jobs, and the other can deadlock if
 a worker is writing to the queue that they share. Here each worker has a pipe of its own.
 """
 
+import gc
 import math
 import multiprocessing
 import os
@@ -94,6 +95,9 @@ def _serve(pipe: Connection, inherited: list[Connection]) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     for other in inherited:
         other.close()
+    # A job makes a million objects that live to its end, so garbage is looked for only between jobs.
+    gc.freeze()
+    gc.disable()
     with suppress(EOFError, ConnectionError):
         while True:
             try:
@@ -101,3 +105,4 @@ def _serve(pipe: Connection, inherited: list[Connection]) -> None:
                 pipe.send((done.result, done.took_s))
             except TasukiError as error:
                 pipe.send(error)
+            gc.collect()
