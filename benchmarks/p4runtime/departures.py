@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from itertools import takewhile
 from typing import Any, NamedTuple
 
 from finsy.proto import p4r
@@ -91,8 +92,27 @@ def _has_two_faults(d: Difference) -> bool:
     return _names_a_profile(d) and is_in_the_way and d.stock.status in ("INVALID_ARGUMENT", "UNKNOWN")
 
 
-HALF_DONE_GROUP = Departure("A write to a group that fails is left half done", lambda _: False)
-"""The statuses are the same, and the states are not."""
+def _finds_a_half_made_group(d: Difference) -> bool:
+    """The group is missing here, so an insert of it earlier in the batch failed. There it left one."""
+    if d.part.subject != "group" or d.statuses not in (("NOT_FOUND", "OK"), ("OK", "ALREADY_EXISTS")):
+        return False
+    group = d.part.message
+    for part in takewhile(lambda part: part is not d.part, d.batch):
+        if part.subject == "group" and part.verb == INSERT and part.message.group_id == group.group_id:
+            return True
+    return False
+
+
+def _echoes_a_key(d: Difference) -> bool:
+    """The counts are the same, and the stock switch gives the key back just as it was asked for."""
+    if (d.verb, d.part.flaw) != ("READ", "leading zeros") or not _is(d, "direct counter", "OK", "OK"):
+        return False
+    is_echoed = [each.table_entry for each in d.stock.found] == [d.part.message.table_entry]
+    return is_echoed and [each.data for each in d.stock.found] == [each.data for each in d.ours.found]
+
+
+HALF_DONE_GROUP = Departure("A write to a group that fails is left half done", _finds_a_half_made_group)
+"""Most often the statuses are the same, and only the states are not."""
 
 DEPARTURES = (
     Departure(
@@ -154,6 +174,7 @@ DEPARTURES = (
         "A direct counter's missing entry is `INVALID_ARGUMENT`",
         lambda d: _is(d, "direct counter", "NOT_FOUND", "INVALID_ARGUMENT"),
     ),
+    Departure("A direct counter is read with its key's leading zeros", _echoes_a_key),
     Departure("A read with no match ignores its priority", _ignores_priority),
     Departure("An index past the end is `UNKNOWN`", lambda d: _is(d, "counter", "OUT_OF_RANGE", "UNKNOWN")),
     Departure(
