@@ -21,6 +21,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Starting an edit from the last split](edits-from-the-last-split.md)
 - [A second generator, as a guard against overfitting](a-second-generator.md)
 - [Families of programs, and a fuzzer that reshapes packets](families-of-programs.md)
+- [What sixty thousand random splits found](sixty-thousand-splits.md)
 - [Copies and passes](copies-and-passes.md)
 - [Meters as registers](meters-as-registers.md)
 

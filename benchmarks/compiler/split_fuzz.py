@@ -104,7 +104,11 @@ def compare(run: Run, *, interpreter_only: bool) -> tuple[str, str]:
     packets = sorted(packets, key=lambda packet: packet[0])
     entries = with_replicas(program, entries, packets, run.seed)
     draws = any(isinstance(s, p4.Random) for node in program.nodes() for s in p4.statements_in(node))
-    if found := differences(program, split, entries, packets):
+    try:
+        found = differences(program, split, entries, packets)
+    except InputError as error:
+        return "differs: a segment does not load", str(error)
+    if found:
         return "draws random numbers" if draws else "differs in the interpreter", found[0][:200]
     if interpreter_only or p4.envelope_bytes(program) or entries.restrict(p4.FAN_OUT_TABLES).tables:
         return "agrees in the interpreter", ""

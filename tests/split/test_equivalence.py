@@ -10,6 +10,7 @@ import pytest
 from hypothesis import HealthCheck, example, given, reject, settings
 from hypothesis import strategies as st
 
+from benchmarks.compiler.split_fuzz import Run, compare
 from tasuki import p4
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import needs_of
@@ -108,3 +109,16 @@ def test_real_programs_survive_any_cuts_with_their_own_entries_and_packets():
         vectors = json.loads((Path(CORPUS) / "vectors" / path.name).read_bytes())["packets"]
         packets = [(vector["port"], bytes.fromhex(vector["in"])) for vector in vectors[:24]]
         assert not differences(program, split_at_random(program, Random(seed), ALL_PASSES), entries, packets)
+
+
+@pytest.mark.parametrize(
+    ("source", "seed"),
+    [
+        pytest.param("ordinary", 1202487, id="two slots of one field in one room"),
+        pytest.param("ordinary", 1200132, id="a decider that leads to a term nobody needs"),
+        pytest.param("reshaping", 1001720, id="a decider with an arm that its own users never take"),
+        pytest.param("sparse", 1202340, id="a drop in the parser of a program that multicasts"),
+    ],
+)
+def test_what_the_long_fuzzer_once_found(source, seed):
+    assert compare(Run(source, seed), interpreter_only=True) == ("agrees in the interpreter", "")

@@ -81,11 +81,11 @@ class _Builder:
     def _add_unit(self, unit: Unit) -> None:
         self.writer |= dict.fromkeys(unit.results, len(self.nodes))
         self.nodes.append(unit)
-        self.reads.append(self._points_read(unit.uses, 1 << unit.number))
+        self.reads.append(self._points_read(unit.uses, [use.term for use in unit.uses], 1 << unit.number))
 
     def _add_point(self, point: Term) -> None:
         """The fields of a header that wait for the same nodes are one node, which the search moves whole."""
-        reads = self._points_read(list(operand_uses(self.points.codings[point].use)), 0)
+        reads = self._points_read(operand_uses(self.points.codings[point].use), point.operands, 0)
         header, _, name = point.label.rpartition(".")
         is_field = header.removeprefix(f"{REMEMBERED}.") in self._flow.program.deparser and name != p4.VALID
         likeness = (header, point.site, tuple(self._waits(reads).items())) if is_field else point
@@ -97,10 +97,14 @@ class _Builder:
             points.append(point)
             self.reads[number] = _merged(self.reads[number], reads)
 
-    def _points_read(self, uses: Collection[Use], own: int) -> dict[Term, Use]:
-        """Glue is shared, so a node also waits for the inputs of bits that only others want. One counts."""
+    def _points_read(self, uses: Iterable[Use], made_of: Iterable[Term], own: int) -> dict[Term, Use]:
+        """Return what `uses` come to, and one bit of every other point that the node is `made_of`.
+
+        Glue is shared, and a decider is computed for more packets than the program cares about. So a node
+        must also wait for the inputs that its own uses do without.
+        """
         reads = self._frontier(uses, own)
-        pending, seen = [use.term for use in uses], set[Term]()
+        pending, seen = list(made_of), set[Term]()
         while pending:
             for point in self.points.inputs.get(pending.pop(), frozenset()) - seen:
                 seen.add(point)

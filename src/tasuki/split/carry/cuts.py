@@ -39,7 +39,7 @@ class _Cutter:
             units, earlier = self._units(k), self._from_earlier(k)
             wanted = [use for unit in units for use in unit.uses]
             wanted += (outgoing or self._flow.departure).uses()
-            demand = Demand(wanted, earlier.__contains__)
+            demand = Demand(wanted, earlier.__contains__, within=self._abstraction.points.inputs)
             uses = demand.uses
             _check_sources((uses.keys() - earlier) & self._abstraction.writer.keys(), units)
             for use in (use for use in uses.values() if use.term.kind == "parsed"):

@@ -1,7 +1,7 @@
 """Which bits of which terms are needed, and in which packets: liveness, a bit at a time."""
 
 import heapq
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 
 from tasuki.split.dataflow.model import Use
 from tasuki.split.dataflow.terms import UNBOUNDED, Facts, Term, all_bits, plain_shift, shifted
@@ -15,12 +15,20 @@ class Demand:
     A term that is absent from `uses` can be taken as 0, and so can a term's other bits, and its value
     in the packets that nobody cares about. A term's `care` is what all its users have in common, and
     `cases` tells them apart.
+
+    A use that cares about more packets than the program does can lead to terms that the program never
+    needs. `within` names those that it does need, and keeps the others out.
     """
 
-    def __init__(self, uses: Iterable[Use] = (), stops_at: Callable[[Term], bool] | None = None) -> None:
+    def __init__(
+        self,
+        uses: Iterable[Use] = (),
+        stops_at: Callable[[Term], bool] | None = None,
+        within: Container[Term] | None = None,
+    ) -> None:
         self.uses: dict[Term, Use] = {}
         self._cares: dict[Term, dict[Facts, None]] = {}
-        self._stops_at = stops_at
+        self._stops_at, self._within = stops_at, within
         self._pending: list[tuple[int, Term]] = []
         self._queued: set[Term] = set()
         self.add(uses)
@@ -42,7 +50,7 @@ class Demand:
     def add(self, uses: Iterable[Use]) -> None:
         for term, wanted, care in uses:
             bits = wanted & term.ones
-            if not bits or term.kind == "const":
+            if not bits or term.kind == "const" or (self._within is not None and term not in self._within):
                 continue
             if old := self.uses.get(term):
                 self._cares.setdefault(term, {old.care: None})[care] = None

@@ -249,7 +249,9 @@ class Sender(_End):
         yield from self._popping(string, ONE, self._head(), {})
         for room in (*layout.rooms, *filter(None, [layout.matched])):
             slots = [(slot.field, slot.bits) for slot in room.slots]
-            kept = {field: all_bits(self._program.bits(field)) & ~bits for field, bits in slots}
+            kept = {field: all_bits(self._program.bits(field)) for field, _ in slots}
+            for field, bits in slots:  # A field may have two slots in one room.
+                kept[field] &= ~bits
             yield from self._popping(string, self._holds[room.when], slots, kept)
         if layout.matched:
             yield p4.Assign(self._own("matched"), self._holds[layout.matched.when])

@@ -64,12 +64,10 @@ class Values:
         self._waits_for: dict[Term, int] = defaultdict(int)
         self._groups: dict[int, list[Item]] = defaultdict(list)
         branches = {unit.branch for unit in part.units}
-        yielded = {result for unit in part.units for result in unit.results}
         for term in in_order(part.uses.keys() - self._received):
             for operand in term.operands:
                 self._waits_for[term] |= self._waits_for[operand]
-            # A result that was pruned reads as 0. Glue that waited for its table would never run.
-            if term in yielded:
+            if term.kind == "result":
                 writer = term.origins.bit_length() - 1
                 self._waits_for[term] = (_BRANCH if term in branches else _OTHER_RESULTS) << 2 * writer
         self._compute_shared(part)

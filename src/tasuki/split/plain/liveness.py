@@ -101,7 +101,7 @@ class Liveness:
             fields |= step_writes(step, program)
             if isinstance(step, p4.Extract) and step.header not in self._framed:
                 fields.update(program.headers[step.header].all_fields())
-        written = [frozenset(fields)]
+        written = [frozenset(fields - {program.intrinsic(p4.MCAST_GRP)})]  # A drop writes it, but only 0.
         for place, node in enumerate(outline.steps):
             if node is None:
                 written.append((written[-1] - {p4.EGRESS_SPEC, p4.INSTANCE_TYPE}) | self._set_by_queue())
