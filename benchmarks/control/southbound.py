@@ -25,6 +25,7 @@ from tasuki.fabric import Fabric, load_fabric
 from tasuki.forwarding import NodeConfig, NodeReport
 from tasuki.logs import configure_logging
 from tasuki.wire.directory import Address, Directory, NodeAddresses
+from tests.support.keyrings import keyring
 
 NODES_PER_CONTROLLER = 135
 NODES_PER_EDIT = 80
@@ -132,7 +133,9 @@ def directory_for(fabric: Fabric) -> Directory:
         for is_endpoint in [name in fabric.endpoints]
     }
     count = max(3, len(nodes) // NODES_PER_CONTROLLER)
-    return Directory(nodes, {f"controller-{n}": next(addresses) for n in range(count)}, {}, os.urandom(32))
+    return Directory(
+        nodes, {f"controller-{n}": next(addresses) for n in range(count)}, {}, keyring(os.urandom(32))
+    )
 
 
 def main() -> None:

@@ -35,6 +35,7 @@ from tasuki.forwarding.packets import RECORD_HEADER, VXLAN_HEADER_BYTES, record
 from tasuki.logs import configure_logging
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.workload import clos
+from tests.support.keyrings import keyring
 
 HOST = f"127.77.{os.getpid() % 250}.1"
 HOPS = 13
@@ -126,7 +127,7 @@ def measure(fabric: Fabric, walks: Walks, pps: float, seconds: float) -> dict[st
         for i, name in enumerate(fabric.neighbours)
         for vxlan in [Address(HOST, 10_000 + i) if name in fabric.endpoints else None]
     }
-    directory, held = Directory(addresses, {}, {}, os.urandom(32)), defaultdict(list)
+    directory, held = Directory(addresses, {}, {}, keyring(os.urandom(32))), defaultdict(list)
     for number, walk in enumerate(walks, 1):
         for name, share in routes_along(walk, number).items():
             held[name].append(share)

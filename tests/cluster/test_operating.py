@@ -136,13 +136,13 @@ def test_new_secrets_shut_out_the_old_ones_and_keep_the_deployments(cluster_file
         with ExitStack() as stack:
             before, b, _ = start_machines(stack, cluster_file)
             tenant.deploy(b)
-            old_token, old_secret = before.token, before.directory().secret
+            old_token, old_secret = before.token, before.directory().keyring.keys.secrets
             with Client.from_state(b.state.path) as client:
                 client.stop_cluster()
         with ExitStack() as stack:
             a, _, _ = start_machines(stack, rotated)
             eventually(lambda: tenant.gets_through(a, timeout_s=1))  # Once it has been loaded again.
-            assert a.directory().secret != old_secret
+            assert a.directory().keyring.keys.secrets != old_secret
             refused = tasuki("status", "--state", a.state.path, "--token", old_token)
             assert refused.returncode != 0
             assert "token" in refused.stderr

@@ -19,6 +19,7 @@ from tasuki.store.election import Timing, bid
 from tasuki.store.fence import HEAD_KEY
 from tasuki.wire.directory import Address, Directory
 from tests.support.cluster import FABRIC
+from tests.support.keyrings import keyring
 
 ASLEEP = Timing(heartbeat_s=3600)
 """A leader that was paused has had no heartbeat to tell it that it is deposed."""
@@ -27,8 +28,8 @@ TENANT = {"vnis": [{"first": 1, "last": 9}]}
 
 @pytest.fixture
 async def server(tmp_path):
-    directory = Directory({}, {"c": Address("127.0.0.1", 1)}, {"a": Address("127.0.0.1", 2)}, b"secret")
-    settings = OrchestratorSettings("a", FABRIC, directory, f"sqlite:{tmp_path / 'db'}", "token", repr)
+    directory = Directory({}, {"c": Address("127.0.0.1", 1)}, {"a": Address("127.0.0.1", 2)}, keyring())
+    settings = OrchestratorSettings("a", FABRIC, directory, f"sqlite:{tmp_path / 'db'}", repr)
     async with open_store(settings.store_url) as store:
         term = await campaign(store, "a", "127.0.0.1:2", timing=ASLEEP)
         with contextlib.closing(Workers(FABRIC, preload=[], splitters=2)) as workers:

@@ -15,5 +15,5 @@ def process_probe_of(directory):
     def pid_of(device_id):
         return pids.get(names.get(device_id), os.getpid())
 
-    with contextlib.closing(ProcessProbe(address, directory.secret, pid_of)):
+    with contextlib.closing(ProcessProbe(address, directory.keyring, pid_of)):
         yield pids

@@ -5,13 +5,14 @@ import pytest
 
 from tasuki.wire.channel import Channel, dial
 from tasuki.wire.directory import Address, Directory
+from tests.support.keyrings import keyring
 
 
 @pytest.fixture
 async def echo():
     async def serve(reader, writer):
         with contextlib.closing(Channel(reader, writer, bytes)) as channel, contextlib.suppress(OSError):
-            await channel.listen_handshake(b"secret", "echo")
+            await channel.listen_handshake(keyring(), "echo")
             while True:
                 channel.send(await channel.receive())
 
@@ -20,7 +21,7 @@ async def echo():
 
 
 def knowing(secret):
-    return Directory({}, {}, {}, secret)
+    return Directory({}, {}, {}, keyring(secret))
 
 
 async def test_messages_of_any_size_arrive_whole_and_in_order(echo):

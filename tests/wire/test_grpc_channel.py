@@ -13,6 +13,7 @@ from tasuki.store.backends.etcd import EtcdStore
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.wire.p4runtime.client import NodeClient
 from tasuki.wire.p4runtime.service import ElectionId
+from tests.support.keyrings import keyring
 
 
 @pytest.fixture
@@ -31,7 +32,7 @@ def dying_peer():
 
 
 async def call_node(address):
-    directory = Directory({"s0": NodeAddresses(1, address, address)}, {}, {}, b"secret")
+    directory = Directory({"s0": NodeAddresses(1, address, address)}, {}, {}, keyring())
     client = NodeClient("s0", directory, ElectionId(1, 1))
     async with client.connected():
         await client.receive()

@@ -10,6 +10,7 @@ from dataclasses import replace
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tests.emulator.node.rig import directory_of
 from tests.support.graphs import square
+from tests.support.keyrings import keyring
 from tests.support.process_probes import process_probe_of
 from tests.support.waiting import until
 
@@ -49,7 +50,7 @@ async def test_the_word_of_a_process_probe_that_has_gone_runs_out():
 async def test_a_process_probe_with_another_secret_is_not_heard():
     directory = directory_of(square(), one_machine=True)
     with (
-        process_probe_of(replace(directory, secret=b"other")),
+        process_probe_of(replace(directory, keyring=keyring(b"other"))),
         closing(ProcessStates(directory)) as process_states,
     ):
         for _ in range(10):

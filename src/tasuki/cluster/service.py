@@ -22,6 +22,7 @@ from tasuki.cluster.requests import GrowFabric, Reply, Request, StartProcess, St
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric, load_fabric
+from tasuki.wire.keyring import Keyring
 from tasuki.wire.process_probe import ProcessProbe
 
 if TYPE_CHECKING:
@@ -93,7 +94,9 @@ class Service:
             )
             await self._supervisor.start_all()
             if address := blueprint.process_probe(self._machine):
-                stack.callback(ProcessProbe(address, blueprint.secret, self._supervisor.pid_of).close)
+                stack.callback(
+                    ProcessProbe(address, Keyring(self._state.keys_file), self._supervisor.pid_of).close
+                )
                 # It is asked most when cores are short. The fork server has started, so inherits nothing.
                 priorities.go_before_nodes()
             with self._state.socket_path() as path:

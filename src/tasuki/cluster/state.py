@@ -16,7 +16,7 @@ import msgspec
 from tasuki.errors import ConflictError, NotFoundError
 
 _LONGEST_LOG_BYTES = 32 << 20
-_OWN_ENTRIES = ("blueprint.json", "store.db*", "disks", "logs", "tls", "lock")
+_OWN_ENTRIES = ("blueprint.json", "keys.json", "store.db*", "disks", "logs", "tls", "lock")
 
 
 class Role(StrEnum):
@@ -58,6 +58,7 @@ class StateFolder:
         self.path = path.absolute()
         self.info_file = self.path / "cluster.json"
         self.blueprint_file = self.path / "blueprint.json"
+        self.keys_file = self.path / "keys.json"
         self.sqlite_file = self.path / "store.db"
         self.tls_folder = self.path / "tls"
         self.code_folder = self.path / "machine-code"

@@ -15,7 +15,6 @@ class OrchestratorSettings:
     fabric: Fabric
     directory: Directory
     store_url: str
-    operator_token: str
     target_compiler: TargetCompiler
     deliver_to_networks: tuple[str, ...] = ("127.0.0.0/8",)
     solver_processes: int | None = None

@@ -1,7 +1,6 @@
 """Typed messages over one authenticated connection, each in MessagePack behind its length."""
 
 import asyncio
-import hmac
 import secrets
 import socket
 from typing import Any, Generic, TypeVar
@@ -9,7 +8,8 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from tasuki.wire.directory import Address, Directory
-from tasuki.wire.security import client_context, proof, server_context
+from tasuki.wire.keyring import PROOF_BYTES, Keyring
+from tasuki.wire.security import client_context, server_context
 
 Incoming = TypeVar("Incoming")
 Outgoing = TypeVar("Outgoing")
@@ -30,11 +30,11 @@ class Channel(Generic[Incoming, Outgoing]):
         self._decoder: msgspec.msgpack.Decoder[Incoming] = msgspec.msgpack.Decoder(incoming)
         self._unsent: list[bytes] = []
 
-    async def dial_handshake(self, secret: bytes, listener: str) -> None:
-        await self._handshake(secret, listener, b"dialler", b"listener")
+    async def dial_handshake(self, keyring: Keyring, listener: str) -> None:
+        await self._handshake(keyring, listener, b"dialler", b"listener")
 
-    async def listen_handshake(self, secret: bytes, listener: str) -> None:
-        await self._handshake(secret, listener, b"listener", b"dialler")
+    async def listen_handshake(self, keyring: Keyring, listener: str) -> None:
+        await self._handshake(keyring, listener, b"listener", b"dialler")
 
     def send(self, message: Outgoing) -> None:
         """Never waits. What is sent in one turn of the event loop leaves in one write."""
@@ -63,15 +63,15 @@ class Channel(Generic[Incoming, Outgoing]):
         """Does not wait for a peer that may never read."""
         self._writer.transport.abort()
 
-    async def _handshake(self, secret: bytes, listener: str, role: bytes, peer_role: bytes) -> None:
+    async def _handshake(self, keyring: Keyring, listener: str, role: bytes, peer_role: bytes) -> None:
         """Each end answers the other's nonce. Naming the role keeps a proof from being reflected."""
         async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
             nonce = secrets.token_bytes(_NONCE_BYTES)
             self._write(nonce)
             peer_nonce = await self._read(_NONCE_BYTES)
-            self._write(proof(secret, role, listener.encode(), peer_nonce, nonce))
-            expected = proof(secret, peer_role, listener.encode(), nonce, peer_nonce)
-            if not hmac.compare_digest(await self._read(len(expected)), expected):
+            self._write(keyring.prove(role, listener.encode(), peer_nonce, nonce))
+            proof = await self._read(PROOF_BYTES)
+            if not keyring.accepts(proof, peer_role, listener.encode(), nonce, peer_nonce):
                 raise ConnectionError(f"The peer does not know the secret, or this is not {listener}.")
 
     def _write(self, data: bytes) -> None:
@@ -90,7 +90,7 @@ async def dial(name: str, address: Address, directory: Directory, incoming: Any)
     streams = await asyncio.open_connection(address.host, address.port, ssl=client_context(directory.tls))
     channel: Channel[Any, Any] = Channel(*streams, incoming)
     try:
-        await channel.dial_handshake(directory.secret, name)
+        await channel.dial_handshake(directory.keyring, name)
     except BaseException:
         channel.close()
         raise
@@ -107,7 +107,7 @@ async def accept(name: str, sock: socket.socket, directory: Directory, incoming:
         reader, asyncio.StreamWriter(transport, protocol, reader, loop), incoming
     )
     try:
-        await channel.listen_handshake(directory.secret, name)
+        await channel.listen_handshake(directory.keyring, name)
     except BaseException:
         channel.close()
         raise

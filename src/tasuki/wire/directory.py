@@ -7,6 +7,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
+from tasuki.wire.keyring import Keyring
+
 
 @dataclass(frozen=True, slots=True)
 class Address:
@@ -43,12 +45,12 @@ class NodeAddresses:
 
 @dataclass(frozen=True)
 class Directory:
-    """Addresses outlive the processes behind them. `secret` keys every handshake inside the cluster."""
+    """Addresses outlive the processes behind them. `keyring` keys every handshake inside the cluster."""
 
     nodes: Mapping[str, NodeAddresses]
     controllers: Mapping[str, Address]
     orchestrators: Mapping[str, Address]
-    secret: bytes
+    keyring: Keyring
     tls: Tls | None = None
 
     @functools.cached_property

@@ -8,7 +8,6 @@ is only short of a core. Nothing else depends on an answer: without one, silence
 import asyncio
 import contextlib
 import enum
-import hmac
 import math
 import socket
 import struct
@@ -17,11 +16,11 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from tasuki.wire.directory import Address, Directory
-from tasuki.wire.security import proof
+from tasuki.wire.keyring import PROOF_BYTES, Keyring
 
 # A node's device id, when it was asked about by the asker's clock, and a `ProcessState`.
 _REPORT = struct.Struct("!QdB")
-_DATAGRAM_BYTES = _REPORT.size + 32
+_DATAGRAM_BYTES = _REPORT.size + PROOF_BYTES
 # A probe on a full machine is slow too, so its word is good for a while, and is not asked for too often.
 _GOOD_FOR_S, _ASK_AGAIN_S = 3.0, 0.4
 _MOST_AT_ONCE = 1024
@@ -40,8 +39,8 @@ _STATES = dict.fromkeys("RD", ProcessState.WORKING) | dict.fromkeys("TtZX", Proc
 class ProcessProbe:
     """Answers on the running event loop until it is closed. `pid_of` is given a device id."""
 
-    def __init__(self, address: Address, secret: bytes, pid_of: Callable[[int], int | None]) -> None:
-        self._secret, self._pid_of = secret, pid_of
+    def __init__(self, address: Address, keyring: Keyring, pid_of: Callable[[int], int | None]) -> None:
+        self._keyring, self._pid_of = keyring, pid_of
         self._socket = socket.socket(address.family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._socket.bind((address.host, address.port))
         self._loop = asyncio.get_running_loop()
@@ -53,11 +52,11 @@ class ProcessProbe:
 
     def _answer(self) -> None:
         seen: dict[int, ProcessState] = {}
-        for (device_id, asked_at, _), asker in _receive(self._socket, self._secret, b"asks"):
+        for (device_id, asked_at, _), asker in _receive(self._socket, self._keyring, b"asks"):
             if device_id not in seen:
                 seen[device_id] = _look_at(self._pid_of(device_id))
             report = _REPORT.pack(device_id, asked_at, seen[device_id])
-            _send(self._socket, self._secret, b"answers", report, asker)
+            _send(self._socket, self._keyring, b"answers", report, asker)
 
 
 class ProcessStates:
@@ -78,7 +77,7 @@ class ProcessStates:
             return ProcessState.UNKNOWN
         if self._socket is None:
             self._socket = socket.socket(process_probe.family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-        for (device_id, asked_at, seen), _ in _receive(self._socket, self.directory.secret, b"answers"):
+        for (device_id, asked_at, seen), _ in _receive(self._socket, self.directory.keyring, b"answers"):
             if seen and self._latest.get(device_id, (-math.inf,))[0] < asked_at <= now:
                 self._latest[device_id] = asked_at, ProcessState(seen)
         asked_at, process_state = self._latest.get(addresses.device_id, (-math.inf, ProcessState.UNKNOWN))
@@ -86,7 +85,7 @@ class ProcessStates:
             question = _REPORT.pack(addresses.device_id, now, ProcessState.UNKNOWN)
             _send(
                 self._socket,
-                self.directory.secret,
+                self.directory.keyring,
                 b"asks",
                 question,
                 (process_probe.host, process_probe.port),
@@ -106,18 +105,18 @@ def _look_at(pid: int | None) -> ProcessState:
     return ProcessState.UNKNOWN
 
 
-def _send(sock: socket.socket, secret: bytes, role: bytes, report: bytes, to: tuple[str, int]) -> None:
+def _send(sock: socket.socket, keyring: Keyring, role: bytes, report: bytes, to: tuple[str, int]) -> None:
     with contextlib.suppress(OSError):
-        sock.sendto(report + proof(secret, b"process_probe", role, report), to)
+        sock.sendto(report + keyring.prove(b"process_probe", role, report), to)
 
 
 def _receive(
-    sock: socket.socket, secret: bytes, role: bytes
+    sock: socket.socket, keyring: Keyring, role: bytes
 ) -> Iterator[tuple[tuple[int, float, int], tuple[str, int]]]:
     """The waiting reports that prove the cluster's secret, each with its sender."""
     with contextlib.suppress(OSError):
         for _ in range(_MOST_AT_ONCE):
             datagram, sender = sock.recvfrom(_DATAGRAM_BYTES)
             report = datagram[: _REPORT.size]
-            if hmac.compare_digest(datagram[_REPORT.size :], proof(secret, b"process_probe", role, report)):
+            if keyring.accepts(datagram[_REPORT.size :], b"process_probe", role, report):
                 yield _REPORT.unpack(report), sender

@@ -1,16 +1,13 @@
-"""How processes know each other: mutual TLS where it is set, and proofs of the cluster's secret."""
+"""Mutual TLS between the processes of a cluster on several machines.
+
+Ask for a context at each connection: it follows the files, which are replaced when certificates are rotated.
+"""
 
 import functools
-import hmac
 import ssl
 
 from tasuki.wire.directory import Tls
-
-
-def proof(secret: bytes, *parts: bytes) -> bytes:
-    """Shows that the sender knows the secret. Parts are length-prefixed, so none can run into the next."""
-    message = b"".join(len(part).to_bytes(4, "big") + part for part in parts)
-    return hmac.digest(secret, message, "sha256")
+from tasuki.wire.keyring import edition_of
 
 
 def server_context(tls: Tls | None) -> ssl.SSLContext | None:
@@ -21,8 +18,12 @@ def client_context(tls: Tls | None) -> ssl.SSLContext | None:
     return _context(tls, ssl.PROTOCOL_TLS_CLIENT) if tls else None
 
 
-@functools.cache
 def _context(tls: Tls, side: ssl._SSLMethod) -> ssl.SSLContext:
+    return _loaded(tls, side, tuple(map(edition_of, (tls.authority, tls.certificate, tls.key))))
+
+
+@functools.lru_cache(maxsize=8)
+def _loaded(tls: Tls, side: ssl._SSLMethod, _editions: object) -> ssl.SSLContext:
     context = ssl.SSLContext(side)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
     # The authority signs only for this cluster, and each proof names the process it is meant for.

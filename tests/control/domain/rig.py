@@ -38,6 +38,7 @@ from tasuki.forwarding import (
 )
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.workload import RMT
+from tests.support.keyrings import keyring
 from tests.support.waiting import until
 
 MODEL = replace(RMT, route_entries=8, reprogram_ms=400)
@@ -138,7 +139,7 @@ def directory_of(nodes, controllers, tls=None) -> Directory:
         },
         {name: next(addresses) for name in controllers},
         {},
-        os.urandom(32),
+        keyring(os.urandom(32)),
         tls,
     )
 

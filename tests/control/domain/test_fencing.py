@@ -12,6 +12,7 @@ from tasuki.wire.p4runtime.client import NodeClient
 from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, pack
 from tasuki.wire.p4runtime.service import ElectionId
 from tests.control.domain.rig import BLOBS, FABRIC, NODES, bank, directory_of, line_routes, segment
+from tests.support.keyrings import keyring
 
 
 @pytest.fixture
@@ -57,7 +58,7 @@ async def test_a_node_remembers_the_highest_bid_after_its_bidder_has_gone(direct
 async def test_without_the_secret_no_bid_wins(directory):
     async with (
         bidding(directory, 1, 1) as primary,
-        bidding(replace(directory, secret=b"?"), 9, 9) as stranger,
+        bidding(replace(directory, keyring=keyring(b"?")), 9, 9) as stranger,
     ):
         boot = (await primary.inventory()).boot
         with pytest.raises(ForbiddenError):

@@ -36,7 +36,7 @@ async def test_another_user_reads_nothing_without_the_secret(rig, leader, hosts)
     for method in (service.READ, service.GET_PIPELINE):
         with pytest.raises(GRPCError, match="PERMISSION_DENIED"):
             await call_as_stranger(addresses, method)
-    secret = {service.AUTHORIZATION: service.credential(rig.directory.secret, "s0")}
+    secret = service.credential(rig.directory.keyring, "s0")
     assert (await call_as_stranger(addresses, service.GET_PIPELINE, secret)).config.p4info.tables
 
 

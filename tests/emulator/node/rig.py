@@ -15,6 +15,7 @@ from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.forwarding import Phase
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tests.support.graphs import COUNT, VNI
+from tests.support.keyrings import keyring
 from tests.support.network import datagram
 from tests.support.waiting import until
 
@@ -34,7 +35,7 @@ def directory_of(fabric, *, one_machine):
         nodes[name] = NodeAddresses(
             i, Address(host, 20000 + i), Address(host, 21000 + i), vxlan, process_probe
         )
-    return Directory(nodes, {}, {}, b"secret")
+    return Directory(nodes, {}, {}, keyring())
 
 
 class Packet(NamedTuple):

@@ -22,6 +22,7 @@ from tasuki.forwarding.messages import Bind, Claim, Close, Commit, Confirm, Rebi
 from tasuki.forwarding.packets import record
 from tests.emulator.node.rig import Packet, counting_segment
 from tests.support.graphs import COUNT, VNI, square, stateful, stateless
+from tests.support.keyrings import keyring
 from tests.support.network import datagram
 from tests.support.waiting import until
 
@@ -41,7 +42,7 @@ async def test_only_a_neighbour_with_the_secret_can_open_a_session(start_rig, na
     rig = await start_rig()
     await rig.flip(stateless(1, deliver_to=rig.deliver_to))
     with pytest.raises(OSError, match=r"secret|closed"):
-        await Handshake(name, "b", dataclasses.replace(rig.directory, secret=secret)).dial("b")
+        await Handshake(name, "b", dataclasses.replace(rig.directory, keyring=keyring(secret))).dial("b")
     await rig.traffic(3)
     await rig.all_delivered()
 

@@ -13,6 +13,7 @@ from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, Event, Exit, Packet
 from tasuki.priorities import cores_for_nodes
 from tests.emulator.node.rig import Packet
 from tests.support.graphs import VNI, square, stateless
+from tests.support.keyrings import keyring
 from tests.support.network import datagram
 from tests.support.waiting import until
 
@@ -69,7 +70,7 @@ async def test_a_notice_without_the_secret_sheds_nothing(start_rig):
     rig = await start_rig()
     await rig.flip(routes := stateless(1, demand_pps=0))
     for _ in range(5):
-        send_notices(dataclasses.replace(rig.directory, secret=b"a guess"), [routes["a"]], 99)
+        send_notices(dataclasses.replace(rig.directory, keyring=keyring(b"a guess")), [routes["a"]], 99)
         await asyncio.sleep(0.01)
         for _ in range(100):
             rig.send(Packet(0, 0).frame())

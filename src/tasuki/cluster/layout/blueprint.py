@@ -12,6 +12,7 @@ import msgspec
 from tasuki.cluster.state import Role, StateFolder, replace_file
 from tasuki.errors import InputError
 from tasuki.wire.directory import Address, Directory, NodeAddresses, Tls
+from tasuki.wire.keyring import Keyring, Keys
 
 LOCAL_MACHINE = "local"
 LOOPBACK_ONLY = ("127.0.0.0/8",)
@@ -113,6 +114,7 @@ class Blueprint:
         """Put in the state folder what this machine's processes read when they start."""
         if self.authority:
             install_certificate(state, self.authority, self.machines[machine])
+        replace_file(state.keys_file, msgspec.json.encode(Keys((self.secret,), (self.operator_token,))))
         self.write(state.blueprint_file)
 
     def store_url(self, state: StateFolder) -> str:
@@ -147,7 +149,7 @@ class Blueprint:
             nodes=nodes,
             controllers={name: self.address(name, "control") for name in self.names(Role.CONTROLLER)},
             orchestrators={name: self.address(name, "api") for name in self.names(Role.ORCHESTRATOR)},
-            secret=self.secret,
+            keyring=Keyring(state.keys_file),
             tls=self.tls(state),
         )
 

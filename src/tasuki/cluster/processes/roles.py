@@ -73,7 +73,6 @@ def _run_control(state: StateFolder, name: str) -> None:
             fabric=fabric,
             directory=directory,
             store_url=blueprint.store_url(state),
-            operator_token=blueprint.operator_token,
             target_compiler=Segment,
             deliver_to_networks=blueprint.deliver_to_networks,
             store_members={str(blueprint.address(n, "client")): n for n in blueprint.names(Role.STORE)},

@@ -125,7 +125,7 @@ def caller_with(server: ServerContext, state: State, token: str) -> Caller | Non
 
 
 def _is_operators(server: ServerContext, token: str) -> bool:
-    return hmac.compare_digest(token.encode(), server.settings.operator_token.encode())
+    return server.settings.directory.keyring.is_operators(token)
 
 
 def _unknown_token() -> HTTPException:

@@ -2,7 +2,6 @@
 
 import asyncio
 import socket
-import ssl
 from collections.abc import Collection
 from typing import Any
 
@@ -11,7 +10,9 @@ from grpclib.encoding.proto import ProtoCodec
 from grpclib.protocol import H2Protocol
 from grpclib.server import Server, Stream
 
+from tasuki.wire.directory import Tls
 from tasuki.wire.peers import Origin, is_own_user
+from tasuki.wire.security import server_context
 
 MOST_BYTES_FROM_A_STRANGER = 64 << 10
 
@@ -58,7 +59,7 @@ class GuardedServer(Server):
 
     __gc_interval__ = 1  # grpclib lets go of lost connections only at every tenth new one
 
-    def __init__(self, services: Collection[Any], tls: ssl.SSLContext | None) -> None:
+    def __init__(self, services: Collection[Any], tls: Tls | None) -> None:
         # Without an explicit codec grpclib loads a status.proto that clashes with finsy's.
         super().__init__(services, codec=ProtoCodec(), config=Configuration(_keepalive_time=None))
         self._tls = tls
@@ -72,7 +73,9 @@ class GuardedServer(Server):
             return Connection(self._protocol_factory(), self._by_peer, trusted=trusted)
 
         loop = asyncio.get_running_loop()
-        transport, connection = await loop.connect_accepted_socket(new_connection, sock, ssl=self._tls)
+        transport, connection = await loop.connect_accepted_socket(
+            new_connection, sock, ssl=server_context(self._tls)
+        )
         try:
             await connection.settled.wait()
         finally:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import hmac
 import itertools
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
@@ -26,7 +25,6 @@ from tasuki.wire.listener import Listener, tcp_listener
 from tasuki.wire.p4runtime import externs, service
 from tasuki.wire.p4runtime.externs import DeviceConfig, Extern, Query
 from tasuki.wire.p4runtime.service import ElectionId
-from tasuki.wire.security import server_context
 
 MOST_STRANGERS = 32
 _ENTITIES_PER_RESPONSE = 500
@@ -45,9 +43,8 @@ class P4RuntimeServer:
         self._device = device
         self._directory = directory
         self._addresses = directory.nodes[device.name]
-        self._credential = service.credential(directory.secret, device.name)
         self._arbiter = Arbiter(self._addresses.device_id)
-        self._server = GuardedServer([self], server_context(directory.tls))
+        self._server = GuardedServer([self], directory.tls)
         device.reporter.listener = self._owe_report
 
     @contextlib.asynccontextmanager
@@ -218,7 +215,7 @@ class P4RuntimeServer:
 
     def _knows_secret(self, call: _Call) -> bool:
         offered = call.metadata.get(service.AUTHORIZATION, "") if call.metadata else ""
-        return hmac.compare_digest(str(offered).encode(), self._credential.encode())
+        return service.is_credential(str(offered), self._directory.keyring, self._device.name)
 
     def _require_secret(self, call: _Call) -> None:
         if not self._knows_secret(call):

@@ -70,7 +70,8 @@ class Device:
         self.replicas = Replicas(self.node)
         self._model = fabric.switches[name].model if name in fabric.switches else None
         self._loader = Loader(_LINGER_S + (self._model.reprogram_ms / 1000 if self._model else 0))
-        self._compiler = code_folder and BackgroundCompiler(engine.CodeCache(code_folder, directory.secret))
+        secret = directory.keyring.keys.secrets[0]
+        self._compiler = code_folder and BackgroundCompiler(engine.CodeCache(code_folder, secret))
         self._neighbours = fabric.neighbours[name]
         self._boot = secrets.token_hex(8)
         self._sequence = itertools.count(1)

@@ -2,18 +2,16 @@
 
 import asyncio
 import contextlib
-import hmac
 import os
 import socket
 import struct
 from collections.abc import Iterable
 
 from tasuki.wire.directory import Address, Directory
+from tasuki.wire.keyring import PROOF_BYTES
 from tasuki.wire.listener import BACKLOG, tcp_listener
-from tasuki.wire.security import proof
 
 _NONCE_BYTES = 16
-_PROOF_BYTES = 32
 _HELLO = struct.Struct(f"!Q{_NONCE_BYTES}s")
 _SEND_BUFFER_BYTES = 2 << 20
 _FULL_BACKLOG_RETRY_S = 0.002
@@ -78,12 +76,14 @@ class Handshake:
         return neighbour
 
     async def _expect_proof(self, connection: socket.socket, sender: str, nonces: bytes, role: bytes) -> None:
-        expected = self._proof(sender, self._name, nonces, role)
-        if not hmac.compare_digest(await _read(connection, _PROOF_BYTES), expected):
+        proof = await _read(connection, PROOF_BYTES)
+        if not self._directory.keyring.accepts(
+            proof, b"link", role, sender.encode(), self._name.encode(), nonces
+        ):
             raise PermissionError(f"{sender} does not know the cluster's secret")
 
     def _proof(self, sender: str, receiver: str, nonces: bytes, role: bytes) -> bytes:
-        return proof(self._directory.secret, b"link", role, sender.encode(), receiver.encode(), nonces)
+        return self._directory.keyring.prove(b"link", role, sender.encode(), receiver.encode(), nonces)
 
 
 async def _connect_locally(connection: socket.socket, address: Address) -> None:

@@ -7,7 +7,6 @@ another, and a wrong one can only make an endpoint shed packets, which it counts
 
 import contextlib
 import functools
-import hmac
 import socket
 import struct
 import time
@@ -15,11 +14,10 @@ from collections.abc import Sequence
 
 from tasuki.forwarding import NodeRoutes
 from tasuki.wire.directory import Directory
-from tasuki.wire.security import proof
+from tasuki.wire.keyring import PROOF_BYTES
 
 # When it was sent, by the wall clock, and how long the queue had stood. The deployment follows.
 _NOTICE = struct.Struct("!dd")
-_PROOF_BYTES = 32
 _LARGEST_DATAGRAM_BYTES = 1024
 # An older notice is taken for a replay. This leaves room for clocks that differ.
 _GOOD_FOR_S = 10.0
@@ -35,7 +33,7 @@ def heaviest(arrivals: Sequence[tuple[NodeRoutes, int]]) -> list[NodeRoutes]:
 def send_notices(directory: Directory, generations: Sequence[NodeRoutes], stood_s: float) -> None:
     for routes in generations:
         notice = _NOTICE.pack(time.time(), stood_s) + routes.deployment.encode()
-        datagram = _proof(directory, notice) + notice
+        datagram = directory.keyring.prove(b"overload", notice) + notice
         for endpoint in filter(directory.nodes.__contains__, routes.ingresses):
             address = directory.nodes[endpoint].link
             with contextlib.suppress(OSError):
@@ -57,18 +55,14 @@ class NoticeListener:
         with contextlib.suppress(OSError):
             for _ in range(_MOST_AT_ONCE):
                 datagram = self.socket.recv(_LARGEST_DATAGRAM_BYTES)
-                notice = datagram[_PROOF_BYTES:]
-                if not hmac.compare_digest(datagram[:_PROOF_BYTES], _proof(self._directory, notice)):
+                notice = datagram[PROOF_BYTES:]
+                if not self._directory.keyring.accepts(datagram[:PROOF_BYTES], b"overload", notice):
                     continue
                 sent_at, stood_s = _NOTICE.unpack_from(notice)
                 deployment = notice[_NOTICE.size :].decode()
                 if abs(time.time() - sent_at) < _GOOD_FOR_S:
                     notices[deployment] = max(stood_s, notices.get(deployment, 0))
         return notices
-
-
-def _proof(directory: Directory, notice: bytes) -> bytes:
-    return proof(directory.secret, b"overload", notice)
 
 
 @functools.cache

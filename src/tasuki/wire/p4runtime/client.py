@@ -36,7 +36,7 @@ class NodeClient:
         self._node = node
         self._device_id = addresses.device_id
         self._election_id = election_id
-        self._metadata = {service.AUTHORIZATION: service.credential(directory.secret, node)}
+        self._keyring = directory.keyring
         self._channel = GrpcChannel(
             addresses.p4runtime.host, addresses.p4runtime.port, client_context(directory.tls)
         )
@@ -114,7 +114,11 @@ class NodeClient:
 
     def _request(self, method: Method) -> Stream[Any, Any]:
         return self._channel.request(
-            method.path, method.cardinality, method.request, method.response, metadata=self._metadata
+            method.path,
+            method.cardinality,
+            method.request,
+            method.response,
+            metadata=service.credential(self._keyring, self._node),
         )
 
     async def _call(self, method: Method, request: Any) -> Any:

@@ -15,9 +15,10 @@ from tasuki.errors import (
     TasukiError,
     UnavailableError,
 )
-from tasuki.wire.security import proof
+from tasuki.wire.keyring import Keyring
 
 API_VERSION = "1.4.1"
+_BEARER = "Bearer "
 AUTHORIZATION = "authorization"
 
 # Each end of a connection remembers how its last calls ended, to excuse late frames. The default of
@@ -80,9 +81,17 @@ class ElectionId(NamedTuple):
         return p4r.Uint128(high=self.epoch, low=self.assignment)
 
 
-def credential(secret: bytes, node: str) -> str:
-    """What a client sends as `AUTHORIZATION` to be allowed to change this one node."""
-    return "Bearer " + proof(secret, b"p4runtime", node.encode()).hex()
+def credential(keyring: Keyring, node: str) -> dict[str, str]:
+    """Return the metadata with which a call is allowed to change this one node."""
+    return {AUTHORIZATION: _BEARER + keyring.prove(b"p4runtime", node.encode()).hex()}
+
+
+def is_credential(authorization: str, keyring: Keyring, node: str) -> bool:
+    try:
+        proof = bytes.fromhex(authorization.removeprefix(_BEARER))
+    except ValueError:
+        return False
+    return keyring.accepts(proof, b"p4runtime", node.encode())
 
 
 def status_of(error: TasukiError) -> Status:

@@ -1,0 +1,59 @@
+"""The secrets that a process shows and accepts, which change under it while they are rotated."""
+
+import functools
+import hmac
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+PROOF_BYTES = 32
+
+
+@dataclass(frozen=True, slots=True)
+class Keys:
+    """Of each kind the first is shown, and all are accepted. There are two only during a rotation."""
+
+    secrets: tuple[bytes, ...]
+    operator_tokens: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Keyring:
+    """`source` is the keys themselves, or a file of them. A new file holds from the instant it is there."""
+
+    source: Keys | Path
+
+    @property
+    def keys(self) -> Keys:
+        if isinstance(self.source, Keys):
+            return self.source
+        return _read(self.source, edition_of(self.source))
+
+    def prove(self, *parts: bytes) -> bytes:
+        """Return what shows that the sender of these parts knows the cluster's secret."""
+        return _proof(self.keys.secrets[0], parts)
+
+    def accepts(self, proof: bytes, *parts: bytes) -> bool:
+        """Say whether `proof` was made for these parts, with a secret that is still good."""
+        return any(hmac.compare_digest(proof, _proof(secret, parts)) for secret in self.keys.secrets)
+
+    def is_operators(self, token: str) -> bool:
+        return any(hmac.compare_digest(token.encode(), each.encode()) for each in self.keys.operator_tokens)
+
+
+def edition_of(file: Path) -> tuple[int, int]:
+    """Return something that differs once the file has been replaced."""
+    status = file.stat()
+    return status.st_ino, status.st_mtime_ns
+
+
+@functools.lru_cache(maxsize=8)
+def _read(file: Path, _edition: tuple[int, int]) -> Keys:
+    return msgspec.json.decode(file.read_bytes(), type=Keys)
+
+
+def _proof(secret: bytes, parts: tuple[bytes, ...]) -> bytes:
+    """Parts are length-prefixed, so that none can run into the next."""
+    message = b"".join(len(part).to_bytes(4, "big") + part for part in parts)
+    return hmac.digest(secret, message, "sha256")
