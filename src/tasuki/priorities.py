@@ -8,6 +8,7 @@ Niceness only shares a core out, and a process that wakes still waits for its tu
 a few cores altogether. That takes no privilege, and leaves the control plane a core to wake on.
 """
 
+import contextlib
 import os
 
 _CONTROL_AHEAD_BY = 15
@@ -33,6 +34,16 @@ def become_node(behind_by: int) -> None:
     cores = os.sched_getaffinity(0)
     _kept_cores.update(cores - cores_for_nodes(cores))
     os.sched_setaffinity(0, cores - _kept_cores)
+
+
+def become_host() -> None:
+    """For a process of the traffic generator, which is part of the emulation and keeps to the nodes' cores.
+
+    It goes a little ahead of them, since the fabric cannot count what a host has no time to read.
+    """
+    with contextlib.suppress(PermissionError):
+        os.nice(-_NODES_BEHIND_BY)
+    os.sched_setaffinity(0, cores_for_nodes(os.sched_getaffinity(0)))
 
 
 def cores_for_nodes(cores: set[int]) -> set[int]:

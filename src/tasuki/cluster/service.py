@@ -22,8 +22,11 @@ from tasuki.cluster.requests import GrowFabric, Reply, Request, StartProcess, St
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric, load_fabric
+from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keyring
+from tasuki.wire.overload import OverloadRelay
 from tasuki.wire.process_probe import ProcessProbe
+from tasuki.wire.trains import TrainGuard
 
 if TYPE_CHECKING:
     from tasuki.cluster.etcd import Member
@@ -64,6 +67,7 @@ class Service:
         self._fit = fit
         self._growing = asyncio.Lock()
         self._is_ready = False
+        self._last_directory: tuple[Blueprint, Directory] | None = None
         self._told_to_stop = asyncio.Event()
 
     def run(self, blueprint: Blueprint) -> None:
@@ -97,7 +101,9 @@ class Service:
                 stack.callback(
                     ProcessProbe(address, Keyring(self._state.keys_file), self._supervisor.pid_of).close
                 )
-                # It is asked most when cores are short. The fork server has started, so inherits nothing.
+                stack.callback(OverloadRelay(address, self._directory).close)
+                stack.callback(TrainGuard(address).close)
+                # They are needed most when cores are short. The fork server has started, so inherits none.
                 priorities.go_before_nodes()
             with self._state.socket_path() as path:
                 stack.callback((await asyncio.start_unix_server(self._answer, path)).close)
@@ -108,6 +114,13 @@ class Service:
             if len(blueprint.machines) == 1 and self._supervisor.runs(Role.ORCHESTRATOR):
                 await _save_what_switches_hold(self._supervisor.blueprint, self._state)
             raise asyncio.CancelledError  # This ends every task and process, as a second signal does.
+
+    def _directory(self) -> Directory:
+        """Returns that of the present blueprint, which changes as the fabric does."""
+        blueprint = self._supervisor.blueprint
+        if not self._last_directory or self._last_directory[0] is not blueprint:
+            self._last_directory = blueprint, blueprint.directory(self._state)
+        return self._last_directory[1]
 
     def _listen_for_stop(self) -> None:
         """A signal begins a planned stop. One while starting, or a second, ends everything at once."""

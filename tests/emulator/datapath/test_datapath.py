@@ -13,7 +13,7 @@ from random import Random
 import pytest
 
 from tasuki.emulator.datapath import Rate, Upcall, frames, native_datapath, python_datapath
-from tasuki.emulator.engine import connected_socket, listening_socket
+from tasuki.emulator.engine import connected_socket, listening_socket, send_datagrams
 from tasuki.forwarding.packets import (
     EXCESS,
     Event,
@@ -57,7 +57,7 @@ class Bench:
         self.loop.set_ingress(VNI, IngressRule(TAG + 2, (), exits, 1500, too_big=99))
         self.intake = self.sockets.enter_context(listening_socket("127.0.0.1", 0, trains=False))
         self.host = self.sockets.enter_context(connected_socket(f"127.0.0.1:{self.intake.getsockname()[1]}"))
-        self.datapath.set_intake(self.intake.fileno(), 0, 0)
+        self.datapath.set_intake(self.intake.fileno(), 0, 0, -1)
 
     def close(self):
         self.datapath.unlock(0)
@@ -228,11 +228,22 @@ def test_a_policer_marks_what_is_beyond_demand_and_sheds_what_is_beyond_a_limit(
 
 def test_a_batch_gathers_only_behind_an_earlier_packet(new_bench):
     bench = new_bench()
-    bench.datapath.set_intake(bench.intake.fileno(), 1e6, 0)
+    bench.datapath.set_intake(bench.intake.fileno(), 1e6, 0, -1)
     bench.enter(bytes(60))
     assert len(bench.sent()) == 1
     bench.enter(bytes(60))
     assert bench.sent() == []
+
+
+def test_an_elder_socket_is_emptied_first_and_its_trains_are_split(new_bench):
+    bench, early = new_bench(), [bytes([number]) * 60 for number in range(3)]
+    elder = bench.sockets.enter_context(listening_socket("127.0.0.1", 0))
+    with connected_socket(f"127.0.0.1:{elder.getsockname()[1]}") as host:
+        send_datagrams(host, vxlan_header(VNI), b"".join(record(0, body) for body in early))
+    select.select([elder], [], [], PATIENCE_S)
+    bench.datapath.set_intake(bench.intake.fileno(), 0, 0, elder.fileno())
+    bench.enter(b"late".ljust(60))
+    assert [body for _, body in bench.sent()] == [*early, b"late".ljust(60)]
 
 
 def test_only_a_backlog_that_stands_is_reported_as_overload(new_bench):

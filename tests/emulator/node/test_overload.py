@@ -1,16 +1,19 @@
 """Traffic within its demand comes first, and what the fabric cannot carry is shed where it enters."""
 
 import asyncio
+import contextlib
 import dataclasses
+import statistics
 
 import pytest
 
 from tasuki.emulator.datapath import Rate
-from tasuki.emulator.node.overload import heaviest, send_notices
+from tasuki.emulator.node.overload import Overload, heaviest, send_notices
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S, Limit, Policer
 from tasuki.forwarding import Phase
 from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, Event, Exit, PacketLoop, Rule, record
 from tasuki.priorities import cores_for_nodes
+from tasuki.wire.overload import OverloadRelay
 from tests.emulator.node.rig import Packet
 from tests.support.graphs import VNI, square, stateless
 from tests.support.keyrings import keyring
@@ -66,6 +69,24 @@ async def test_a_notice_of_overload_has_the_endpoint_shed_and_count(start_rig, d
     assert rig.counts()["entered"] == rig.counts()["delivered"]
 
 
+async def test_a_node_that_lacks_a_core_has_everyones_excess_shed_and_nobodys_demand(start_rig):
+    rig = await start_rig()
+    await rig.flip(stateless(1))
+    rig.install(flooding_routes(2))
+    await rig.reach(2, Phase.READY)
+    rig.nodes["west"].commit("flood", (2,))
+    await rig.reach(2, Phase.AWAKE)
+    with contextlib.closing(OverloadRelay(rig.directory.nodes["d"].process_probe, lambda: rig.directory)):
+        starved = Overload("d")  # No packet of either deployment passes it.
+        while not rig.counts("flood")["over_demand"]:
+            starved.report(rig.directory, [], 10 * LONG_OVERLOAD_S)
+            for _ in range(50):
+                rig.send_datagram(datagram(FLOOD_VNI, Packet(0, 0).frame()))
+                rig.send(Packet(0, 0).frame())
+            await asyncio.sleep(0.05)
+    await until(lambda: rig.counts() == {"entered": rig.sent, "delivered": rig.sent})
+
+
 async def test_a_notice_without_the_secret_sheds_nothing(start_rig):
     rig = await start_rig()
     await rig.flip(routes := stateless(1, demand_pps=0))
@@ -98,6 +119,16 @@ def test_brief_overloads_do_not_keep_traffic_within_demand_limited():
     within.has_shed = True
     policer.step(STEP_S)
     assert within.pps > 5000
+
+
+def test_a_limit_returns_to_just_under_what_was_carried_once_the_queue_has_gone():
+    limit, let_in_pps = Limit(admitted_pps=1e5), [1e5]
+    for step in range(1, 12):
+        limit.lower(step * STEP_S, 0.6)
+        limit.has_shed = True
+        let_in_pps.append(limit.pps)
+    limit.relax()
+    assert 0.9 < limit.pps / statistics.mean(let_in_pps[:-1]) < 1
 
 
 def test_only_the_deployments_that_load_a_node_are_told():

@@ -6,6 +6,7 @@ import select
 import sys
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from socket import AF_INET, CMSG_SPACE, SOCK_DGRAM, fromfd
 
 from tasuki.emulator.datapath.interface import TrafficClass, Upcall
 from tasuki.emulator.datapath.shared import Backlog, Bucket, Shared
@@ -52,13 +53,15 @@ class Intake:
         self._shared, self._socket, self._policers = shared, socket, policers
         self._backlog = Backlog(shared)
         self.phase_s = self.interval_s = 0.0
+        self.elder = -1
         self.due_at = math.inf
         shared.watch(socket, select.EPOLLIN, self.serve)
 
     def serve(self, _events: int = 0) -> None:
         """Reads it. If batches are wanted and it had anything, it is left alone until its next instant."""
-        shared, count = self._shared, self._read()
-        shared.moved |= count > 0
+        shared = self._shared
+        count = self.read(self.elder, _ENOUGH_DATAGRAMS) if self.elder >= 0 else 0
+        count += self.read(self._socket, _ENOUGH_DATAGRAMS - count)
         self._backlog.note(is_behind=count >= _ENOUGH_DATAGRAMS)
         gathers = self.interval_s > 0 and 0 < count < _ENOUGH_DATAGRAMS
         shared.epoll.modify(self._socket, 0 if gathers else select.EPOLLIN)
@@ -66,15 +69,16 @@ class Intake:
         if gathers:
             self.due_at = shared.now + self.interval_s - (shared.now + self.phase_s) % self.interval_s
 
-    def _read(self) -> int:
-        for count in range(_ENOUGH_DATAGRAMS):
-            try:
-                datagram = os.read(self._socket, LARGEST_PACKET_BYTES)
-            except OSError:
-                return count
-            if (mark := self._police(datagram)) is not None:
-                self._shared.loop.enter(record(mark, datagram))
-        return _ENOUGH_DATAGRAMS
+    def read(self, socket: int, enough: int) -> int:
+        """Lets a socket's datagrams enter, and returns how many it had. It stops soon after `enough`."""
+        count = 0
+        while count < enough and (train := _receive(socket)):
+            count += len(train)
+            self._shared.moved = True
+            for datagram in train:
+                if (mark := self._police(datagram)) is not None:
+                    self._shared.loop.enter(record(mark, datagram))
+        return count
 
     def _police(self, datagram: bytes) -> int | None:
         frame_bytes = len(datagram) - VXLAN_HEADER_BYTES
@@ -92,6 +96,17 @@ def deliver(shared: Shared, socket: int, vni: int, records: bytearray) -> None:
             failed += 1
     if failed:
         shared.upcall(Upcall.UNREACHABLE, vni, failed.to_bytes(4, sys.byteorder))
+
+
+def _receive(descriptor: int) -> list[bytes]:
+    """Returns the next datagram, or all those of the next train, or none."""
+    with fromfd(descriptor, AF_INET, SOCK_DGRAM) as sock:
+        try:
+            data, controls, _, _ = sock.recvmsg(LARGEST_PACKET_BYTES, CMSG_SPACE(4))
+        except OSError:
+            return []
+    size = int.from_bytes(controls[0][2], sys.byteorder) if controls else LARGEST_PACKET_BYTES
+    return [data[at : at + size] for at in range(0, len(data) or 1, size)]
 
 
 def _send(socket: int, datagram: bytes) -> bool:

@@ -90,11 +90,14 @@ class Datapath(Protocol):
 
     # Hosts
 
-    def set_intake(self, socket: int, interval_s: float, phase_s: float, /) -> None:
+    def set_intake(self, socket: int, interval_s: float, phase_s: float, elder: int, /) -> None:
         """Reads VXLAN from a socket, once in each interval, or with 0 as soon as it comes.
 
-        Sockets with one phase are read at the same instants.
+        Sockets with one phase are read at the same instants. The socket `elder` is emptied first, unless -1.
         """
+
+    def empty_intake(self, socket: int, /) -> None:
+        """Reads at once all that a socket holds."""
 
     def set_policer(self, vni: int, packets: Rate, bytes_: Rate, within: Rate, beyond: Rate, /) -> None:
         """The first two rates are a port's demand. The others limit the packets of each `TrafficClass`."""

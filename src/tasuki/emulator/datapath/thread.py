@@ -16,6 +16,8 @@ from tasuki.emulator.datapath.links import WATCH, Link
 from tasuki.emulator.datapath.shared import Bucket, Shared
 from tasuki.forwarding.packets import PacketLoop
 
+_FULLEST_SOCKET_DATAGRAMS = 1 << 18
+
 
 class PythonDatapath:
     def __init__(self, loop: PacketLoop, fence_s: float) -> None:
@@ -163,10 +165,14 @@ class PythonDatapath:
 
     # Hosts
 
-    def set_intake(self, socket: int, interval_s: float, phase_s: float, /) -> None:
+    def set_intake(self, socket: int, interval_s: float, phase_s: float, elder: int, /) -> None:
         if socket not in self._intakes:
             self._intakes[socket] = Intake(self._shared, socket, self._policers)
-        self._intakes[socket].interval_s, self._intakes[socket].phase_s = interval_s, phase_s
+        intake = self._intakes[socket]
+        intake.interval_s, intake.phase_s, intake.elder = interval_s, phase_s, elder
+
+    def empty_intake(self, socket: int, /) -> None:
+        self._intakes[socket].read(socket, _FULLEST_SOCKET_DATAGRAMS)
 
     def set_policer(self, vni: int, packets: Rate, bytes_: Rate, within: Rate, beyond: Rate, /) -> None:
         rates = (packets, bytes_, within, beyond)

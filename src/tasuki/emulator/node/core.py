@@ -20,7 +20,7 @@ from tasuki.emulator.node.hosts import Hosts
 from tasuki.emulator.node.link import FENCE_S
 from tasuki.emulator.node.links import Links
 from tasuki.emulator.node.load import MachineLoad
-from tasuki.emulator.node.overload import NoticeListener, heaviest, send_notices
+from tasuki.emulator.node.overload import Overload
 from tasuki.errors import ConflictError, NotFoundError
 from tasuki.fabric import TAG_BYTES, Fabric
 from tasuki.forwarding import (
@@ -72,6 +72,7 @@ class Node:
             name, fabric, segments=segments, new_cells=Cells, new_loop=lambda _: packet_loop
         )
         self._load = MachineLoad(time.monotonic())
+        self._overload = Overload(name)
         self.cpu_ports = CpuPorts(self._count_unfetched)
         self._hosts: Hosts | None = None
         self._has_lock = self._has_announced_traffic = self._is_closed = False
@@ -94,10 +95,11 @@ class Node:
                 fence_s=self._fence_s,
                 catch_up_s=self._catch_up_s,
             )
-            if vxlan := self._directory.nodes[self.name].vxlan:
+            if self._directory.nodes[self.name].vxlan:
                 load = self._load if self._may_batch else None
-                notices = NoticeListener(self.name, self._directory)
-                self._hosts = Hosts(vxlan, notices, self._machine, self._datapath, self.exclusive, load)
+                self._hosts = Hosts(
+                    self.name, self._directory, self._machine, self._datapath, self.exclusive, load
+                )
 
     def close(self) -> None:
         """Stops at once, as a crash would."""
@@ -286,7 +288,7 @@ class Node:
                 if kind <= Upcall.SEGMENT_RAN:
                     self._machine.note_traffic(ran=kind == Upcall.SEGMENT_RAN)
                 elif kind == Upcall.OVERLOADED:
-                    send_notices(self._directory, heaviest(self._machine.take_arrivals()), subject / 1000)
+                    self._overload.report(self._directory, self._machine.take_arrivals(), subject / 1000)
                 elif kind == Upcall.UNREACHABLE and self._hosts:
                     self._hosts.count_unreachable(subject, int.from_bytes(body, sys.byteorder))
                 else:

@@ -9,6 +9,7 @@ import functools
 import socket
 import time
 import zlib
+from collections import Counter
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 
@@ -17,12 +18,13 @@ from tasuki.emulator.engine import connected_socket, send_datagrams
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
 from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
-from tasuki.emulator.node.overload import NoticeListener
 from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Policer, policer_of
+from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, NodeMachine, SenderRule, TooBig
 from tasuki.forwarding.packets import record, split_records, vxlan_header
-from tasuki.wire.directory import Address
+from tasuki.wire.directory import Directory
+from tasuki.wire.overload import EVERY_DEPLOYMENT, notice_socket, take_notices
 
 _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
 
@@ -34,36 +36,39 @@ class Hosts:
 
     def __init__(
         self,
-        address: Address,
-        notices: NoticeListener,
+        name: str,
+        directory: Directory,
         machine: NodeMachine,
         datapath: Datapath,
         turn: Callable[[], AbstractContextManager[None]],
         load: MachineLoad | None,
     ) -> None:
         """With no `load` to go by, it gathers no batches."""
-        self._load = load
+        addresses = directory.nodes[name]
+        if addresses.vxlan is None:
+            raise NotFoundError(f"{name} has no address for hosts.")
+        self._directory, self._load = directory, load
         self._machine, self._datapath, self._turn = machine, datapath, turn
-        self._intake = Intake(address)
+        self._intake = Intake(addresses.vxlan, addresses.process_probe)
         self._policers: dict[int, Policer] = {}
         self._deployments: dict[int, str] = {}
         self._deliveries: dict[int, Port] = {}
         self._delivery_sockets: list[socket.socket] = []  # Kept open for as long as the datapath uses them.
         self._measured_at = time.monotonic()
         self._admitted: dict[int, list[int]] = {}
+        self._offered: Counter[int] = Counter()
         self._next_step: asyncio.TimerHandle | None = None
         self._next_look: asyncio.TimerHandle | None = None
-        self._notices, self._loop = notices, asyncio.get_running_loop()
-        self._loop.add_reader(notices.socket, self._step)
+        self._notices, self._loop = notice_socket(directory, name), asyncio.get_running_loop()
         self._watch_intake()
 
     def close(self) -> None:
         for pending in (self._next_step, self._next_look):
             if pending:
                 pending.cancel()
-        self._loop.remove_reader(self._notices.socket)
-        for sock in (self._notices.socket, *self._intake.sockets):
-            sock.close()
+        self._loop.remove_reader(self._notices)
+        self._notices.close()
+        self._intake.close()
 
     def follow_ports(self) -> None:
         """To be called when generations have come or gone."""
@@ -81,6 +86,7 @@ class Hosts:
         if deployments != self._deployments:
             self._deployments = deployments
             self._intake.steer(deployments)
+            self._await_notices()
             self._watch_intake()
 
     def follow_deliveries(self) -> None:
@@ -114,10 +120,11 @@ class Hosts:
 
     def collect_counts(self) -> None:
         """Counts what was dropped before it could enter, by the kernel or by a policer."""
-        for deployment, packets in self._intake.overflows():
-            self._machine.count_outside(deployment, "endpoint_overload", packets)
+        for deployment, reason, packets in self._intake.overflows():
+            self._machine.count_outside(deployment, reason, packets)
         for vni, admitted, shed in self._datapath.take_policed():
             totals = self._admitted.setdefault(vni, [0, 0])
+            self._offered[vni] += sum(admitted) + sum(shed)
             for kind in TrafficClass:
                 totals[kind] += admitted[kind]
                 if shed[kind]:
@@ -128,13 +135,18 @@ class Hosts:
     def note_traffic(self) -> None:
         """Packets have come. After a lull that may be a surge, so the load is looked at soon."""
         if time.monotonic() - self._measured_at > _LULL_S and not self._next_look:
-            self.collect_counts()
             self._next_look = self._loop.call_later(_FIRST_LOOK_S, self._look)
+            self.collect_counts()
 
     def _look(self) -> None:
         with self._turn():
             self._next_look = None
             self.collect_counts()
+            self._look_while_guarded()
+
+    def _look_while_guarded(self) -> None:
+        if self._intake.is_guarded and not self._next_look:
+            self._next_look = self._loop.call_later(_LULL_S, self._look)
 
     def _measure_rates(self) -> None:
         """Counts are collected twice a second while packets flow, which is often enough for this too."""
@@ -144,25 +156,33 @@ class Hosts:
         for vni, policer in self._policers.items():
             for limit, packets in zip(policer.limits, self._admitted.get(vni, (0, 0)), strict=True):
                 limit.admitted_pps = packets / window_s
-        self._measured_at, self._admitted = now, {}
+        left = self._intake.follow_rates({vni: packets / window_s for vni, packets in self._offered.items()})
+        self._measured_at, self._admitted, self._offered = now, {}, Counter()
         self._watch_intake()
+        for sock in left:
+            self._datapath.empty_intake(sock.fileno())
+        self._look_while_guarded()
 
     def _step(self) -> None:
         """Moves the ports' limits. A notice starts the steps, and they go on while any port has a limit."""
-        notices = self._notices.take()
+        notices = take_notices(self._directory, self._notices)
         if not notices and not self._next_step:
             return
         with self._turn():
             self.collect_counts()
             for vni, policer in self._policers.items():
-                policer.step(notices.get(policer.deployment, 0))
+                policer.step(notices.get(policer.deployment, 0), notices.get(EVERY_DEPLOYMENT, 0))
                 self._set_policer(vni)
-        if any(policer.is_limiting for policer in self._policers.values()):
-            self._loop.remove_reader(self._notices.socket)
-            self._next_step = self._loop.call_later(STEP_S, self._step)
+        is_limiting = any(policer.is_limiting for policer in self._policers.values())
+        self._next_step = self._loop.call_later(STEP_S, self._step) if is_limiting else None
+        self._await_notices()
+
+    def _await_notices(self) -> None:
+        """Notices come when cores are short, so they wake only an endpoint with ports and no next step."""
+        if self._policers and not self._next_step:
+            self._loop.add_reader(self._notices, self._step)
         else:
-            self._loop.add_reader(self._notices.socket, self._step)
-            self._next_step = None
+            self._loop.remove_reader(self._notices)
 
     def _set_policer(self, vni: int) -> None:
         policer = self._policers[vni]
@@ -175,13 +195,13 @@ class Hosts:
         All ports of a deployment get one phase, so that their batches merge where their routes meet.
         """
         now = time.monotonic()
-        for sock, vni in self._intake.owners():
+        for sock, vni, elder in self._intake.sources():
             policer = None if vni is None else self._policers[vni]
             pps = sum(limit.admitted_pps for limit in policer.limits) if policer else 0
             deployment = policer.deployment if policer else NO_DEPLOYMENT
             phase_s = zlib.crc32(deployment.encode()) / (1 << 32) * LONGEST_BATCH_S
             interval_s = self._load.batch_interval_s(pps, now) if self._load else 0
-            self._datapath.set_intake(sock.fileno(), interval_s, phase_s)
+            self._datapath.set_intake(sock.fileno(), interval_s, phase_s, elder.fileno() if elder else -1)
 
 
 def _send(port: Port, records: bytes) -> int:

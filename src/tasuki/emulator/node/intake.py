@@ -2,11 +2,15 @@
 
 When a socket is full the kernel drops what comes, and says only how much. So a small BPF program picks the
 socket by VNI. A drop is then known to be that tenant's, and one tenant's flood takes none of another's room.
+
+A busy port gets a second socket, which takes trains whole. It is used only while the machine's train guard
+keeps it from filling: see `tasuki.wire.trains`.
 """
 
 import socket
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from tasuki.emulator.engine import listening_socket, overflow_count
 from tasuki.emulator.node.senders import (
@@ -15,64 +19,119 @@ from tasuki.emulator.node.senders import (
     RETURN,
     SHIFT_RIGHT,
     Instruction,
-    attach,
+    assemble,
     filter_senders,
+    senders_of,
 )
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
 from tasuki.wire.directory import Address
+from tasuki.wire.trains import (
+    SMALLEST_BUFFER_BYTES,
+    SO_ATTACH_REUSEPORT_CBPF,
+    Guarded,
+    attach_program,
+    fullness,
+)
 
 # Any more share the first socket. This bounds the kernel's buffers, and the program's length.
 MOST_STEERED_PORTS = 128
+TRAINS_FROM_PPS = 2000
+"""A port takes trains from this rate on, until it has fallen to half."""
+LONGEST_TRAIN = 128
 
-_SO_ATTACH_REUSEPORT_CBPF = 51
 _VNI_OFFSET_BYTES = 4
 
 
 @dataclass(slots=True)
 class _Queue:
     socket: socket.socket
+    takes_trains: bool
     vni: int | None = None
     deployment: str = NO_DEPLOYMENT
     overflowed: int = 0
 
 
-class Intake:
-    """The kernel numbers the sockets as they were bound, so an unused one is kept for the next port."""
+class Source(NamedTuple):
+    """A socket to read, and the VNI that is steered to it. What `elder` holds came first."""
 
-    def __init__(self, address: Address) -> None:
-        self._address = address
+    socket: socket.socket
+    vni: int | None
+    elder: socket.socket | None
+
+
+class Intake:
+    """The kernel numbers the sockets as they were bound, so an unused one is kept for the next port.
+
+    `machine` is the address of the process probe. With none, no socket takes trains.
+    """
+
+    def __init__(self, address: Address, machine: Address | None = None) -> None:
+        self._address, self._machine = address, machine
         self._queues: list[_Queue] = []
         self._sender_rules: tuple[SenderRule, ...] = ()
-        self._add_queue()
+        self._deployments: Mapping[int, str] = {}
+        self._guarded: Guarded | None = None
+        self._train_vnis: set[int] = set()
+        self._add_queue(takes_trains=False)
         try:
             self._attach_program()
             self._most_ports = MOST_STEERED_PORTS
         except OSError:
             self._most_ports = 0
 
+    def close(self) -> None:
+        if self._guarded:
+            self._guarded.close()
+        for sock in self.sockets:
+            sock.close()
+
     @property
     def sockets(self) -> list[socket.socket]:
         return [queue.socket for queue in self._queues]
 
-    def owners(self) -> list[tuple[socket.socket, int | None]]:
-        """Returns each socket, with the VNI that is steered to it, if there is one."""
-        return [(queue.socket, queue.vni) for queue in self._queues]
+    @property
+    def is_guarded(self) -> bool:
+        """While it is, `follow_rates` must be called now and then, traffic or none."""
+        return self._guarded is not None
+
+    def sources(self) -> Iterator[Source]:
+        """A guard may turn a port from trains at any moment, so those are always read first."""
+        for queue in self._queues:
+            elder = None if queue.takes_trains else self._queue_of(queue.vni, takes_trains=True)
+            yield Source(queue.socket, queue.vni, elder.socket if elder else None)
 
     def steer(self, deployments: Mapping[int, str]) -> None:
         """`deployments` is by VNI. Read `overflows` first, since a socket may change hands."""
+        self._deployments = deployments
         for queue in self._queues:
-            if queue.vni not in deployments:
+            if queue.vni is not None and queue.vni in deployments:
+                queue.deployment = deployments[queue.vni]
+            else:
                 queue.vni, queue.deployment = None, NO_DEPLOYMENT
-        steered = {queue.vni: queue for queue in self._queues if queue.vni is not None}
-        spare = [queue for queue in self._queues[1:] if queue.vni is None]
-        for vni, deployment in deployments.items():
-            if vni not in steered and len(steered) < self._most_ports:
-                steered[vni] = spare.pop() if spare else self._add_queue()
-            if vni in steered:
-                steered[vni].vni, steered[vni].deployment = vni, deployment
-        if self._most_ports:
-            self._attach_program()
+        steered = {queue.vni for queue in self._queues if queue.vni is not None}
+        unsteered = [vni for vni in deployments if vni not in steered]
+        for vni in unsteered[: self._most_ports - len(steered)]:
+            self._assign_queue(vni, takes_trains=False)
+        self._stop_trains()
+
+    def follow_rates(self, pps_by_vni: Mapping[int, float]) -> list[socket.socket]:
+        """Chooses the ports that take trains. Returns the sockets that they have just left, to be emptied."""
+        if self._guarded and self._guarded.has_ended():
+            self._guarded.close()
+            self._guarded = None
+            self._stop_trains()
+        busy = {
+            vni
+            for vni, pps in pps_by_vni.items()
+            if pps >= (TRAINS_FROM_PPS / 2 if vni in self._train_vnis else TRAINS_FROM_PPS)
+            and self._queue_of(vni, takes_trains=False)
+        }
+        if not self._guarded:
+            return self._start_trains(busy) if busy and self._may_take_trains() else []
+        if self._train_vnis and (not busy or busy - self._train_vnis):
+            self._stop_trains()  # A guard watches one set of sockets. The next call asks for another.
+        return []
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
         """Applies the rules to every socket, and to those that are added later."""
@@ -86,26 +145,74 @@ class Intake:
         except OSError as error:
             raise InputError(f"This kernel does not take the rules for senders: {error}.") from error
         self._sender_rules = rules
+        if not self._may_take_trains():
+            self._stop_trains()
 
-    def overflows(self) -> Iterator[tuple[str, int]]:
-        """Whose datagrams the kernel has had no room for since the last call, and how many."""
+    def overflows(self) -> Iterator[tuple[str, str, int]]:
+        """Yields the deployment, reason and number of the datagrams that found no room since the last call.
+
+        Trains are dropped only if the guard has stalled along with this endpoint. How long they were is then
+        unknown, so the most that they can have been is put down to the one reason that may be overestimated.
+        """
         for queue in self._queues:
             before, queue.overflowed = queue.overflowed, overflow_count(queue.socket)
-            if queue.overflowed != before:
-                yield queue.deployment, (queue.overflowed - before) % (1 << 32)
+            if drops := (queue.overflowed - before) % (1 << 32):
+                yield queue.deployment, "endpoint_overload", drops
+                if queue.takes_trains:
+                    yield queue.deployment, "switch_failure", drops * (LONGEST_TRAIN - 1)
 
-    def _add_queue(self) -> _Queue:
-        # The kernel would count a dropped train as one datagram.
-        sock = listening_socket(self._address.host, self._address.port, trains=False, shared=True)
+    def _may_take_trains(self) -> bool:
+        """A filter sees only a train's first datagram, so whoever passes it must be welcome at every port."""
+        buffer_bytes = self._queues[0].socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+        senders = {senders_of(vni, self._sender_rules) for vni in self._deployments}
+        return buffer_bytes >= SMALLEST_BUFFER_BYTES and len(senders) <= 1
+
+    def _start_trains(self, vnis: set[int]) -> list[socket.socket]:
+        if self._machine is None:
+            return []
+        queues = [
+            self._queue_of(vni, takes_trains=True) or self._assign_queue(vni, takes_trains=True)
+            for vni in vnis
+        ]
+        if any(fullness(queue.socket) for queue in queues):
+            return []  # New trains would be read ahead of the datagrams that came between.
+        try:
+            self._guarded = Guarded(self._machine, [queue.socket for queue in queues], self._program())
+        except OSError:
+            return []
+        self._train_vnis = vnis
+        self._attach_program()
+        return [queue.socket for queue in self._queues if queue.vni in vnis and not queue.takes_trains]
+
+    def _stop_trains(self) -> None:
+        self._train_vnis = set()
+        if self._most_ports:
+            self._attach_program()
+        if self._guarded:
+            self._guarded.release()
+
+    def _queue_of(self, vni: int | None, *, takes_trains: bool) -> _Queue | None:
+        """With no VNI, returns a spare one."""
+        return next((q for q in self._queues[1:] if (q.vni, q.takes_trains) == (vni, takes_trains)), None)
+
+    def _assign_queue(self, vni: int, *, takes_trains: bool) -> _Queue:
+        queue = self._queue_of(None, takes_trains=takes_trains) or self._add_queue(takes_trains=takes_trains)
+        queue.vni, queue.deployment = vni, self._deployments[vni]
+        return queue
+
+    def _add_queue(self, *, takes_trains: bool) -> _Queue:
+        sock = listening_socket(self._address.host, self._address.port, trains=takes_trains, shared=True)
         if self._sender_rules:
             filter_senders(sock, self._sender_rules)
-        self._queues.append(_Queue(sock))
+        self._queues.append(_Queue(sock, takes_trains))
         return self._queues[-1]
 
-    def _attach_program(self) -> None:
+    def _program(self) -> bytes:
         program = [Instruction(LOAD_WORD, _VNI_OFFSET_BYTES), Instruction(SHIFT_RIGHT, 8)]
         for number, queue in enumerate(self._queues):
-            if queue.vni is not None:
+            if queue.vni is not None and queue.takes_trains == (queue.vni in self._train_vnis):
                 program += [Instruction(JUMP_IF_EQUAL, queue.vni, if_false=1), Instruction(RETURN, number)]
-        program.append(Instruction(RETURN, 0))
-        attach(self._queues[0].socket, _SO_ATTACH_REUSEPORT_CBPF, program)
+        return assemble([*program, Instruction(RETURN, 0)])
+
+    def _attach_program(self) -> None:
+        attach_program(self._queues[0].socket, SO_ATTACH_REUSEPORT_CBPF, self._program())

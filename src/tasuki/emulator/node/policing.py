@@ -3,7 +3,8 @@
 A packet beyond its port's demand is only marked, so it may still use capacity that is idle. Nothing is shed
 here until some node on the deployment's routes says that it cannot keep up. Each step with a notice lowers
 the port's limit a little, and the limit rises again, ever faster, while none comes. Excess is limited at
-once. Traffic within its demand is limited only if the node's queue has stood for long in spite of that.
+once, and so is everyone else's if the node's whole machine is short of cores. Traffic within its demand is
+limited only if the node's queue has stood for long in spite of that.
 """
 
 from dataclasses import dataclass, field
@@ -22,7 +23,7 @@ DROP_REASONS = {TrafficClass.WITHIN_DEMAND: "fabric_overload", TrafficClass.BEYO
 # Hosts are processes too, and one that runs late sends a burst.
 _DEMAND_BURST_S, _SMALLEST_BURST_PACKETS = 1.0, 16
 _LIMIT_BURST_S = 0.05
-_LOWERED_TO, _SLASHED_TO, _RAISED_BY = 0.92, 0.6, 0.005
+_LOWERED_TO, _SLASHED_TO, _RESTORED_TO, _RAISED_BY = 0.92, 0.6, 0.98, 0.0002
 _LOWEST_LIMIT_PPS = 200
 _LIFTED_AFTER_STEPS = 20
 _UNLIMITED = Rate(1e18, 1e18)
@@ -37,6 +38,9 @@ class Limit:
     has_shed: bool = False  # since the last step
     _steps_raised: int = 0
     _steps_unused: int = 0
+    # What has been let in since the queue began to stand, and over how long.
+    _overload_packets: float = 0
+    _overload_s: float = 0
 
     @property
     def rate(self) -> Rate:
@@ -44,20 +48,30 @@ class Limit:
             return _UNLIMITED
         return Rate(self.pps, max(self.pps * _LIMIT_BURST_S, _SMALLEST_BURST_PACKETS))
 
-    def lower(self, share: float = _LOWERED_TO) -> None:
-        present_pps = self.admitted_pps if self.pps is None else self.pps
+    def lower(self, stood_s: float = STEP_S, share: float = _LOWERED_TO) -> None:
+        present_pps = self.pps if self.pps and self.has_shed else self.admitted_pps
         if not present_pps:
             return
-        self.pps = max(present_pps * share, _LOWEST_LIMIT_PPS)
+        elapsed_s = STEP_S if self._overload_s else stood_s + STEP_S  # A notice is about a step old.
+        self._overload_packets += present_pps * elapsed_s
+        self._overload_s += elapsed_s
+        self.pps = max(min(present_pps, self.pps or present_pps) * share, _LOWEST_LIMIT_PPS)
         self._steps_raised = self._steps_unused = 0
 
     def relax(self) -> None:
-        """Raises a limit that is in the way, and lifts one that has long been idle."""
+        """Raises a limit that is in the way, and lifts one that has long been idle.
+
+        A queue that has come and gone has carried all that was let in meanwhile, and no more could have been.
+        So the limit, which fell far lower to drain the queue, returns at once to just under that rate.
+        """
         if self.pps is None:
             return
-        if self.has_shed:
+        if self._overload_s:
+            self.pps = max(self.pps, _RESTORED_TO * self._overload_packets / self._overload_s)
+            self._overload_packets = self._overload_s = 0
+        elif self.has_shed:
             self._steps_raised, self._steps_unused = self._steps_raised + 1, 0
-            self.pps *= 1 + _RAISED_BY * self._steps_raised
+            self.pps *= 1 + _RAISED_BY * self._steps_raised**2
         elif self._steps_unused < _LIFTED_AFTER_STEPS:
             self._steps_unused += 1
         else:
@@ -77,17 +91,20 @@ class Policer:
     def is_limiting(self) -> bool:
         return any(limit.pps is not None for limit in self.limits)
 
-    def step(self, stood_s: float) -> None:
-        """Moves the limits. `stood_s` is the longest standing queue that notices have told of, or 0."""
+    def step(self, stood_s: float, starved_s: float = 0) -> None:
+        """Moves the limits, by the longest that notices say a queue has stood, or 0.
+
+        `stood_s` is for the deployment's own routes, and `starved_s` for any node that lacks a core.
+        """
         within, beyond = self.limits
-        if stood_s >= LASTING_OVERLOAD_S:
-            beyond.lower(_SLASHED_TO)  # It must be out of the way before the overload is long.
-        elif stood_s:
-            beyond.lower()
+        if (longest_s := max(stood_s, starved_s)) >= LASTING_OVERLOAD_S:
+            beyond.lower(longest_s, _SLASHED_TO)  # It must be out of the way before the overload is long.
+        elif longest_s:
+            beyond.lower(longest_s)
         else:
             beyond.relax()
         if stood_s >= (LONG_OVERLOAD_S if within.pps is None else LASTING_OVERLOAD_S):
-            within.lower()
+            within.lower(stood_s)
         else:
             within.relax()
         within.has_shed = beyond.has_shed = False

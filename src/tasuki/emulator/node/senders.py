@@ -5,20 +5,20 @@ dropped it, it could not be told from one that found the socket full.
 
 The program that picks a socket (see `intake`) cannot do this job. It sees only the first datagram of a
 train, behind which a sender could hide others with any VNI. A socket's filter sees each of them, so long as
-the socket does not take whole trains.
+the socket does not take whole trains. So one does that only where all of an endpoint's ports have the same
+senders.
 """
 
 import ipaddress
 import socket
 import struct
-from array import array
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from tasuki.forwarding import SenderRule
+from tasuki.wire.trains import SO_ATTACH_FILTER, attach_program
 
-_SO_ATTACH_FILTER = 26
-_INSTRUCTION, _PROGRAM = struct.Struct("HBBI"), struct.Struct("HP")
+_INSTRUCTION = struct.Struct("HBBI")
 
 # Linux's opcodes. A test skips `if_true` or `if_false` instructions.
 LOAD_WORD, SHIFT_RIGHT, JUMP_IF_EQUAL, RETURN = 0x20, 0x74, 0x15, 0x06
@@ -42,12 +42,16 @@ class Instruction(NamedTuple):
 _KEEP, _CUT = Instruction(RETURN, _ALL_BYTES), Instruction(RETURN, _UDP_HEADER_BYTES)
 
 
-def attach(sock: socket.socket, option: int, program: Sequence[Instruction]) -> None:
-    """Hands a program to the kernel, where it replaces the last one in one step."""
-    code = array("B")
-    for each in program:
-        code.frombytes(_INSTRUCTION.pack(each.opcode, each.if_true, each.if_false, each.constant))
-    sock.setsockopt(socket.SOL_SOCKET, option, _PROGRAM.pack(len(program), code.buffer_info()[0]))
+def assemble(program: Sequence[Instruction]) -> bytes:
+    return b"".join(_INSTRUCTION.pack(i.opcode, i.if_true, i.if_false, i.constant) for i in program)
+
+
+def senders_of(vni: int, rules: Sequence[SenderRule]) -> frozenset[str] | None:
+    """Returns the networks that may send on a VNI, or None if it is open to all."""
+    for rule in rules:
+        if any(first <= vni <= last for first, last in rule.vni_ranges):
+            return frozenset(rule.networks)
+    return None
 
 
 def filter_senders(sock: socket.socket, rules: Sequence[SenderRule]) -> None:
@@ -65,7 +69,7 @@ def filter_senders(sock: socket.socket, rules: Sequence[SenderRule]) -> None:
     for rule in rules:
         verdict = _verdict(rule.networks)
         program += _skip_unless_within(rule.vni_ranges, len(verdict)) + verdict
-    attach(sock, _SO_ATTACH_FILTER, [*program, _KEEP])
+    attach_program(sock, SO_ATTACH_FILTER, assemble([*program, _KEEP]))
 
 
 def _skip_unless_within(vni_ranges: Sequence[tuple[int, int]], skipped: int) -> list[Instruction]:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 
+from tasuki import priorities
 from tasuki.emulator.engine import listening_socket, overflow_count, receive_datagrams
 from tasuki.emulator.traffic.checker import Checker
 from tasuki.emulator.traffic.flows import Flow
@@ -118,6 +119,7 @@ class Worker:
 def work(share: Share, parent: Connection) -> None:
     """Answers first with None once it listens, or with the error that stopped it."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    priorities.become_host()
     try:
         worker = Worker(share)
     except OSError as error:

@@ -5,6 +5,7 @@
 #include <sys/timerfd.h>
 
 enum { EVENTS_AT_ONCE = 64, STACK_BYTES = 2 << 20, MOST_QUIET_UPCALL_BYTES = 256 << 10 };
+enum { FULLEST_SOCKET_DATAGRAMS = 1 << 18 };
 
 /* How long a socket must have had more than one read could take, and how often Python is then told. */
 static const double STANDING_S = 0.1, OVERLOADED_EVERY_S = 0.08;
@@ -366,15 +367,23 @@ static PyObject *probe_link(Datapath *self, PyObject *arguments) {
 
 static PyObject *set_intake(Datapath *self, PyObject *arguments) {
     Intake wanted = {0};
-    PARSE("idd", &wanted.socket, &wanted.interval_s, &wanted.phase_s);
+    PARSE("iddi", &wanted.socket, &wanted.interval_s, &wanted.phase_s, &wanted.elder);
     FOR_EACH(Intake, intake, self->intakes)
         if (intake->socket == wanted.socket) {
             intake->interval_s = wanted.interval_s;
             intake->phase_s = wanted.phase_s;
+            intake->elder = wanted.elder;
             Py_RETURN_NONE;
         }
     watch_socket(self, EPOLL_CTL_ADD, wanted.socket, EPOLLIN, OF_INTAKE, self->intakes.used / sizeof wanted, 0);
     append(&self->intakes, &wanted, sizeof wanted);
+    Py_RETURN_NONE;
+}
+
+static PyObject *empty_intake(Datapath *self, PyObject *arguments) {
+    int socket;
+    PARSE("i", &socket);
+    read_hosts(self, socket, FULLEST_SOCKET_DATAGRAMS);
     Py_RETURN_NONE;
 }
 
@@ -456,6 +465,7 @@ PyTypeObject DatapathType = {
         METHOD("write", write_frames, METH_VARARGS),
         METHOD("probe", probe_link, METH_VARARGS),
         METHOD("set_intake", set_intake, METH_VARARGS),
+        METHOD("empty_intake", empty_intake, METH_VARARGS),
         METHOD("set_policer", set_policer, METH_VARARGS),
         METHOD("take_policed", take_policed, METH_VARARGS),
         METHOD("remove_policer", remove_policer, METH_VARARGS),

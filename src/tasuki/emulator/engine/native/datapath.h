@@ -44,7 +44,7 @@ typedef struct {
 } Link;
 
 typedef struct {
-    int socket;
+    int socket, elder;
     double interval_s, phase_s, due_at, behind_since; /* `due_at` is 0 unless it is gathering a batch. */
 } Intake;
 
@@ -104,6 +104,7 @@ double usable_credit(Datapath *, Link *);
 void probe(Datapath *, Link *);
 
 /* hosts.c */
+size_t read_hosts(Datapath *, int socket, size_t enough);
 void serve_intake(Datapath *, Intake *);
 Policer *find_policer(Datapath *, u32 vni);
 bool deliver(Datapath *, Outlet *);

@@ -44,12 +44,19 @@ static void police(void *datapath, Frame datagram) {
     loop_enter(self->loop, datagram, class == BEYOND_DEMAND ? EXCESS : 0);
 }
 
-/* Reads a socket. If batches are wanted and it had anything, it is left alone until its next instant. */
-void serve_intake(Datapath *self, Intake *intake) {
+size_t read_hosts(Datapath *self, int socket, size_t enough) {
     if (!self->slots)
         self->slots = resized(NULL, sizeof *self->slots);
-    size_t count = read_datagrams(intake->socket, self->slots, ENOUGH_DATAGRAMS, police, self);
+    size_t count = read_datagrams(socket, self->slots, enough, police, self);
     self->activity |= count ? MOVED : 0;
+    return count;
+}
+
+/* Reads a socket. If batches are wanted and it had anything, it is left alone until its next instant. */
+void serve_intake(Datapath *self, Intake *intake) {
+    size_t count = intake->elder < 0 ? 0 : read_hosts(self, intake->elder, ENOUGH_DATAGRAMS);
+    if (count < ENOUGH_DATAGRAMS)
+        count += read_hosts(self, intake->socket, ENOUGH_DATAGRAMS - count);
     note_backlog(self, &intake->behind_since, count >= ENOUGH_DATAGRAMS);
     bool gathers = intake->interval_s && count && count < ENOUGH_DATAGRAMS;
     if (gathers != (intake->due_at != 0))

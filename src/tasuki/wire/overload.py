@@ -1,0 +1,123 @@
+"""Notices from a node that cannot keep up, to the endpoints at which packets enter.
+
+A notice is one datagram, sent straight to the port number of the endpoint's links. It does not travel back
+along the routes, where it would wait in the very queues that it tells of. One that is lost is followed by
+another, and a wrong one can only make an endpoint shed packets, which it counts.
+
+A node may also fall behind because other nodes have taken its machine's cores. The excess to blame is then
+anyone's, and need not pass this node at all. So it tells its machine's supervisor, whose *relay* makes one
+notice of all that it hears, and sends that to every endpoint.
+"""
+
+import asyncio
+import contextlib
+import functools
+import socket
+import struct
+import time
+from collections.abc import Callable, Iterable
+
+from tasuki.wire.directory import Address, Directory
+from tasuki.wire.keyring import PROOF_BYTES
+
+EVERY_DEPLOYMENT = ""
+"""Whom a notice names when a whole machine is short of cores."""
+
+# When it was sent, by the wall clock, and how long the queue had stood. The deployment follows.
+_NOTICE = struct.Struct("!dd")
+_LARGEST_DATAGRAM_BYTES = 1024
+# An older notice is taken for a replay. This leaves room for clocks that differ.
+_GOOD_FOR_S = 10.0
+_MOST_AT_ONCE = 1024
+_RELAY_EVERY_S = 0.08
+
+
+def send_notice(directory: Directory, endpoints: Iterable[str], deployment: str, stood_s: float) -> None:
+    datagram = _encode(directory, deployment, stood_s)
+    for endpoint in filter(directory.nodes.__contains__, endpoints):
+        address = directory.nodes[endpoint].link
+        with contextlib.suppress(OSError):
+            _sender(address.family).sendto(datagram, (address.host, address.port))
+
+
+def tell_relay(directory: Directory, node: str, stood_s: float) -> None:
+    """Says that a node is behind for want of a core."""
+    if machine := directory.nodes[node].process_probe:
+        datagram = _encode(directory, EVERY_DEPLOYMENT, stood_s)
+        with contextlib.suppress(OSError):
+            _sender(socket.AF_UNIX).sendto(datagram, _relay_name(machine))
+
+
+def notice_socket(directory: Directory, endpoint: str) -> socket.socket:
+    """Returns the socket in which an endpoint's notices wait until they are taken."""
+    address = directory.nodes[endpoint].link
+    sock = _new_socket(address.family)
+    sock.bind((address.host, address.port))
+    return sock
+
+
+def take_notices(directory: Directory, sock: socket.socket) -> dict[str, float]:
+    """Returns the deployments that are to slow down, each with the longest that a queue has stood."""
+    notices: dict[str, float] = {}
+    with contextlib.suppress(OSError):
+        for _ in range(_MOST_AT_ONCE):
+            datagram = sock.recv(_LARGEST_DATAGRAM_BYTES)
+            notice = datagram[PROOF_BYTES:]
+            if not directory.keyring.accepts(datagram[:PROOF_BYTES], b"overload", notice):
+                continue
+            sent_at, stood_s = _NOTICE.unpack_from(notice)
+            deployment = notice[_NOTICE.size :].decode()
+            if abs(time.time() - sent_at) < _GOOD_FOR_S:
+                notices[deployment] = max(stood_s, notices.get(deployment, 0))
+    return notices
+
+
+class OverloadRelay:
+    """Serves on the running event loop until it is closed. `machine` is the address of its process probe."""
+
+    def __init__(self, machine: Address, directory: Callable[[], Directory]) -> None:
+        self._directory = directory
+        self._socket = _new_socket(socket.AF_UNIX)
+        self._socket.bind(_relay_name(machine))
+        self._loop = asyncio.get_running_loop()
+        self._loop.add_reader(self._socket, self._hear)
+        self._unsent_stood_s = 0.0
+        self._next_send: asyncio.TimerHandle | None = None
+
+    def close(self) -> None:
+        if self._next_send:
+            self._next_send.cancel()
+        self._loop.remove_reader(self._socket)
+        self._socket.close()
+
+    def _hear(self) -> None:
+        stood_s = take_notices(self._directory(), self._socket).get(EVERY_DEPLOYMENT, 0)
+        self._unsent_stood_s = max(self._unsent_stood_s, stood_s)
+        if not self._next_send:
+            self._send()
+
+    def _send(self) -> None:
+        stood_s, self._unsent_stood_s, self._next_send = self._unsent_stood_s, 0, None
+        if stood_s:
+            directory = self._directory()
+            endpoints = [name for name, addresses in directory.nodes.items() if addresses.vxlan]
+            send_notice(directory, endpoints, EVERY_DEPLOYMENT, stood_s)
+            self._next_send = self._loop.call_later(_RELAY_EVERY_S, self._send)
+
+
+def _relay_name(machine: Address) -> str:
+    return f"\0tasuki-overload-{machine}"
+
+
+def _encode(directory: Directory, deployment: str, stood_s: float) -> bytes:
+    notice = _NOTICE.pack(time.time(), stood_s) + deployment.encode()
+    return directory.keyring.prove(b"overload", notice) + notice
+
+
+@functools.cache
+def _sender(family: socket.AddressFamily) -> socket.socket:
+    return _new_socket(family)
+
+
+def _new_socket(family: socket.AddressFamily) -> socket.socket:
+    return socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
