@@ -122,7 +122,7 @@ def test_brief_overloads_do_not_keep_traffic_within_demand_limited():
 
 
 def test_a_limit_returns_to_just_under_what_was_carried_once_the_queue_has_gone():
-    limit, let_in_pps = Limit(admitted_pps=1e5), [1e5]
+    limit, let_in_pps = Limit(admitted_pps=1e5), [1e5, 1e5]  # The first notice is a step old.
     for step in range(1, 12):
         limit.lower(step * STEP_S, 0.6)
         limit.has_shed = True
