@@ -1,26 +1,34 @@
-"""Packets that move on to a later generation's buffer keep their place in the queue."""
+"""Buffered packets keep their place in the queue, and go only at the second sweep that finds them."""
 
 from types import SimpleNamespace
 from typing import NamedTuple
 
-from tasuki.forwarding.machine.buffering import BUFFERING_TICKS, NoRoute, PacketBuffer
+from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.outbox import Packet
+
+FIRST, SECOND = [Packet(b"first", 0)], [Packet(b"second", 0)]
 
 
 class Entry(NamedTuple):
     """As much of a vertex as the buffer uses."""
 
     index: int
-    generation = SimpleNamespace(buffered=set())
+    generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="a"))
 
 
 def test_moved_packets_stay_ahead_of_later_ones_and_expire_on_time():
     buffer, old, new = PacketBuffer(), NoRoute(Entry(0), 0), NoRoute(Entry(1), 0)
-    first, second = [Packet(b"first", 0)], [Packet(b"second", 0)]
-    buffer.put(old, first)
-    for _ in range(BUFFERING_TICKS - 1):
-        assert not list(buffer.tick())
-    buffer.put(new, second)
+    buffer.put(old, FIRST)
+    assert not list(buffer.sweep("a", 1))
+    buffer.put(new, SECOND)
     assert buffer.move(old, new) == 1
-    assert list(buffer.tick()) == [(new, first)]
-    assert buffer.take(new) == second
+    assert list(buffer.sweep("a", 2)) == [(new, FIRST)]
+    assert buffer.take(new) == SECOND
+
+
+def test_a_repeated_sweep_and_those_of_other_deployments_drop_nothing():
+    buffer, place = PacketBuffer(), NoRoute(Entry(2), 0)
+    buffer.put(place, FIRST)
+    for deployment, number in [("a", 1), ("a", 1), ("b", 2), ("b", 3)]:
+        assert not list(buffer.sweep(deployment, number))
+    assert buffer.take(place) == FIRST

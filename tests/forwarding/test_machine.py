@@ -197,15 +197,15 @@ def with_no_route(packets):
     return scene
 
 
-def test_packets_with_no_route_are_buffered_and_in_the_end_dropped_as_no_path():
+def test_packets_with_no_route_are_buffered_until_the_second_sweep_drops_them():
     scene = with_no_route(4)
     assert scene.progress(1)["a"].buffered == {(0, 2)}
     assert scene.counts("tenant") == {"entered": 4}
-    for _ in range(round(19 / TICK_S)):
+    for _ in range(round(60 / TICK_S)):
         scene.tick("a")
+    scene.nodes["a"].sweep("tenant", 1)
     assert scene.counts("tenant") == {"entered": 4}
-    for _ in range(round(1 / TICK_S)):
-        scene.tick("a")
+    scene.nodes["a"].sweep("tenant", 2)
     assert scene.counts("tenant") == {"entered": 4, "no_path": 4}
     assert not scene.progress(1)["a"].buffered
     assert not scene.nodes["a"].needs_tick

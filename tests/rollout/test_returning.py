@@ -1,59 +1,123 @@
-"""An endpoint that was silent, and is back, loses as little as the leader can manage."""
+"""A node that was silent while routes were laid costs no packet once it is back, even with no leader."""
+
+from dataclasses import replace
 
 import pytest
 
+from tasuki.forwarding import SenderRule
+from tasuki.rollout import packet_counts
+from tasuki.rollout.state import Tenant
 from tests.rollout.scenario import Scenario, small_clos
 
 each_end = pytest.mark.parametrize("rack", [0, 1], ids=["sender", "receiver"])
+ALLOWED_S = 1.0
+COUNTED_WITHIN_S = 5.0
 
 
-def cluster_with_a_silent_endpoint(rack: int) -> tuple[Scenario, str]:
+def cluster_without(find_nodes) -> tuple[Scenario, list[str]]:
+    """Pauses some nodes, and waits until routes that strand flows have been committed."""
     cluster = Scenario(small_clos(pods=3, racks=3))
-    cluster.deploy("a", "x", racks=(0, 1))
-    endpoint = sorted(cluster.fabric.endpoints)[rack]
-    cluster.wiring.processes[endpoint].paused = True
-    return cluster, endpoint
+    cluster.deploy("a", "xY", racks=(0, 1))
+    nodes = find_nodes(cluster.fabric.endpoints)
+    for name in nodes:
+        cluster.wiring.processes[name].paused = True
+    cluster.until(lambda: cluster.leader.state.current("a").routing.stranded)
+    cluster.wiring.long_silent.update(nodes)
+    return cluster, nodes
 
 
-def wake(cluster: Scenario, endpoint: str) -> None:
-    cluster.wiring.processes[endpoint].paused = False
-    cluster.until(lambda: cluster.situation.up(endpoint))
+def cluster_with_a_silent_endpoint(rack: int) -> tuple[Scenario, list[str]]:
+    return cluster_without(lambda endpoints: [sorted(endpoints)[rack]])
 
 
-def is_stranded(cluster: Scenario) -> bool:
-    return bool(cluster.leader.state.current("a").routing.stranded)
+def cluster_with_silent_uplinks(rack: int) -> tuple[Scenario, list[str]]:
+    return cluster_without(lambda endpoints: list(endpoints[sorted(endpoints)[rack]].switches))
+
+
+def wake_with_no_leader(cluster: Scenario, nodes: list[str], *, sending_s: float) -> list:
+    """Returns the packets that were sent once they had been back for a second."""
+    cluster.leader = cluster.deposed = None
+    cluster.has_election = False
+    for name in nodes:
+        cluster.wiring.processes[name].paused = False
+    cluster.wait(ALLOWED_S)
+    first = len(cluster.promises.packets)
+    cluster.wait(sending_s)
+    for _ in range(10):
+        cluster.tick(lambda: None)
+    assert cluster.promises.packets[first:]
+    return cluster.promises.packets[first:]
+
+
+def elect_and_check_accounts(cluster: Scenario) -> None:
+    cluster.has_election = True
+    cluster.settle()
+    cluster.promises.check_accounts(cluster.leader.state, nodes_failed=True, endpoints_died=False)
+
+
+def edit(cluster: Scenario, segments: str) -> None:
+    assert cluster.submit("a", segments, racks=(0, 1)) is None
+    cluster.until(lambda: cluster.deployment("a").live_version == cluster.deployment("a").version)
 
 
 @each_end
-def test_routes_that_leave_an_endpoint_out_are_not_committed_once_it_is_back(rack):
-    cluster, endpoint = cluster_with_a_silent_endpoint(rack)
-    with cluster.stalled():
-        cluster.wait(3)
-    cluster.leader.work()
-    assert cluster.leader.state.pending("a").routing.stranded
+@pytest.mark.parametrize("edits", [(), ("zY", "wY")], ids=["same version", "later version"])
+def test_an_endpoint_that_wakes_carries_the_live_version_with_no_control_plane(rack, edits):
+    cluster, nodes = cluster_with_a_silent_endpoint(rack)
+    for segments in edits:
+        edit(cluster, segments)
+    assert all(packet.delivered for packet in wake_with_no_leader(cluster, nodes, sending_s=2))
+    elect_and_check_accounts(cluster)
 
-    with cluster.stalled():
-        wake(cluster, endpoint)
-        first = len(cluster.promises.packets)
-        cluster.wait(1)
-    cluster.wait(3)
-    sent = cluster.promises.packets[first:]
-    cluster.wait(1)
-    assert "stranded" not in {event.kind for event in cluster.leader.state.events.values()}
-    assert sent
+
+@each_end
+def test_a_silent_endpoint_keeps_only_the_generation_that_it_holds_from_being_forgotten(rack):
+    cluster, _ = cluster_with_a_silent_endpoint(rack)
+    for segments in ("zY", "wY", "xY"):
+        edit(cluster, segments)
+    cluster.until(lambda: len(cluster.leader.state.generations) == 2)
+
+
+def test_an_endpoint_that_has_restarted_takes_no_invitation():
+    cluster, [endpoint] = cluster_with_a_silent_endpoint(0)
+    cluster.wiring.kill(endpoint)
+    cluster.wiring.start(endpoint)
+    wake_with_no_leader(cluster, [endpoint], sending_s=1)
+    assert not cluster.wiring.processes[endpoint].machine.progress()
+
+
+def test_an_invitation_brings_the_rules_for_senders_that_the_endpoint_has_missed():
+    cluster, [endpoint] = cluster_with_a_silent_endpoint(0)
+    rule = SenderRule(((1, 9999),), ("127.0.0.2/32",))
+    tenant = Tenant("", None, rule.vni_ranges, 1, cluster.now_s, senders=rule.networks)
+    cluster.change(lambda situation: replace(situation.state.draft(), tenants={"other": tenant}))
+    edit(cluster, "zY")
+    wake_with_no_leader(cluster, [endpoint], sending_s=1)
+    assert cluster.wiring.processes[endpoint].machine.invited_senders() == (rule,)
+
+
+@each_end
+def test_packets_for_a_rack_whose_switches_wake_outlast_any_time_with_no_leader(rack):
+    cluster, nodes = cluster_with_silent_uplinks(rack)
+    sent = wake_with_no_leader(cluster, nodes, sending_s=45)
+    elect_and_check_accounts(cluster)
     assert all(packet.delivered for packet in sent)
 
 
 @each_end
-def test_no_switch_is_claimed_for_an_edit_until_a_returned_endpoint_has_its_routes(rack):
-    cluster, endpoint = cluster_with_a_silent_endpoint(rack)
-    cluster.until(lambda: is_stranded(cluster))
-    cluster.wait(cluster.policy.right_of_way_s + 1)
+@pytest.mark.parametrize("silence", [cluster_with_a_silent_endpoint, cluster_with_silent_uplinks])
+def test_packets_for_a_rack_that_stays_silent_are_counted_in_time(rack, silence):
+    cluster, nodes = silence(rack)
+    cluster.wait(10)
+    sent = [packet for packet in cluster.promises.packets if packet.endpoint not in nodes]
+    for _ in range(round(COUNTED_WITHIN_S * 10)):
+        cluster.tick(lambda: None)
+    counts = packet_counts(cluster.leader.state)["a"]
+    assert counts["no_path"] + counts["switch_failure"] >= sum(not packet.delivered for packet in sent) > 0
 
-    with cluster.stalled():
-        wake(cluster, endpoint)
-    assert cluster.submit("b", "x", racks=(-1, -2)) is None
-    while is_stranded(cluster):
-        assert not cluster.situation.reprogramming()
-        cluster.tick(cluster.send_packets)
-    cluster.until(lambda: cluster.deployment("b").live_version == 1)
+
+def test_packets_that_wait_for_silent_switches_hold_back_no_edit():
+    cluster, _ = cluster_with_silent_uplinks(1)
+    began_s = cluster.now_s
+    edit(cluster, "zY")
+    assert cluster.now_s < began_s + 10

@@ -6,8 +6,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import NOT_DROPS
-from tasuki.forwarding.machine import buffering
-from tasuki.rollout import AdminState, intent, packet_counts
+from tasuki.rollout import DEFAULT_POLICY, AdminState, intent, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_failures import ALLOWED_S, fail, lost_since
 from tests.simulator.tenants import MODEL
@@ -16,10 +15,9 @@ from tests.simulator.world import Weather, World
 COUNTED_WITHIN_S = 5.0
 
 
-def slow_cluster(segments="xy", reprogram_ms=10_000):
-    cluster = Scenario(
-        small_clos(pods=3, planes=2, model=replace(MODEL, tables_per_stage=8, reprogram_ms=reprogram_ms))
-    )
+def slow_cluster(segments="xy", reprogram_ms=10_000, policy=DEFAULT_POLICY):
+    model = replace(MODEL, tables_per_stage=8, reprogram_ms=reprogram_ms)
+    cluster = Scenario(small_clos(pods=3, planes=2, model=model), policy)
     cluster.deploy("a", segments, blocks=1)
     return cluster
 
@@ -171,9 +169,8 @@ def test_a_drain_that_waiting_packets_do_not_need_ends_after_their_wait():
     assert "no_path" not in drops(cluster)
 
 
-def test_new_routes_do_not_lengthen_the_time_for_which_a_packet_is_parked(monkeypatch):
-    monkeypatch.setattr(buffering, "BUFFERING_TICKS", 40)
-    cluster = slow_cluster()
+def test_new_routes_do_not_lengthen_the_time_for_which_a_packet_is_buffered():
+    cluster = slow_cluster(policy=replace(DEFAULT_POLICY, sweep_every_s=2.0))
     busy, doomed = last_uplinks(cluster)
     reprogram(cluster, busy)
     fail(cluster, [doomed], "kill")

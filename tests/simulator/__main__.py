@@ -6,6 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from tests.simulator.copies import CopyingWorld
+from tests.simulator.paths import ReturningWorld
 from tests.simulator.world import World
 from tests.simulator.writes import WritingWorld
 
@@ -29,8 +30,10 @@ def main() -> None:
     parser.add_argument(
         "--copies", action="store_true", help="they write, and programs make copies and passes"
     )
+    parser.add_argument("--paths", action="store_true", help="each packet that has a path must arrive")
     args = parser.parse_args()
     world = CopyingWorld if args.copies else WritingWorld if args.writes else World
+    world = ReturningWorld if args.paths else world
     if args.replay is not None:
         return world.of(args.replay, args.kind, log=print).run()
     seeds = range(args.first, args.first + args.seeds)

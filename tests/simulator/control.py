@@ -205,6 +205,8 @@ class Leader:
                     message, report = queue.popleft()
                     if self._assignments.heeds(message):
                         self._hear(message.node, report and self.heard(report))
+                        if message.is_dead:
+                            self._observer.hear_of_death(message.node)
 
     def heard(self, report: NodeReport) -> NodeReport:
         return report
@@ -287,7 +289,7 @@ class Driver:
         self._client = Client(self, knows_secret=True)
         self._holdings: Holdings | None = None
         self._silent_since_s: float | None = None
-        self._said_unreachable = False
+        self._said_dead: bool | None = None
 
     def configure(self, config: messages.Configure) -> None:
         self._config, self._routes, self._is_written = config, routes_of(config, self._routes), False
@@ -297,7 +299,7 @@ class Driver:
         if process is None or process.paused or self._node in self._world.out_of_reach:
             self._hear_nothing(is_dead=process is None)
             return
-        self._silent_since_s, self._said_unreachable = None, False
+        self._silent_since_s, self._said_dead = None, None
         is_new_session = process is not self._process
         if is_new_session:
             self._process, self._holdings, self._is_written = process, None, False
@@ -312,14 +314,14 @@ class Driver:
     def _hear_nothing(self, *, is_dead: bool) -> None:
         now_s = self._world.now_s
         self._silent_since_s = self._silent_since_s or now_s
-        if (is_dead or now_s > self._silent_since_s + UNREACHABLE_AFTER_S) and not self._said_unreachable:
-            self._process, self._said_unreachable = None, True
+        if (is_dead or now_s > self._silent_since_s + UNREACHABLE_AFTER_S) and is_dead != self._said_dead:
+            self._process, self._said_dead = None, is_dead
             self._reports.clear()
-            self._report(None)
+            self._report(None, is_dead=is_dead)
             self._world.promises.taken_for_dead.add(self._node)
 
-    def _report(self, report: NodeReport | None) -> None:
-        self._reports.append((messages.Report(self._node, self._bid.assignment, None), report))
+    def _report(self, report: NodeReport | None, *, is_dead: bool = False) -> None:
+        self._reports.append((messages.Report(self._node, self._bid.assignment, None, is_dead), report))
 
     def _write(self, process: Process, config: messages.Configure) -> None:
         holdings = self._holdings = self._holdings or Holdings(process.inventory())

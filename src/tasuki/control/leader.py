@@ -92,12 +92,14 @@ class Leader:
         self.network = network
         self.workers = workers
         self.blobs = Blobs(term)
+        self._observer = Observer(network.fabric.neighbours)
         self.fleet = Fleet(
             network.fabric,
             settings.directory,
             epoch=term.epoch,
             blob=self.blobs.get,
             on_report=self._hear,
+            on_death=self._observer.hear_of_death,
             on_fed=lambda node, fed: self.entries.hear(node, fed),
         )
         self.informed = asyncio.Event()
@@ -106,7 +108,6 @@ class Leader:
         self._reconciler = Reconciler(
             network, state, time.time(), epoch=term.epoch, splitters=workers.splitters
         )
-        self._observer = Observer(network.fabric.neighbours)
         self._freshness = Freshness(time.monotonic(), self.fleet.heard_until_s, self._damage)
         self._tried_to_repair: frozenset[int] = frozenset()
         self._inbox: list[reconciler.Input] = []

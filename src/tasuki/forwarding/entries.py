@@ -96,10 +96,10 @@ Action = Ingress | Forward | Run | Deliver | Resume | Export | Import
 class Entry(msgspec.Struct, frozen=True, array_like=True):
     """A next-hop group lists its next hop and then its backups: the first whose link is not dead is taken.
 
-    A group whose hops are all dead buffers its packets. One with no hops drops them as `no_path`, unless it
-    is among `NodeRoutes.waits`, and a port with no group as `no_such_port`. `sources` names each neighbour
-    once for each of its entries that can send here. `watched` marks the routes of register writes, whose
-    links are probed even when idle.
+    A group whose hops are all dead buffers its packets. It drops them as `no_path` if it leads to an invited
+    endpoint that has yet to join, or if it has no hops and is not among `NodeRoutes.waits`. A port with no
+    group drops them as `no_such_port`. `sources` names each neighbour once for each of its entries that can
+    send here. `watched` marks the routes of register writes, whose links are probed even when idle.
     """
 
     action: Action

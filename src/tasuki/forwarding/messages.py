@@ -2,6 +2,8 @@
 
 import msgspec
 
+from tasuki.forwarding.node import NodeRoutes
+
 Stamp = tuple[int, int]
 
 
@@ -25,6 +27,13 @@ class Recall(_Message, frozen=True):
     """The sender lost this generation's edges with an earlier session, and asks for a `Rebind`."""
 
     generation: int
+
+
+class Invite(_Message, frozen=True):
+    """A `Recall` for an endpoint that was silent when the generation was laid, with its share of it."""
+
+    generation: int
+    routes: NodeRoutes
 
 
 class Rebind(_Message, frozen=True):
@@ -77,4 +86,4 @@ class Writes(_Message, frozen=True):
     replace: bool
 
 
-Message = Bind | Unbind | Recall | Rebind | Claim | Commit | Close | Confirm | Writes
+Message = Bind | Unbind | Recall | Invite | Rebind | Claim | Commit | Close | Confirm | Writes

@@ -52,6 +52,14 @@ class Binding:
 
 
 @dataclass(frozen=True, slots=True)
+class SenderRule:
+    """Only hosts in these networks may send on these VNIs. A range includes both its ends."""
+
+    vni_ranges: tuple[tuple[int, int], ...]
+    networks: tuple[str, ...]
+
+
+@dataclass(frozen=True, slots=True)
 class NodeRoutes:
     """One node's share of one generation. The tag of its entry i is `first_tags[node] + i`.
 
@@ -76,14 +84,10 @@ class NodeRoutes:
     ingresses: tuple[str, ...] = ()
     copiers: frozenset[str] = frozenset()
     allowances: Mapping[int, tuple[float, float]] = field(default_factory=dict)
-
-
-@dataclass(frozen=True, slots=True)
-class SenderRule:
-    """Only hosts in these networks may send on these VNIs. A range includes both its ends."""
-
-    vni_ranges: tuple[tuple[int, int], ...]
-    networks: tuple[str, ...]
+    invitations: Mapping[str, "NodeRoutes"] = field(default_factory=dict)
+    """The shares of this switch's endpoints that were silent, to be handed to them once they answer."""
+    senders: tuple[SenderRule, ...] = ()
+    """In such a share, the rules for senders, since the endpoint may have missed those too."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,7 +98,8 @@ class NodeConfig:
     this node included. A committed generation that the node lacks is never installed. `reprogram` is
     set only once the switch has been proved empty, and is done unless the switch has that number.
     `forget` names deleted deployments, whose counts the node need no longer keep. Only an endpoint
-    has `senders`.
+    has `senders`, and `invited_to`: the generations that it gets from its switches, and not from here.
+    Each new number in `sweeps` drops those of a deployment's buffered packets that the last one found.
     """
 
     boot: str
@@ -104,6 +109,8 @@ class NodeConfig:
     reprogram: Pipeline | None = None
     forget: tuple[str, ...] = ()
     senders: tuple[SenderRule, ...] = ()
+    invited_to: frozenset[int] = frozenset()
+    sweeps: Mapping[str, int] = field(default_factory=dict)
 
 
 class Phase(enum.IntEnum):
@@ -127,9 +134,9 @@ class Progress:
     `took_over` names registers that a standby here has used, and `incomplete` those that were used
     here although their last writes never arrived. `admitted` is the packets that went from each endpoint
     to its switches, and from each copier to its neighbours. Both ends count them, so that the number
-    outlives either. `buffered` has the entry and
-    the group of each place where packets are buffered. `severed` has each neighbour whose link is dead,
-    with the packets sent to it less those received from it.
+    outlives either. An invited endpoint is listed there from when it joins. `buffered` has the entry and the
+    group of each place where packets are buffered. `severed` has each neighbour whose link is dead, with the
+    packets sent to it less those received from it.
     """
 
     phase: Phase

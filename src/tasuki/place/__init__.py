@@ -31,6 +31,7 @@ from tasuki.place.model import (
 from tasuki.place.network import FAR, Network
 from tasuki.place.placing import place, thorough_ms
 from tasuki.place.routes import route
+from tasuki.place.routes.reasons import pairs_without_an_endpoint
 
 __all__ = [
     "FAR",
@@ -59,6 +60,7 @@ __all__ = [
     "limits_for_giving_way",
     "make_room",
     "next_limits",
+    "pairs_without_an_endpoint",
     "pinned_by",
     "place",
     "refusal_of",

@@ -6,14 +6,22 @@ packets. The next generation gets a `Resume` entry for each such group, which ta
 Sometimes the only route left leads through a switch that is being reprogrammed, or a link in hold-down. The
 generation goes ahead all the same, so that no other flow waits, and the groups that lack a route get a
 `Wait`: they go on buffering.
+
+Groups that would have a route if silent switches woke wait too, since the leader may be slow or gone when
+they do. But those switches may as well be dead. So such a wait holds nothing else back, and the leader keeps
+*sweeping* its packets, to count them in time. Nothing else makes packets expire, so they outlast any time
+with no leader.
 """
 
+import math
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from tasuki.forwarding import TO_STANDBY, Deliver, Hop, Ingress, Phase, Resume, Run
 from tasuki.p4 import PASS_PORT
 from tasuki.place import FAR, Outage, PickUp, Routing
+from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import wanted_segments
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Generation, Release, Stage, Wait
@@ -32,7 +40,7 @@ class _Group(NamedTuple):
 
 def is_dropping(situation: Situation, current: Generation) -> bool:
     """Say whether packets that enter now can come to a group with no live hop."""
-    return any(_groups_without_route(situation, current))
+    return bool(_without_silent_waits(current, _groups_without_route(situation, current)))
 
 
 def needs_pickup(situation: Situation, deployment: str) -> bool:
@@ -47,13 +55,19 @@ def needs_pickup(situation: Situation, deployment: str) -> bool:
 def may_be_buffering(situation: Situation, deployment: str) -> bool:
     """Say whether packets are buffered, or are on backups, where a second failure may not have shown yet."""
     for generation in situation.state.generations_of(deployment):
-        if _not_resumed(situation, generation, _buffering(situation, generation)):
+        groups = _without_silent_waits(generation, _buffering(situation, generation))
+        if _not_resumed(situation, generation, groups):
             return True
         if generation.stage is Stage.COMMITTED and generation.number in situation.observed.troubled:
             heard = (situation.heard(node, generation) for node in generation.routing.lasting)
             if any(progress and progress.cut for progress in heard):
                 return True
     return False
+
+
+def _without_silent_waits(generation: Generation, groups: Iterable[_Group]) -> list[_Group]:
+    silent = {(wait.node, wait.entry, wait.group) for wait in generation.silent_waits}
+    return [group for group in groups if group not in silent]
 
 
 def _buffering(situation: Situation, generation: Generation) -> Iterator[_Group]:
@@ -93,14 +107,15 @@ def _is_link_dead(situation: Situation, current: Generation, a: str, b: str) -> 
     """Ask only the link's own ends. That the control plane cannot reach a node says nothing of its links."""
     for node, other in ((a, b), (b, a)):
         progress = situation.progress(node, current)
-        if situation.up(node) and (progress is None or other in progress.down):
+        is_dead = other in progress.down if progress else node not in current.invited
+        if is_dead and situation.up(node):
             return True
     return False
 
 
 def _still_filling(situation: Situation, current: Generation) -> Iterator[_Group]:
     """Yield the `Resume` entries that wait, and to which an older generation may yet pass packets."""
-    for wait in current.waits:
+    for wait in (*current.waits, *current.silent_waits):
         action = current.routing.entries[wait.node][wait.entry].action
         older = situation.state.generations.get(action.generation) if isinstance(action, Resume) else None
         if older and not situation.reached(wait.node, older, Phase.CLOSED):
@@ -177,23 +192,31 @@ def _is_new(goal: Run) -> bool:
     return goal.segment == 0 and not goal.earlier_passes
 
 
-# Waiting for a switch that is being reprogrammed, or a link in hold-down
+# Waiting for a switch that is being reprogrammed or is silent, or for a link in hold-down
 
 
 def find_waits(
     situation: Situation, release: Release, routing: Routing, resumed: Sequence[PickUp]
-) -> tuple[Wait, ...]:
-    """Choose which of a new generation's groups with no hops are to buffer packets, not drop them."""
+) -> tuple[tuple[Wait, ...], tuple[Wait, ...]]:
+    """Choose which of a new generation's groups with no hops are to buffer packets, not drop them.
+
+    Returns those that will have a route soon, and those that wait for silent switches.
+    """
     candidates = list(_groups_without_hops(release, routing, resumed))
-    if not candidates or not (situation.reprogramming() or situation.state.hold_downs):
-        return ()
-    outlook, waits = _Outlook(situation, release, routing), []
+    is_any_returning = bool(situation.reprogramming() or situation.state.hold_downs)
+    if not candidates or not (is_any_returning or _silent_switches(situation)):
+        return (), ()
+    outlook, waits, silent_waits = _Outlook(situation, release, routing), [], []
     for wait in candidates:
-        # A backup's group may have no route only because it avoids a failure. If that comes, it needs one.
-        follows_a_run = isinstance(routing.entries[wait.node][wait.entry].action, Run)
-        if outlook.has_route_soon(wait) and (follows_a_run or not outlook.has_route_now(wait)):
+        if outlook.has_route_now(wait):
+            # A backup may have no route only because it avoids a failure. If that comes, it needs one.
+            if is_any_returning and isinstance(routing.entries[wait.node][wait.entry].action, Run):
+                waits.append(wait)
+        elif outlook.has_route_soon(wait):
             waits.append(wait)
-    return tuple(waits)
+        elif outlook.has_route_if_silent_wake(wait):
+            silent_waits.append(wait)
+    return tuple(waits), tuple(silent_waits)
 
 
 def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[PickUp]) -> Iterator[Wait]:
@@ -218,7 +241,7 @@ def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[P
 
 
 def _wait_at(generation: Generation, group: _Group) -> Wait | None:
-    for wait in generation.waits:
+    for wait in (*generation.waits, *generation.silent_waits):
         if (wait.node, wait.entry, wait.group) == group:
             return wait
     return None
@@ -228,14 +251,26 @@ def _must_all_wait(situation: Situation, generation: Generation, groups: Iterabl
     """Say whether these can only go on waiting. An older generation's cannot: it must close."""
     state = situation.state
     release = state.release(generation.release)
-    if not generation.waits or not release or generation is not state.current(generation.deployment):
+    has_waits = generation.waits or generation.silent_waits
+    if not has_waits or not release or generation is not state.current(generation.deployment):
         return False
     outlook = _Outlook(situation, release, generation.routing)
     for group in groups:
         wait = _wait_at(generation, group)
-        if wait is None or outlook.has_route_now(wait) or not outlook.has_route_soon(wait):
+        if wait is None or outlook.has_route_now(wait):
+            return False
+        is_for_silent = wait in generation.silent_waits
+        if not (outlook.has_route_if_silent_wake(wait) if is_for_silent else outlook.has_route_soon(wait)):
             return False
     return True
+
+
+def _silent_switches(situation: Situation) -> frozenset[str]:
+    """Return the switches that have lately fallen silent, and would carry traffic if they woke."""
+    leaving = situation.state.may_drop().union(situation.switches_in(AdminState.DRAINED))
+    recently_s = situation.now_s - situation.policy.wait_for_silent_s
+    silent = {name for name, since_s in situation.observed.down.items() if since_s > recently_s}
+    return frozenset(silent.intersection(situation.fabric.switches) - leaving - situation.observed.dead)
 
 
 class _Outlook:
@@ -246,6 +281,8 @@ class _Outlook:
         self._chain = release.chain
         self._holders = routing.holders
         self._outage = situation.outage()
+        self._invited = situation.silent_endpoints()
+        self._silent = _silent_switches(situation)
         self._hosts = situation.hosts(release)
         # A switch that is being drained is recalled only once the others are back, and it completes a route.
         self._returning = situation.reprogramming().union(filter(situation.up, situation.recallable()))
@@ -260,10 +297,14 @@ class _Outlook:
             return self._has_route(wait, self._returning - self._outage.draining)
         return self._has_route(wait, self._returning)
 
+    def has_route_if_silent_wake(self, wait: Wait) -> bool:
+        can_hold_packets = wait.node not in self._outage.draining
+        return can_hold_packets and self._has_route(wait, self._returning | self._silent)
+
     def _has_route(
         self, wait: Wait, returning: frozenset[str], held_down: frozenset[frozenset[str]] = frozenset()
     ) -> bool:
-        absent = (self._outage.nodes | self._outage.draining) - returning - {wait.node}
+        absent = (self._outage.nodes | self._outage.draining) - returning - self._invited - {wait.node}
         view = self._network.without(Outage(absent, held_down))
         for choices in self._needs(wait.goal, returning):
             if all(view.hops(wait.node, node) >= FAR for node in choices):
@@ -281,3 +322,50 @@ class _Outlook:
             owners = [self._holders[each.id][0] for each in segment.registers if each.id in self._holders]
             coming = [switch for switch in returning if segment.id in self._wanted.get(switch, ())]
             yield owners or [*hosts, *coming]
+
+
+# Giving up
+
+
+def sweep(situation: Situation) -> None:
+    """Order the sweeps that are due. To be called once this step's repairs have been laid."""
+    state, earlier_s = situation.state, situation.memory.swept_s
+    swept_s: dict[tuple[str, str], float] = {}
+    sweeps: dict[str, dict[str, int]] = defaultdict(dict)
+    for (node, deployment), every_s in _sweep_intervals_s(situation).items():
+        swept_s[node, deployment] = earlier_s.get((node, deployment), situation.now_s)
+        is_first = (node, deployment) not in earlier_s and every_s < situation.policy.sweep_every_s
+        if is_first or situation.now_s >= swept_s[node, deployment] + every_s:
+            swept_s[node, deployment], sweeps[node][deployment] = situation.now_s, state.next_serial()
+        elif deployment in state.node(node).sweeps:
+            sweeps[node][deployment] = state.node(node).sweeps[deployment]
+    for node in sorted({node for node, _ in (*earlier_s, *swept_s)}):
+        if sweeps[node] != state.node(node).sweeps:
+            situation.update_node(node, sweeps=sweeps[node])
+    situation.memory.swept_s = swept_s
+
+
+def _sweep_intervals_s(situation: Situation) -> dict[tuple[str, str], float]:
+    """Say for each node and deployment with buffered packets how often they are to be swept."""
+    state, policy = situation.state, situation.policy
+    intervals_s: dict[tuple[str, str], float] = defaultdict(float)
+    for number in sorted(situation.observed.troubled & state.generations.keys()):
+        generation = state.generations[number]
+        for group in _buffering(situation, generation):
+            if not situation.up(group.node):
+                continue
+            if _may_wait_in_vain(situation, generation, group):
+                every_s = policy.sweep_for_silent_every_s
+            else:
+                every_s = math.inf if state.pending(generation.deployment) else policy.sweep_every_s
+            place = group.node, generation.deployment
+            intervals_s[place] = max(intervals_s[place], every_s)
+    return intervals_s
+
+
+def _may_wait_in_vain(situation: Situation, generation: Generation, group: _Group) -> bool:
+    """Say whether a group waits for switches that are still silent."""
+    wait, release = _wait_at(generation, group), situation.state.release(generation.release)
+    if wait is None or release is None or wait not in generation.silent_waits:
+        return False
+    return not _Outlook(situation, release, generation.routing).has_route_soon(wait)

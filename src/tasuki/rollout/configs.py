@@ -15,30 +15,48 @@ from tasuki.rollout.state import Generation, Release, Stage, State
 def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str, NodeConfig]:
     """Work out the configs of these nodes. One whose boot is not stored yet gets none."""
     shares: dict[str, list[NodeRoutes]] = {name: [] for name in nodes if state.node(name).boot}
+    invitations: dict[str, list[Generation]] = defaultdict(list)
     commits: dict[str, list[int]] = defaultdict(list)
     for generation in state.generations.values():
         if generation.stage is not Stage.PENDING:
             commits[generation.deployment].append(generation.number)
         release = state.release(generation.release)
         for name in shares.keys() & generation.routing.entries.keys():
-            if release and (generation.stage is not Stage.CLOSED or name in fabric.endpoints):
+            if name in generation.invited:
+                invitations[name].append(generation)
+            elif release and (generation.stage is not Stage.CLOSED or name in fabric.endpoints):
                 known = _known_shares(release, generation)
                 if name not in known:
-                    known[name] = _share(fabric, release, generation, name)
+                    known[name] = _share(fabric, state, release, generation, name)
                 shares[name].append(_with_presets(state, generation, name, known[name]))
     configs, senders = {}, _sender_rules(state)
     for name, routes in shares.items():
         node = state.node(name)
+        deployments = _commits_to_tell(state, routes, invitations[name])
         configs[name] = NodeConfig(
             boot=node.boot,
             revision=state.serial,
             routes=tuple(routes),
-            commits={share.deployment: tuple(commits[share.deployment]) for share in routes},
+            commits={deployment: tuple(commits[deployment]) for deployment in deployments},
             reprogram=node.pipeline if node.admin_state is AdminState.REPROGRAMMING else None,
             forget=state.tallies[name].deleted if name in state.tallies else (),
             senders=senders if name in fabric.endpoints else (),
+            invited_to=frozenset(generation.number for generation in invitations[name]),
+            sweeps=node.sweeps,
         )
     return configs
+
+
+def _commits_to_tell(state: State, routes: list[NodeRoutes], invited_to: list[Generation]) -> list[str]:
+    """List the deployments whose commits a node is told.
+
+    An endpoint hears from its switches of a flip to which it is invited. Its old routes buffer until then.
+    """
+    deployments = [share.deployment for share in routes]
+    for generation in invited_to:
+        deployments.append(generation.deployment)
+    withheld = {each.deployment for each in invited_to if each is state.current(each.deployment)}
+    return [deployment for deployment in deployments if deployment not in withheld]
 
 
 def changed_nodes(before: State, after: State) -> set[str]:
@@ -51,6 +69,8 @@ def changed_nodes(before: State, after: State) -> set[str]:
             continue
         old = before.node(name)
         if (old.boot, old.admin_state, old.pipeline) != (new.boot, new.admin_state, new.pipeline):
+            changed.add(name)
+        if old.sweeps != new.sweeps:
             changed.add(name)
     for number in before.generations.keys() | after.generations.keys():
         was, now = before.generations.get(number), after.generations.get(number)
@@ -90,8 +110,8 @@ def _with_presets(state: State, generation: Generation, node: str, share: NodeRo
     return replace(share, presets=presets)
 
 
-def _share(fabric: Fabric, release: Release, generation: Generation, node: str) -> NodeRoutes:
-    """Return one node's part of a generation."""
+def _share(fabric: Fabric, state: State, release: Release, generation: Generation, node: str) -> NodeRoutes:
+    """Return one node's part of a generation, with the parts of the invited endpoints beside it."""
     entries, chain = generation.routing.entries[node], release.chain
     peers: set[str] = set()
     bindings = {}
@@ -104,6 +124,8 @@ def _share(fabric: Fabric, release: Release, generation: Generation, node: str) 
             bank, lineage = release.build.banks[index], release.build.lineage
             bindings[index] = Binding(segment.id, bank, segment.registers, lineage)
     ports = {port.port: port for port in chain.service.ports if port.endpoint == node}
+    neighbours = peers.union(*(entry.sources for entry in entries)) if generation.invited else set()
+    waits = (*generation.waits, *generation.silent_waits)
     return NodeRoutes(
         deployment=generation.deployment,
         generation=generation.number,
@@ -112,7 +134,7 @@ def _share(fabric: Fabric, release: Release, generation: Generation, node: str) 
         bindings=bindings,
         ports=tuple(ports.values()),
         tenant_mtu_bytes=fabric.mtu_bytes - chain.metadata_bytes,
-        waits=tuple((wait.entry, wait.group) for wait in generation.waits if wait.node == node),
+        waits=tuple((wait.entry, wait.group) for wait in waits if wait.node == node),
         demand=tuple(row for row in chain.service.demand if row.from_port in ports),
         ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),
         copiers=generation.routing.copiers,
@@ -121,6 +143,11 @@ def _share(fabric: Fabric, release: Release, generation: Generation, node: str) 
             for index in bindings
             if chain.segments[index].makes_copies
         },
+        invitations={
+            endpoint: _share(fabric, state, release, generation, endpoint)
+            for endpoint in sorted(generation.invited & neighbours)
+        },
+        senders=_sender_rules(state) if node in generation.invited else (),
     )
 
 

@@ -1,7 +1,8 @@
 """Carries each deployment's generations from pending through committed to closed.
 
-A packet is never mixed, because a generation is committed only when all its nodes hold it, and its
-tags are freed only when it has closed on every node in reach. See docs/forwarding.md for the rest.
+A packet is never mixed, because a generation is committed only when all its switches hold it, and its
+tags are freed only when it has closed on every node in reach. Its endpoints hold it too, or are *invited*:
+they send nothing into it before they have got it from a switch. See docs/forwarding.md for the rest.
 """
 
 from collections.abc import Collection
@@ -10,7 +11,7 @@ from dataclasses import replace
 from tasuki.forwarding import Phase
 from tasuki.rollout import accounts, losses
 from tasuki.rollout.phases import note_moments
-from tasuki.rollout.routes import gives_paths_back, would_abandon_packets
+from tasuki.rollout.routes import would_abandon_packets
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Stage, State
 
@@ -43,32 +44,20 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
     release = state.release(pending.release)
     if release not in (state.release(deployment.serving), state.next_release(deployment)):
         return True
-    if would_abandon_packets(situation, deployment, release) or _strands_in_vain(situation, pending):
+    if would_abandon_packets(situation, deployment, release):
         return True
     is_overdue = situation.now_s > pending.created_s + situation.policy.install_timeout_s
     if is_overdue and not _is_ready(situation, pending):
         return True
-    for node in pending.routing.entries:
+    for node in pending.routing.entries.keys() - pending.invited:
         progress = situation.progress(node, pending)
         if not situation.up(node) or (progress and progress.cut):
             return True
-    return not all(map(situation.in_service, pending.routing.lasting))
-
-
-def _strands_in_vain(situation: Situation, pending: Generation) -> bool:
-    """Say whether it leaves out an endpoint that is back, whose flows it would drop until the next flip.
-
-    One that only gives paths back goes ahead, or endpoints that return in turn would all wait for the last.
-    """
-    release = situation.state.release(pending.release)
-    if release is None or gives_paths_back(situation.state, pending):
-        return False
-    left_out = pending.missing.intersection(port.endpoint for port in release.chain.service.ports)
-    return any(map(situation.up, left_out))
+    return not all(map(situation.in_service, pending.routing.lasting - pending.invited))
 
 
 def _is_ready(situation: Situation, pending: Generation) -> bool:
-    heard = (situation.progress(node, pending) for node in pending.routing.entries)
+    heard = (situation.progress(node, pending) for node in pending.routing.entries.keys() - pending.invited)
     return all(progress and progress.phase >= Phase.READY for progress in heard)
 
 
@@ -113,7 +102,8 @@ def _without_a_standby(state: State, generation: Generation) -> set[str]:
 def _has_all_traffic(situation: Situation, current: Generation, older: list[Generation]) -> bool:
     """Say whether no packet can enter an older generation any more."""
     for endpoint in situation.endpoints_of(current):
-        if situation.up(endpoint) and not situation.reached(endpoint, current, Phase.AWAKE):
+        is_awake = situation.reached(endpoint, current, Phase.AWAKE)
+        if situation.up(endpoint) and (not is_awake or endpoint in situation.yet_to_join(current)):
             return False
     return not any(admits_packets(situation, old) for old in older)
 
@@ -147,7 +137,7 @@ def _retire(situation: Situation, old: Generation) -> None:
     old = losses.count_losses(situation, old)
     if old.stage is not Stage.CLOSED or losses.has_buffered_at_endpoints(situation, old):
         return
-    if all(_can_let_go(situation, endpoint, old) for endpoint in situation.endpoints_of(old)):
+    if all(losses.is_final(situation, endpoint, old) for endpoint in situation.endpoints_of(old)):
         losses.book_losses(situation, old)
         del situation.state.generations[old.number]
 
@@ -155,15 +145,3 @@ def _retire(situation: Situation, old: Generation) -> None:
 def _has_closed(situation: Situation, old: Generation) -> bool:
     in_reach = filter(situation.up, old.routing.entries)
     return all(situation.reached(node, old, Phase.CLOSED) for node in in_reach)
-
-
-def _can_let_go(situation: Situation, endpoint: str, closed: Generation) -> bool:
-    if not losses.is_final(situation, endpoint, closed):
-        return False
-    current = situation.state.current(closed.deployment)
-    release = situation.state.release(current.release) if current else None
-    if current is None or release is None or endpoint in current.routing.entries:
-        return True
-    # An endpoint that was left out of later routes needs this generation to know whose packets it drops.
-    has_a_port = any(port.endpoint == endpoint for port in release.chain.service.ports)
-    return not (has_a_port and situation.holds(endpoint, closed))

@@ -50,7 +50,8 @@ def book_losses(situation: Situation, closed: Generation) -> None:
 def is_hit(situation: Situation, generation: Generation) -> bool:
     """Say whether a node or link that carries its packets has failed. A backup's failure costs nothing."""
     carrying = generation.routing.carrying
-    for node in carrying - situation.observed.faultless_on(generation.number):
+    faultless = situation.observed.faultless_on(generation.number)
+    for node in carrying.difference(faultless, situation.yet_to_join(generation)):
         progress = situation.heard(node, generation)
         if progress is None and not _was_emptied(situation, node, generation):
             return True
@@ -79,11 +80,11 @@ def _read_dead_links(situation: Situation, generation: Generation) -> int | None
     for node in generation.routing.entries:
         if progress := situation.heard(node, generation):
             live[node] = progress
-        else:
+        elif node not in generation.invited or _has_joined(situation, node, generation) is not False:
             silent.add(node)
     if not silent.isdisjoint(situation.fabric.endpoints) or not silent.isdisjoint(generation.routing.copiers):
         return None
-    for node in generation.routing.entries:
+    for node in (*live, *silent):
         far_ends = live[node].severed if node in live else _neighbours(generation).get(node, ())
         if any(other in live and node not in live[other].severed for other in far_ends):
             return None
@@ -182,12 +183,27 @@ def _left_in_order(situation: Situation, switch: str, closed: Generation) -> boo
 
 def is_final(situation: Situation, endpoint: str, closed: Generation) -> bool:
     """Say whether all is known of what entered at an endpoint. After a restart only its switches can tell."""
+    if endpoint in situation.yet_to_join(closed):
+        has_joined = _has_joined(situation, endpoint, closed)
+        # If only the endpoint can tell, its silence on the generation is its word that it has not.
+        return situation.up(endpoint) if has_joined is None else not has_joined
     if not situation.reached(endpoint, closed, Phase.CLOSED):
         return False
     if situation.holds(endpoint, closed):
         return True
     uplinks = closed.routing.entries.keys() & situation.fabric.endpoints[endpoint].switches
     return all(situation.reached(switch, closed, Phase.CLOSED) for switch in uplinks)
+
+
+def _has_joined(situation: Situation, endpoint: str, generation: Generation) -> bool | None:
+    """Say whether an invited endpoint has answered any of its switches, or None if they cannot all tell."""
+    is_known = True
+    for switch in _neighbours(generation).get(endpoint, ()):
+        tally, progress = situation.state.tallies[switch], situation.heard(switch, generation)
+        if endpoint in (progress.admitted if progress else tally.admitted.get(generation.number, {})):
+            return True
+        is_known &= progress is not None or generation.number in tally.closed
+    return False if is_known else None
 
 
 def date_reports(situation: Situation, before: State) -> None:

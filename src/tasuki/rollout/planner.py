@@ -34,6 +34,7 @@ def step(given: Situation) -> Procedure[State]:
     has_news = _has_urgent_news(given, situation.state)
     repairs = {name: need for name, need in _needs(situation, only_repairs=True) if need is Need.REPAIR}
     yield from routes.renew(situation, repairs)
+    buffering.sweep(situation)
     if not has_news and not _is_repairing(situation):
         situation = yield from switches.claim(situation)
         switches.advance(situation)
@@ -66,6 +67,8 @@ def _admit_boot(situation: Situation, name: str, boot: str) -> None:
     for generation in list(state.generations.values()):
         if generation.stage is Stage.PENDING and name in generation.routing.entries:
             del state.generations[generation.number]
+        elif name in generation.invited:
+            situation.update_generation(generation, invited=generation.invited - {name})
     for link in list(state.hold_downs):
         if name in link_ends(link):
             del state.hold_downs[link]

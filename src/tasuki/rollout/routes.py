@@ -11,7 +11,7 @@ from dataclasses import replace
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase
 from tasuki.forwarding.packets import TAGS
-from tasuki.place import TOLERANCE_MBPS, Routing, is_overloaded
+from tasuki.place import TOLERANCE_MBPS, Routing, is_overloaded, pairs_without_an_endpoint
 from tasuki.rollout import buffering
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState, Cause
@@ -76,7 +76,7 @@ def may_need_repair(situation: Situation, deployment: Deployment) -> bool:
 def _has_lost_a_part(situation: Situation, current: Generation) -> bool:
     """Say whether any node or link of its paths, backups or registers is gone, or is to go."""
     lasting = current.routing.lasting
-    if not lasting <= situation.observed.faultless_on(current.number):
+    if not lasting - situation.yet_to_join(current) <= situation.observed.faultless_on(current.number):
         return True
     if not lasting.isdisjoint(situation.state.nodes.out_of_service):
         return True
@@ -396,9 +396,12 @@ class Router:
             return Generation(state.next_serial(), deployment.id, None, NO_ROUTES, {}, (), frozenset(), now_s)
         job = _job(situation, deployment, release)
         routing = self._route(situation, job)
+        invited = situation.silent_endpoints().intersection(routing.entries)
+        routing = _with_silent_ports_stranded(routing, release, invited)
         first_tags = _allocate_tags(situation, deployment, routing)
         if isinstance(first_tags, Refusal):
             return first_tags
+        waits, silent_waits = buffering.find_waits(situation, release, routing, job.pickups)
         return Generation(
             number=state.next_serial(),
             deployment=deployment.id,
@@ -406,9 +409,11 @@ class Router:
             routing=routing,
             first_tags=first_tags,
             hosts=job.hosts,
-            missing=_missing(situation, release, routing, job),
+            missing=_missing(situation, release, routing),
             created_s=now_s,
-            waits=buffering.find_waits(situation, release, routing, job.pickups),
+            waits=waits,
+            silent_waits=silent_waits,
+            invited=invited,
         )
 
     def _route(self, situation: Situation, job: RouteJob) -> Routing:
@@ -445,16 +450,28 @@ def still_fits(
 
 
 def _job(situation: Situation, deployment: Deployment, release: Release) -> RouteJob:
+    """Silent endpoints are routed as if they were there, so that they need no new routes on their return."""
+    outage = situation.outage()
     return RouteJob(
         deployment=deployment.id,
         chain=release.chain,
         hosts=situation.hosts(release),
         primary=release.placement.routes,
-        outage=situation.outage(),
+        outage=replace(outage, nodes=outage.nodes - situation.silent_endpoints()),
         holders=holders_of(situation, situation.state.current(deployment.id)),
         pickups=buffering.pickups(situation, deployment.id, release),
         is_urgent=buffering.may_be_buffering(situation, deployment.id),
     )
+
+
+def _with_silent_ports_stranded(routing: Routing, release: Release, silent: frozenset[str]) -> Routing:
+    """List the flows of silent endpoints as stranded. They have routes, but for now no path."""
+    if not silent:
+        return routing
+    stranded = {reason.subjects: reason for reason in routing.stranded}
+    for reason in pairs_without_an_endpoint(release.chain, silent):
+        stranded[reason.subjects] = reason
+    return replace(routing, stranded=tuple(stranded.values()))
 
 
 def holders_of(situation: Situation, generation: Generation | None) -> dict[str, tuple[str, ...]]:
@@ -471,11 +488,12 @@ def holders_of(situation: Situation, generation: Generation | None) -> dict[str,
     return holders
 
 
-def _missing(situation: Situation, release: Release, routing: Routing, job: RouteJob) -> frozenset[str]:
+def _missing(situation: Situation, release: Release, routing: Routing) -> frozenset[str]:
     """Return the nodes and links that the routes would have used, had they been there."""
-    away, hold_downs = job.outage.nodes | job.outage.draining, situation.state.hold_downs
+    outage, hold_downs = situation.outage(), situation.state.hold_downs
+    away = outage.nodes | outage.draining
     ports = release.chain.service.ports
-    ports_up = sum(port.endpoint not in job.outage.nodes for port in ports)
+    ports_up = sum(port.endpoint not in outage.nodes for port in ports)
     lacks_only_endpoints = ports_up < len(ports) and len(routing.stranded) == len(ports) ** 2 - ports_up**2
     # Flawed routes might gain from anything that returns. But no switch can make up for an endpoint, and in
     # a large outage every wave would have them all routed anew.

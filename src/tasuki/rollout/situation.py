@@ -32,6 +32,8 @@ class Observed:
     """The latest from each node."""
     down: Mapping[str, float] = field(default_factory=dict)
     """Since when each of these nodes has been out of reach."""
+    dead: frozenset[str] = frozenset()
+    """Those of them that are known not to be just silent. They will come back empty."""
     back: Mapping[str, float] = field(default_factory=dict)
     """For how long each of these nodes was out of reach, the last time."""
     before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
@@ -69,6 +71,7 @@ class Observer:
         self._unheard = set(nodes)
         self._reports: dict[str, NodeReport] = {}
         self._down: dict[str, float] = {}
+        self._dead: set[str] = set()
         self._back: dict[str, float] = {}
         self._before_restart: dict[str, NodeReport] = {}
         self._faultless: dict[int, frozenset[str]] = {}
@@ -85,6 +88,7 @@ class Observer:
             self._snapshot = Observed(
                 reports=dict(self._reports),
                 down=dict(self._down),
+                dead=frozenset(self._dead),
                 back=dict(self._back),
                 before_restart=dict(self._before_restart),
                 is_complete=not self._unheard,
@@ -111,6 +115,7 @@ class Observer:
             self._down.setdefault(node, now_s)
         else:
             self._reports[node] = report
+            self._dead.discard(node)
             self._latest_revision = max(self._latest_revision, report.revision)
             if earlier and earlier.boot != report.boot:
                 self._before_restart[node] = earlier
@@ -131,6 +136,12 @@ class Observer:
             self._troubles.pop(node, None)
             if troubles := {n for n, each in report.generations.items() if each.cut or each.buffered}:
                 self._troubles[node] = troubles
+
+    def hear_of_death(self, node: str) -> None:
+        """Take in that a node which is out of reach has no process any more."""
+        self._news += node not in self._dead
+        self._dead.add(node)
+        self._snapshot = None
 
     def hear_of_writes(self, lagging: frozenset[int]) -> None:
         if lagging != self._lagging:
@@ -179,6 +190,8 @@ class Memory:
     """Both by deployment."""
     detours: LRUCache[Hashable, Load] = field(default_factory=lambda: LRUCache(_KEPT_DETOURS))
     """The links that each rehearsed detour fills, since every edit rehearses the unfinished rollouts."""
+    swept_s: dict[tuple[str, str], float] = field(default_factory=dict)
+    """By node and deployment, when its buffered packets were last swept, or else first seen."""
     faults: list[tuple[str | None, Exception]] = field(default_factory=list)
     """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
 
@@ -250,6 +263,11 @@ class Situation:
             draining=frozenset(self.switches_in(AdminState.DRAINING)) - gone,
         )
 
+    def silent_endpoints(self) -> frozenset[str]:
+        """Return the endpoints that are out of reach, and may come back with what they held."""
+        down = (name for name in self.observed.down if name in self.fabric.endpoints)
+        return frozenset(name for name in down if self.state.node(name).boot)
+
     # Generations and releases
 
     def progress(self, node: str, generation: Generation) -> Progress | None:
@@ -268,6 +286,10 @@ class Situation:
         """Say whether a live node has come so far with a committed generation, or no longer holds it."""
         progress = self.progress(node, generation)
         return self.up(node) and (progress is None or progress.phase >= phase)
+
+    def yet_to_join(self, generation: Generation) -> frozenset[str]:
+        """Return the invited endpoints that have not reported a generation. That is no loss."""
+        return frozenset(name for name in generation.invited if self.progress(name, generation) is None)
 
     def endpoints_of(self, generation: Generation) -> list[str]:
         return [node for node in generation.routing.entries if node in self.fabric.endpoints]

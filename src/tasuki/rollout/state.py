@@ -155,7 +155,9 @@ class Generation:
     `hosts` are the copies that it could choose from. It is worth replacing once one of the nodes or
     links in `missing` is back. `lost` is the packets that it is known so far to have lost to failures, and
     `doubtful` the registers that may have lost writes. At most `unseen` packets entered it unreported.
-    `waits` are the next-hop groups that lack a route only while a switch is being reprogrammed.
+    `waits` are the next-hop groups that lack a route only while a switch is being reprogrammed, and
+    `silent_waits` those that would have one if silent switches woke. `invited` are the endpoints that were
+    silent. They have their entries all the same, and get them from their switches when they answer.
     """
 
     number: int
@@ -171,6 +173,8 @@ class Generation:
     doubtful: frozenset[str] = frozenset()
     unseen: int = 0
     waits: tuple[Wait, ...] = ()
+    silent_waits: tuple[Wait, ...] = ()
+    invited: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -179,7 +183,8 @@ class Node:
 
     `blocked` says why it cannot be drained, and `blocked_s` since when. A switch that is `recalled` is not
     under maintenance for the time being, although a request names it, and those are the reasons.
-    `stopped` is set on every node while the cluster is stopped.
+    `stopped` is set on every node while the cluster is stopped. `sweeps` has the number of the last sweep of
+    each deployment that has packets buffered there.
     """
 
     boot: str = ""
@@ -189,6 +194,7 @@ class Node:
     blocked_s: float = 0.0
     recalled: tuple[Reason, ...] = ()
     stopped: bool = False
+    sweeps: Mapping[str, int] = field(default_factory=dict)
 
     @cached_property
     def segments(self) -> frozenset[str]:

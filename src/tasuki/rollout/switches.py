@@ -379,7 +379,7 @@ def _detour(
     current, before = state.current(deployment.id), state.generations_of(deployment.id)[-1]
     if current and allow_drops and not buffering.is_dropping(trial, current):
         # A silent node may be forwarding as well as ever, and the leave does not cover its registers.
-        for node in sorted(current.routing.lasting):
+        for node in sorted(current.routing.lasting - current.invited):
             if not trial.up(node):
                 message = f"{deployment.name} cannot move until {node}, which is out of reach, answers again."
                 return (Reason("out_of_reach", message, subjects=(deployment.name, node)),)

@@ -28,7 +28,10 @@ async def test_reprogramming_an_undrained_switch_loses_packets_and_leaves_it_emp
     await until(lambda: "s0" in leader["left"].generations[1].cut)
     hosts.send(7)
     await leader.outcome("s0")
-    await until(lambda: leader["left"].counts.get("marker", {}).get("no_path") == 7)
+    await until(lambda: leader["left"].counts["marker"]["entered"] == 12)
+    for number in (1, 2):
+        await leader.configure("left", sweeps={"marker": number})
+    await until(lambda: leader["left"].counts["marker"].get("no_path") == 7)
 
     assert len(hosts.marks) == 5
     assert (leader["s0"].pipeline, leader["s0"].generations, leader["s0"].route_entries) == (2, {}, 0)

@@ -17,7 +17,6 @@ from tasuki.emulator.node.handshake import Handshake
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, Batch, NodeMachine, Phase
-from tasuki.forwarding.machine.buffering import BUFFERING_TICKS
 from tasuki.forwarding.messages import Bind, Claim, Close, Commit, Confirm, Rebind, Recall, Unbind, Writes
 from tasuki.forwarding.packets import record
 from tests.emulator.node.rig import Packet, counting_segment
@@ -148,6 +147,6 @@ def test_a_garbled_stream_at_worst_ends_its_session_and_never_keeps_a_generation
             machine.end_session(neighbour)
         machine.commit("tenant", (1, 1 << 64))
         machine.advance()
-        for _ in range(BUFFERING_TICKS if machine.progress()[1].buffered else 0):
-            machine.tick()
+        machine.sweep("tenant", 1)
+        machine.sweep("tenant", 2)
         assert machine.progress()[1].phase == Phase.CLOSED

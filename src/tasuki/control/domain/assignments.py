@@ -133,6 +133,8 @@ class Assignments:
             reprogram=config.reprogram,
             forget=config.forget,
             senders=config.senders,
+            invited_to=config.invited_to,
+            sweeps=config.sweeps,
         )
         self._send(assignment.controller, message)
 

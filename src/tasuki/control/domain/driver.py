@@ -76,16 +76,18 @@ class Driver:
     async def run(self) -> None:
         """Dials again and again, until cancelled or outranked."""
         clock = asyncio.get_running_loop().time
-        wait_s, said_unreachable = _FIRST_REDIAL_S, False
+        wait_s = _FIRST_REDIAL_S
+        said_dead: bool | None = None
         while not self._outranked:
             dialled_at = clock()
             try:
                 await self._session()
             except* (TasukiError, OSError) as failures:
-                if self._client is not None or not said_unreachable:
+                is_dead = isinstance(failures.exceptions[0].__cause__, ConnectionRefusedError)
+                if self._client is not None or is_dead != said_dead:
                     log.info("node unreachable", node=self._node, why=repr(failures.exceptions[0]))
-                    self._report(None)
-                    said_unreachable = True
+                    self._report(None, is_dead=is_dead)
+                    said_dead = is_dead
             finally:
                 self._client = None
                 self._dialled.set()
@@ -130,8 +132,8 @@ class Driver:
             self._around.tell_leader(Outranked(message))
             raise ConflictError(f"{self._node} follows {message}.")
 
-    def _report(self, encoded: bytes | None) -> None:
-        self._around.tell_leader(Report(self._node, self._election_id.assignment, encoded))
+    def _report(self, encoded: bytes | None, *, is_dead: bool = False) -> None:
+        self._around.tell_leader(Report(self._node, self._election_id.assignment, encoded, is_dead))
 
     async def _probe(self, client: NodeClient, watch: Watch) -> None:
         directory = self._around.directory

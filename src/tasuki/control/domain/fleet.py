@@ -70,8 +70,9 @@ class Fleet:
     """For one leader's one epoch. It reaches nodes only while `run` runs.
 
     `blob` fetches a program or bank by digest. `on_report` gets None when a live controller cannot reach
-    the node; the loss of a controller says nothing about its nodes. `ahead` is the epoch of any
-    later leader that a node or controller has seen: this one is deposed, or the store has gone back.
+    the node, and `on_death` follows if its process is known to be gone. The loss of a controller says
+    nothing about its nodes. `ahead` is the epoch of any later leader that a node or controller has seen:
+    this one is deposed, or the store has gone back.
     """
 
     def __init__(
@@ -83,6 +84,7 @@ class Fleet:
         blob: Callable[[str], Awaitable[bytes]],
         on_report: Callable[[str, NodeReport | None], None],
         on_fed: Callable[[str, Fed], None] = lambda node, fed: None,
+        on_death: Callable[[str], None] = lambda node: None,
     ) -> None:
         self.ahead: int | None = None
         self._directory = directory
@@ -90,6 +92,7 @@ class Fleet:
         self._blob = blob
         self._on_report = on_report
         self._on_fed = on_fed
+        self._on_death = on_death
         self._nodes = fabric.neighbours.keys()
         self._assignments = Assignments(fabric, directory.controllers, self._send)
         self._connections: dict[str, _Connection] = {}
@@ -242,6 +245,8 @@ class Fleet:
     def _heed(self, report: messages.Report) -> None:
         if self._assignments.heeds(report):
             self._on_report(report.node, None if report.encoded is None else _decode_report(report.encoded))
+            if report.is_dead:
+                self._on_death(report.node)
 
     def _note_rank(self, seen: ElectionId) -> None:
         if seen > (self._epoch, self._assignments.latest) and (self.ahead is None or seen.epoch > self.ahead):

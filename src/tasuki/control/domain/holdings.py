@@ -53,6 +53,8 @@ class Holdings:
             commits=commits,
             forget=config.forget,
             senders=config.senders,
+            invited_to=config.invited_to,
+            sweeps=config.sweeps,
         )
 
     def note_written(self, config: Configure, routes: Routes) -> None:

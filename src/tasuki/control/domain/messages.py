@@ -52,6 +52,8 @@ class Configure(_Message, frozen=True):
     reprogram: Pipeline | None
     forget: tuple[str, ...] = ()
     senders: tuple[SenderRule, ...] = ()
+    invited_to: frozenset[int] = frozenset()
+    sweeps: Mapping[str, int] = {}
 
 
 class Blob(_Message, frozen=True):
@@ -79,11 +81,15 @@ class Beat(_Message, frozen=True):
 
 
 class Report(_Message, frozen=True):
-    """An encoded `NodeReport`, or None if the node cannot be reached."""
+    """An encoded `NodeReport`, or None if the node cannot be reached.
+
+    It `is_dead`, and not just silent, if its machine says that nothing listens at its address.
+    """
 
     node: str
     assignment: int
     encoded: bytes | None
+    is_dead: bool = False
 
 
 class Outranked(_Message, frozen=True):

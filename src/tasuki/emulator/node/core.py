@@ -21,7 +21,7 @@ from tasuki.emulator.node.link import FENCE_S
 from tasuki.emulator.node.links import Links
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.overload import Overload
-from tasuki.errors import ConflictError, NotFoundError
+from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import TAG_BYTES, Fabric
 from tasuki.forwarding import (
     NOT_DROPS,
@@ -29,12 +29,14 @@ from tasuki.forwarding import (
     Binding,
     Changed,
     HangUp,
+    Invited,
     NodeMachine,
     NodeRoutes,
     Progress,
     SenderRule,
 )
 from tasuki.forwarding.cpu_port import PacketsIn
+from tasuki.forwarding.machine import Notice
 from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, split_records
 from tasuki.wire.directory import Directory
 
@@ -75,6 +77,7 @@ class Node:
         self._overload = Overload(name)
         self.cpu_ports = CpuPorts(self._count_unfetched)
         self._hosts: Hosts | None = None
+        self._senders: tuple[SenderRule, ...] = ()
         self._has_lock = self._has_announced_traffic = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
         self._next_tick: asyncio.TimerHandle | None = None
@@ -152,13 +155,23 @@ class Node:
         with self.exclusive():
             self._machine.commit(deployment, generations)
 
+    def confirm_invitations(self, revision: int, standing: frozenset[int]) -> None:
+        with self.exclusive():
+            self._machine.confirm_invitations(revision, standing)
+            self._follow_ports()
+
+    def sweep(self, deployment: str, number: int) -> None:
+        with self.exclusive():
+            self._machine.sweep(deployment, number)
+
     def forget(self, deployment: str) -> None:
         self._machine.forget(deployment)
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
         """Says who may send on which VNIs. Raises InputError if the rules cannot be followed here."""
         if self._hosts:
-            self._hosts.restrict_senders(rules)
+            self._hosts.restrict_senders(tuple(dict.fromkeys(self._machine.invited_senders() + rules)))
+        self._senders = rules
 
     def take_down(self) -> None:
         """Ends every session, refuses new ones, and forgets routes and cells. Counts survive."""
@@ -254,6 +267,14 @@ class Node:
         if self._hosts:
             self._hosts.follow_ports()
 
+    def _open_invited_ports(self, generation: int) -> None:
+        """Guards the ports of an invitation before any packet can move, or else declines it after all."""
+        try:
+            self.restrict_senders(self._senders)
+        except InputError:
+            self._machine.remove(generation)
+        self._follow_ports()
+
     # Turns
 
     @contextlib.contextmanager
@@ -301,14 +322,7 @@ class Node:
         """Does whatever the machine has to say, and sets the timers that it needs."""
         while True:
             for notice in self._machine.advance():
-                if isinstance(notice, Changed):
-                    self._loop.call_soon(self._on_change)
-                elif isinstance(notice, HangUp):
-                    self._links.hang_up(notice.neighbour)
-                elif isinstance(notice, PacketsIn):
-                    self.cpu_ports.put(notice)
-                elif self._hosts:
-                    self._hosts.send(notice)
+                self._act_on(notice)
             self._links.flush()
             if self._machine.settled:
                 break
@@ -325,6 +339,18 @@ class Node:
             self._next_tick = self._loop.call_later(TICK_S, self._tick)
         if not self._next_retry and self._machine.needs_retry:
             self._next_retry = self._loop.call_later(RETRY_S, self._retry)
+
+    def _act_on(self, notice: Notice) -> None:
+        if isinstance(notice, Changed):
+            self._loop.call_soon(self._on_change)
+        elif isinstance(notice, HangUp):
+            self._links.hang_up(notice.neighbour)
+        elif isinstance(notice, Invited):
+            self._open_invited_ports(notice.generation)
+        elif isinstance(notice, PacketsIn):
+            self.cpu_ports.put(notice)
+        elif self._hosts:
+            self._hosts.send(notice)
 
     def _go_on(self) -> None:
         with self.exclusive():

@@ -1,7 +1,7 @@
 """The state machine that every node runs. It does no I/O and reads no clock."""
 
 from tasuki.forwarding.machine.checks import check_routes
-from tasuki.forwarding.machine.core import Changed, HangUp, NodeMachine, Notice
+from tasuki.forwarding.machine.core import Changed, HangUp, Invited, NodeMachine, Notice
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.registers import Cells
 from tasuki.forwarding.machine.traffic import NO_DEPLOYMENT, Delivery, TooBig
@@ -13,6 +13,7 @@ __all__ = [
     "Changed",
     "Delivery",
     "HangUp",
+    "Invited",
     "NodeMachine",
     "Notice",
     "Outbox",

@@ -1,4 +1,8 @@
-"""Packets whose next-hop group has no live hop, until one returns or a later generation resumes them."""
+"""Packets whose next-hop group has no live hop, until one returns or a later generation resumes them.
+
+No clock runs here. A node cannot tell whether a packet has a path, so it gives one up only for lack of room,
+or when a leader orders a sweep. With no leader, packets wait for one.
+"""
 
 import heapq
 from collections import deque
@@ -8,8 +12,6 @@ from typing import NamedTuple
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import Packet
 
-# About 20 s: time for a new leader to be elected and to lay routes, twice over.
-BUFFERING_TICKS = 400
 MOST_BUFFERED_BYTES = 128 << 20
 
 
@@ -19,8 +21,15 @@ class NoRoute(NamedTuple):
 
 
 class _Lot(NamedTuple):
-    until_tick: int
+    number: int
     packets: list[Packet]
+
+
+class _Sweep(NamedTuple):
+    """The leader's number for a sweep, and the newest lot that it found."""
+
+    number: int = 0
+    newest_lot: int = 0
 
 
 def size_of(packets: list[Packet]) -> int:
@@ -33,11 +42,9 @@ class PacketBuffer:
     def __init__(self) -> None:
         self.news = False
         self._lots: dict[NoRoute, deque[_Lot]] = {}
-        self._ticks = 0
+        self._newest_lot = 0
+        self._sweeps: dict[str, _Sweep] = {}
         self._bytes = 0
-
-    def __bool__(self) -> bool:
-        return bool(self._lots)
 
     def __contains__(self, end: NoRoute) -> bool:
         return end in self._lots
@@ -53,7 +60,8 @@ class PacketBuffer:
         if self._bytes + size_bytes > MOST_BUFFERED_BYTES:
             return False
         self._bytes += size_bytes
-        self._open(end).append(_Lot(self._ticks + BUFFERING_TICKS, packets))
+        self._newest_lot += 1
+        self._open(end).append(_Lot(self._newest_lot, packets))
         return True
 
     def move(self, end: NoRoute, to: NoRoute) -> int:
@@ -61,7 +69,7 @@ class PacketBuffer:
         if end not in self._lots:
             return 0
         lots = self._close(end)
-        self._lots[to] = deque(heapq.merge(lots, self._open(to), key=lambda lot: lot.until_tick))
+        self._lots[to] = deque(heapq.merge(lots, self._open(to), key=lambda lot: lot.number))
         return sum(len(lot.packets) for lot in lots)
 
     def take(self, end: NoRoute) -> list[Packet]:
@@ -72,17 +80,22 @@ class PacketBuffer:
             self._close(end)
         return packets
 
-    def tick(self) -> Iterator[tuple[NoRoute, list[Packet]]]:
-        """Gives up the packets that have waited too long."""
-        self._ticks += 1
+    def sweep(self, deployment: str, number: int) -> Iterator[tuple[NoRoute, list[Packet]]]:
+        """Gives up those of a deployment's packets that its last sweep found here already.
+
+        So an order that is late cannot cost a packet that came after a path had returned.
+        """
+        last = self._sweeps.get(deployment, _Sweep())
+        if number <= last.number:
+            return
+        self._sweeps[deployment] = _Sweep(number, self._newest_lot)
         for end, lots in list(self._lots.items()):
-            while lots and lots[0].until_tick <= self._ticks:
+            is_swept = end.vertex.generation.routes.deployment == deployment
+            while is_swept and lots and lots[0].number <= last.newest_lot:
                 yield end, self.take(end)
 
-    def forget(self, vertex: Vertex) -> None:
-        for end in self.places_of(vertex):
-            while end in self._lots:
-                self.take(end)
+    def forget(self, deployment: str) -> None:
+        self._sweeps.pop(deployment, None)
 
     def _open(self, end: NoRoute) -> deque[_Lot]:
         if end not in self._lots:

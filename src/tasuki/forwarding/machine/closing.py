@@ -64,7 +64,6 @@ class Closing:
     def tick(self) -> None:
         self.order_wait_ticks = {vertex: left - 1 for vertex, left in self.order_wait_ticks.items() if left}
         self.examine(self.order_wait_ticks)
-        self._traffic.expire_buffered()
 
     def next_turn(self) -> None:
         self.examine(self.releasing)

@@ -10,12 +10,14 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
+from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES, Fabric, Port
 from tasuki.forwarding.cpu_port import PacketsIn
 from tasuki.forwarding.entries import Run
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation
+from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.registers import Cells, Registers
@@ -26,13 +28,14 @@ from tasuki.forwarding.messages import (
     Close,
     Commit,
     Confirm,
+    Invite,
     Message,
     Rebind,
     Recall,
     Unbind,
     Writes,
 )
-from tasuki.forwarding.node import Binding, NodeRoutes, Progress
+from tasuki.forwarding.node import Binding, NodeRoutes, Progress, SenderRule
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, PacketLoop, Records, Runner
 
 _REMEMBERED_GENERATIONS = 32
@@ -50,7 +53,14 @@ class Changed:
     """Some generation's progress has changed in more than its counts."""
 
 
-Notice = Delivery | TooBig | PacketsIn | HangUp | Changed
+@dataclass(frozen=True, slots=True)
+class Invited:
+    """An endpoint has taken a generation from a switch, so its ports and their senders may have changed."""
+
+    generation: int
+
+
+Notice = Delivery | TooBig | PacketsIn | HangUp | Changed | Invited
 
 
 class NodeMachine:
@@ -75,7 +85,8 @@ class NodeMachine:
         self._offered: defaultdict[str, set[int]] = defaultdict(set)
         self._closing = Closing(self._traffic, self._registers)
         self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
-        self._hang_ups: list[HangUp] = []
+        self._invitations = Invitations()
+        self._notices: list[HangUp | Invited] = []
         self._awaited: frozenset[str] | None = None
         self._needs_retry = False
 
@@ -91,24 +102,22 @@ class NodeMachine:
     # From the controller
 
     def install(self, routes: NodeRoutes) -> None:
-        if routes.generation in self._generations:
-            return
-        check_routes(routes, self._name, self._traffic.links, self._traffic.vertices)
-        generation = Generation(routes, routes.first_tags.get(self._name, 0))
-        self._bind_segments(generation)
-        self._generations[generation.number] = generation
-        self._traffic.vertices.update((vertex.tag, vertex) for vertex in generation.vertices)
-        for neighbour in generation.neighbours:
+        accepted = (self._generations[number] for number in self._invitations.accepted)
+        if routes.generation in self._generations or sharing_tags(self._name, routes, accepted):
+            return  # In the second case the config is older than an invitation, and these routes are void.
+        generation = self._add(routes)
+        self._invite(generation)
+        for neighbour in generation.live_neighbours():
             self._traffic.send(neighbour, Bind(generation.number))
             if generation.number in self._offered[neighbour]:
                 self._offered[neighbour].remove(generation.number)
                 generation.unbound.remove(neighbour)
-        self._note_change()
 
     def remove(self, number: int) -> None:
         self._closing.account()
         if (generation := self._generations.pop(number, None)) is None:
             return
+        self._invitations.accepted.discard(number)
         for vertex in generation.vertices:
             self._closing.retire(vertex)
             self._registers.detach(vertex)
@@ -144,9 +153,19 @@ class NodeMachine:
                 self._wake(generation)
         self._note_change()
 
+    def confirm_invitations(self, revision: int, standing: frozenset[int]) -> None:
+        """Takes a config's `invited_to`, and removes what it has withdrawn."""
+        for number in self._invitations.confirm(revision, standing):
+            self.remove(number)
+
+    def sweep(self, deployment: str, number: int) -> None:
+        """Drops, as `no_path`, those of a deployment's buffered packets that the last sweep found."""
+        self._traffic.sweep(deployment, number)
+
     def forget(self, deployment: str) -> None:
         """Drops all that is left of a deleted deployment, whose id is never used again."""
         self._traffic.counts.pop(deployment, None)
+        self._traffic.buffer.forget(deployment)
         self._committed.pop(deployment, None)
 
     def reset(self) -> None:
@@ -181,6 +200,8 @@ class NodeMachine:
         if isinstance(message, Commit):
             self.commit(message.deployment, message.generations)
             return
+        if isinstance(message, Invite) and self._may_accept(neighbour, message):
+            self._accept(message.routes)
         generation = self._generations.get(message.generation)
         if generation is None:
             self._receive_about_unknown(neighbour, message)
@@ -233,8 +254,8 @@ class NodeMachine:
         if closing.to_examine or traffic.buffer.news:
             closing.settle()
             self._awaited = None
-        notices: list[Notice] = [*self._hang_ups, *traffic.for_hosts, *[Changed()] * closing.changed]
-        self._hang_ups, traffic.for_hosts, closing.changed = [], [], False
+        notices: list[Notice] = [*self._notices, *traffic.for_hosts, *[Changed()] * closing.changed]
+        self._notices, traffic.for_hosts, closing.changed = [], [], False
         return notices
 
     @property
@@ -287,7 +308,7 @@ class NodeMachine:
             or traffic.buffer.news
             or traffic.to_claim
             or traffic.for_hosts
-            or self._hang_ups
+            or self._notices
         )
 
     @property
@@ -300,10 +321,7 @@ class NodeMachine:
 
     @property
     def needs_tick(self) -> bool:
-        traffic = self._traffic
-        return bool(
-            self._closing.order_wait_ticks or traffic.buffer or (traffic.unstamped and self._registers)
-        )
+        return bool(self._closing.order_wait_ticks or (self._traffic.unstamped and self._registers))
 
     @property
     def counts_moved(self) -> bool:
@@ -341,6 +359,13 @@ class NodeMachine:
             for port in generation.routes.ports
             if port.endpoint == self._name and not port.is_cpu
         }
+
+    def invited_senders(self) -> tuple[SenderRule, ...]:
+        """Returns the rules that came with the newest invitation, unless a config has come since."""
+        newest = max(self._invitations.accepted, default=0)
+        return (
+            self._generations[newest].routes.senders if self._invitations.is_ahead_of_config(newest) else ()
+        )
 
     def take_arrivals(self) -> list[tuple[NodeRoutes, int]]:
         """Returns each generation that has had packets here since the last call, and how many."""
@@ -383,6 +408,15 @@ class NodeMachine:
     def _generations_of(self, deployment: str) -> list[Generation]:
         return [g for g in self._generations.values() if g.routes.deployment == deployment]
 
+    def _add(self, routes: NodeRoutes) -> Generation:
+        check_routes(routes, self._name, self._traffic.links, self._traffic.vertices)
+        generation = Generation(routes, routes.first_tags.get(self._name, 0))
+        self._bind_segments(generation)
+        self._generations[generation.number] = generation
+        self._traffic.vertices.update((vertex.tag, vertex) for vertex in generation.vertices)
+        self._note_change()
+        return generation
+
     def _bind_segments(self, generation: Generation) -> None:
         runners = generation.runners
         try:
@@ -403,16 +437,52 @@ class NodeMachine:
             generation.give_up(neighbour)
         self._closing.wake(generation, self._generations)
 
+    # Invitations
+
+    def _invite(self, generation: Generation) -> None:
+        """Offers silent endpoints their shares. One that may only be out of the leader's reach is awaited."""
+        for endpoint in generation.routes.invitations:
+            earlier = [each for each in self._generations.values() if endpoint in each.neighbours][:-1]
+            generation.start_down(endpoint)
+            if earlier and endpoint in earlier[-1].dead:
+                generation.unbound.discard(endpoint)
+        self._rebinding.recall(generation)
+
+    def _may_accept(self, neighbour: str, invite: Invite) -> bool:
+        routes, number = invite.routes, invite.generation
+        if number in self._generations or not self._invitations.stands(number):
+            return False
+        if routes.generation != number or routes.bindings or self._name not in self._traffic.endpoints:
+            raise InputError(f"{neighbour} sent an invitation that is for no endpoint of that generation.")
+        check_routes(routes, self._name, self._traffic.links, used_tags=())
+        known = self._committed.get(routes.deployment)
+        rivals = sharing_tags(self._name, routes, self._generations.values())
+        return number >= max([*rivals, *(known.generations if known else ())], default=0)
+
+    def _accept(self, routes: NodeRoutes) -> None:
+        for dropped in sharing_tags(self._name, routes, self._generations.values()):
+            self.remove(dropped)
+        generation = self._add(routes)
+        self._invitations.accepted.add(generation.number)
+        self._notices.append(Invited(generation.number))
+        for neighbour in generation.neighbours:
+            generation.start_down(neighbour)
+        generation.unbound.clear()
+        if (known := self._committed.get(routes.deployment)) and generation.number in known.generations:
+            self._wake(generation)
+
+    # Messages
+
     def _receive_about_unknown(self, neighbour: str, message: Message) -> None:
         if isinstance(message, Bind):
             self._offered[neighbour].add(message.generation)
         elif isinstance(message, Unbind):
             self._offered[neighbour].discard(message.generation)
-        elif isinstance(message, Recall | Rebind):
+        elif isinstance(message, Recall | Invite | Rebind):
             self._traffic.send(neighbour, Unbind(message.generation))
 
     def _receive_from_lost(self, neighbour: str, generation: Generation, message: Message) -> None:
-        if isinstance(message, Recall | Rebind):
+        if isinstance(message, Recall | Invite | Rebind):
             self._rebinding.receive(neighbour, generation, message)
         elif isinstance(message, Bind):
             # It has only now installed the generation, so it is not the process that was lost.
@@ -450,7 +520,7 @@ class NodeMachine:
 
     def _hang_up(self, neighbour: str) -> None:
         self.end_session(neighbour)
-        self._hang_ups.append(HangUp(neighbour))
+        self._notices.append(HangUp(neighbour))
 
     def _note_change(self) -> None:
         self._awaited = None

@@ -91,6 +91,15 @@ class Vertex:
         """Whether a group with no hops buffers its packets."""
         return (self.index, group) in self.generation.routes.waits
 
+    def drops(self, group: int) -> bool:
+        """Whether the leader knew that a group would have no route, so that buffering would be in vain."""
+        if not (hops := self.entry.groups[group]):
+            return not self.waits(group)
+        generation = self.generation
+        is_invited = any(hop.node in generation.routes.invitations for hop in hops)
+        is_unjoined = any(hop.node in generation.unjoined for hop in hops)
+        return is_invited and is_unjoined and self.next_hop(group) is None
+
     def next_hop(self, group: int) -> Hop | None:
         return next(filter(self.is_live, self.entry.groups.get(group, ())), None)
 
@@ -112,7 +121,8 @@ class Generation:
     """Nothing is sent to a neighbour in `dead`. Its edges are closed, or only down if it is `recovering`.
 
     `restored` has each neighbour that has ever come back, with the packets that its link had lost by then.
-    `claimed` has the segments whose standby has taken over.
+    `claimed` has the segments whose standby has taken over. `unjoined` has the far end of each link of an
+    invited endpoint, until that link first comes up.
     """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
@@ -126,6 +136,7 @@ class Generation:
         self.recovering: dict[str, Recovery] = {}
         self.restored: dict[str, int] = {}
         self.claimed: set[int] = set()
+        self.unjoined: set[str] = set()
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
         self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())
         self.neighbours = sorted({*self.inbound, *self.outbound})
@@ -176,6 +187,12 @@ class Generation:
     def has_open_edge(self, neighbour: str) -> bool:
         return self.inbound[neighbour] > 0 or self.outbound[neighbour] > 0
 
+    def start_down(self, neighbour: str) -> None:
+        """Starts with a neighbour's edges down, because one of the two is invited. Nothing has failed."""
+        self.take_down(neighbour)
+        self.cut.discard(neighbour)
+        self.unjoined.add(neighbour)
+
     def take_down(self, neighbour: str) -> None:
         """Stops using a neighbour's edges until it is restored. Those of register writes close."""
         self._cut(neighbour, [vertex for vertex in self.vertices if vertex.entry.watched])
@@ -191,6 +208,9 @@ class Generation:
         del self.recovering[neighbour]
         self.dead.remove(neighbour)
         self.restored[neighbour] = lost_packets
+        self.unjoined.discard(neighbour)
+        if neighbour in self.routes.invitations:
+            self.admitted.setdefault(neighbour, 0)
         closed = []
         for vertex in (vertex for vertex in self.vertices if not vertex.entry.watched):
             if not vertex.closed:

@@ -28,7 +28,7 @@ from collections.abc import Mapping
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Recovery
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Claim, Close, Commit, Rebind, Recall, Unbind
+from tasuki.forwarding.messages import Claim, Close, Commit, Invite, Rebind, Recall, Unbind
 
 
 class Rebinding:
@@ -41,6 +41,7 @@ class Rebinding:
     def lose(self, generation: Generation, neighbour: str) -> None:
         """Takes a neighbour's edges down after its session has ended, or could not be opened."""
         if neighbour in generation.recovering:
+            self._stop_awaiting(generation, neighbour)
             may_return = True
         elif neighbour in generation.live_neighbours():
             may_return = neighbour not in generation.unbound and generation.has_open_edge(neighbour)
@@ -56,6 +57,7 @@ class Rebinding:
 
     def give_up(self, generation: Generation, neighbour: str) -> None:
         """Closes a neighbour's edges for good."""
+        self._stop_awaiting(generation, neighbour)
         generation.give_up(neighbour)
         self._refresh(generation)
 
@@ -67,13 +69,22 @@ class Rebinding:
                 self.give_up(generation, neighbour)
 
     def recall(self, generation: Generation) -> None:
-        """Asks each lost neighbour whether it still holds the generation, unless that is being asked."""
-        for neighbour, recovery in generation.recovering.items():
-            if recovery is Recovery.DOWN:
-                generation.recovering[neighbour] = Recovery.RECALLED
-                self._traffic.send(neighbour, Recall(generation.number))
+        """Asks each lost neighbour whether it still holds the generation, unless that is being asked.
 
-    def receive(self, neighbour: str, generation: Generation, message: Recall | Rebind) -> None:
+        An invited endpoint waits to be asked, since a switch may not have installed the generation yet.
+        """
+        for neighbour, recovery in generation.recovering.items():
+            if recovery is not Recovery.DOWN:
+                continue
+            if neighbour not in generation.unjoined:
+                self._traffic.send(neighbour, Recall(generation.number))
+            elif share := generation.routes.invitations.get(neighbour):
+                self._traffic.send(neighbour, Invite(generation.number, share))
+            else:
+                continue
+            generation.recovering[neighbour] = Recovery.RECALLED
+
+    def receive(self, neighbour: str, generation: Generation, message: Recall | Invite | Rebind) -> None:
         """Takes the next step with a neighbour whose edges are down or closed."""
         if neighbour not in generation.recovering:
             self._traffic.send(neighbour, Unbind(generation.number))
@@ -104,9 +115,16 @@ class Rebinding:
         generation.recovering[neighbour] = Recovery.PROMISED
 
     def _restore(self, generation: Generation, neighbour: str, lost_packets: int) -> None:
+        self._stop_awaiting(generation, neighbour)
         for hop in generation.restore(neighbour, lost_packets):
             self._traffic.send(neighbour, Close(generation.number, hop.entry))
         self._refresh(generation)
+
+    def _stop_awaiting(self, generation: Generation, neighbour: str) -> None:
+        """A generation need wait only for the outcome of its first invitation, whatever that is."""
+        if neighbour in generation.unjoined and neighbour in generation.unbound:
+            generation.unbound.remove(neighbour)
+            self._closing.changed = True
 
     def _refresh(self, generation: Generation) -> None:
         """Brings the packet loop's rules up to date, and has every entry examined."""

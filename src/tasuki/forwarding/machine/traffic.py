@@ -191,8 +191,8 @@ class Traffic:
             turn_bytes += size_of(taken)
         return packets
 
-    def expire_buffered(self) -> None:
-        for end, packets in self.buffer.tick():
+    def sweep(self, deployment: str, number: int) -> None:
+        for end, packets in self.buffer.sweep(deployment, number):
             self._count_out(end.vertex.tag, "no_path", len(packets))
 
     def forget(self, vertex: Vertex) -> None:
@@ -202,7 +202,9 @@ class Traffic:
                 self.loop.set_ingress(key, None)
             del self._entrances[key]
         self.deliveries.pop(_HOSTS + vertex.tag, None)
-        self.buffer.forget(vertex)
+        for end in self.buffer.places_of(vertex):
+            while end in self.buffer:
+                self._count_out(vertex.tag, "no_path", len(self.buffer.take(end)))
         self._held_bytes -= sum(len(batch.records) for batch in vertex.held)
         del self.vertices[vertex.tag]
 
@@ -293,7 +295,7 @@ class Traffic:
     def _resend(self, vertex: Vertex, group: int, packets: list[Packet]) -> None:
         exit_ = self._exit(vertex, group)
         if exit_.outlet == _NO_ROUTE:
-            if not self.buffer.put(NoRoute(vertex, group), packets):
+            if vertex.drops(group) or not self.buffer.put(NoRoute(vertex, group), packets):
                 self._count_out(vertex.tag, "no_path", len(packets))
             return
         fitting = [packet for packet in packets if len(packet.frame) <= exit_.most_bytes]
@@ -352,15 +354,19 @@ class Traffic:
 
     def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
         return {
-            group: self._exit(vertex, group) if hops or vertex.waits(group) else None
-            for group, hops in vertex.entry.groups.items()
+            group: None if vertex.drops(group) else self._exit(vertex, group)
+            for group in vertex.entry.groups
             if group != TO_STANDBY
         }
 
     def _set_entrance(self, vertex: Vertex, ingress: Ingress) -> None:
-        """A superseded entry keeps its port until another takes it, so as to count its tenant's drops."""
+        """Gives a port to an entry, unless a newer one has it.
+
+        A superseded entry keeps its port until another takes it, so as to count its tenant's drops.
+        """
         key = _entrance_key(vertex, ingress)
-        if not vertex.has_input and self._entrances.get(key, vertex).has_input:
+        holder = self._entrances.get(key, vertex)
+        if holder.has_input and (not vertex.has_input or holder.generation.number > vertex.generation.number):
             return
         self._entrances[key] = vertex
         if isinstance(key, str):

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 
-from tasuki.fabric import Reason
+from tasuki.fabric import Port, Reason
 from tasuki.place.model import TOLERANCE_MBPS, Chain, Load, Occupancy
 from tasuki.place.network import FAR, View
 from tasuki.place.routes.failures import Failures
@@ -19,12 +19,21 @@ def stranded_pairs(
         for target in chain.service.ports:
             if not last_hosts or any(view.hops(host, target.endpoint) >= FAR for host in last_hosts):
                 why = _why_stranded(view, hosts, source.endpoint, target.endpoint)
-                flow = f"port {source.port} to port {target.port}"
-                yield Reason(
-                    "no_path",
-                    f"{chain.name} has no path from {flow}: {why}.",
-                    subjects=(f"{chain.name}: {flow}",),
-                )
+                yield _no_path(chain, source, target, why)
+
+
+def pairs_without_an_endpoint(chain: Chain, down: frozenset[str]) -> Iterator[Reason]:
+    """Yields a reason for each pair of ports of which either is at one of these endpoints."""
+    for source in chain.service.ports:
+        for target in chain.service.ports:
+            if lacking := down.intersection((source.endpoint, target.endpoint)):
+                yield _no_path(chain, source, target, f"endpoint {min(lacking)} is down")
+
+
+def _no_path(chain: Chain, source: Port, target: Port, why: str) -> Reason:
+    flow = f"port {source.port} to port {target.port}"
+    message = f"{chain.name} has no path from {flow}: {why}."
+    return Reason("no_path", message, subjects=(f"{chain.name}: {flow}",))
 
 
 def _why_stranded(view: View, hosts: Sequence[Hosts], source: str, target: str) -> str:

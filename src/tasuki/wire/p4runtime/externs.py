@@ -28,6 +28,8 @@ class Extern(enum.IntEnum):
     COMMITS = 0x84
     QUERY = 0x85
     SENDERS = 0x86
+    INVITATION = 0x87
+    SWEEP = 0x88
 
     @property
     def instance_id(self) -> int:
@@ -65,7 +67,7 @@ class Change:
     """One Write. It is void for any other boot, and after a higher revision.
 
     Each of `add_routes` is an encoded `NodeRoutes`, which a controller has no need to open.
-    `senders` replaces all the rules that the node had.
+    `senders` replaces all the rules that the node had. `invited_to` and `sweeps` are those of a `NodeConfig`.
     """
 
     boot: str
@@ -77,6 +79,8 @@ class Change:
     commits: Mapping[str, tuple[int, ...]] = field(default_factory=dict)
     forget: tuple[str, ...] = ()
     senders: tuple[SenderRule, ...] = ()
+    invited_to: frozenset[int] = frozenset()
+    sweeps: Mapping[str, int] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -196,6 +200,8 @@ def encode_change(change: Change) -> list[p4r.Update]:
         *((insert, Extern.ROUTES, routes) for routes in change.add_routes),
         (modify, Extern.COMMITS, pack(change.commits)),
         *((modify, Extern.SENDERS, pack(rule)) for rule in change.senders),
+        *((modify, Extern.INVITATION, pack(generation)) for generation in change.invited_to),
+        *((modify, Extern.SWEEP, pack(sweep)) for sweep in change.sweeps.items()),
     ]
     return [p4r.Update(type=verb, entity=extern.entity(value)) for verb, extern, value in steps]
 
@@ -223,6 +229,8 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
         commits={name: generations for each in commits for name, generations in each.items()},
         forget=tuple(take(p4r.Update.DELETE, Extern.COMMITS, str)),
         senders=tuple(take(p4r.Update.MODIFY, Extern.SENDERS, SenderRule)),
+        invited_to=frozenset(take(p4r.Update.MODIFY, Extern.INVITATION, int)),
+        sweeps=dict(take(p4r.Update.MODIFY, Extern.SWEEP, tuple[str, int])),
     )
     if values:
         raise InputError("Only routes, banks, commits and senders can be written. Entries go in a bank.")

@@ -1,0 +1,129 @@
+"""A world in which several nodes fail and return while the leader comes and goes, judged packet by packet.
+
+All failures begin before the packets that are judged, so whatever path one has when it is sent, it keeps.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from tasuki.rollout import Release
+from tests.simulator.promises import NO_DROPS, Packet, expect
+from tests.simulator.world import TICK_S, Weather, World
+
+GRACE_S = 1.0
+"""How long after a failure, or a return, packets may be lost."""
+
+
+@dataclass(frozen=True)
+class Failure:
+    node: str
+    until_s: float
+
+
+class ReturningWorld(World):
+    def __init__(self, seed: int, log: Callable[[str], None] | None = None) -> None:
+        super().__init__(seed, Weather(maintenance=0), log)
+        self._failures: list[Failure] = []
+        self._with_a_path: list[tuple[float, Packet]] = []
+        self._releases: list[Release] = []
+        # In each of the last ticks. A rebuilt copy gives a path as a node does that returns.
+        self._serving: deque[dict[str, Release | None]] = deque(maxlen=round(GRACE_S / TICK_S))
+
+    @classmethod
+    def of(cls, seed: int, kind: str | None = None, log: Callable[[str], None] | None = None) -> World:
+        return cls(seed, log)
+
+    def run(self) -> None:
+        self._pass(self.rng.uniform(3, 8), self.storm)
+        self.settle()
+        self.after(self.rng.uniform(0, 8), self._lose_the_leader)
+        for _ in range(self.rng.randint(1, 4)):
+            self._fail()
+            self._pass(self.rng.uniform(0, 1.5), self.storm)
+        self._pass(GRACE_S, self.storm)
+        self.wiring.long_silent.update(failure.node for failure in self._failures)
+        self._pass(16, self._send_and_note_paths)
+        self._pass(self.rng.choice([0, 25]), lambda: None)
+
+        self.has_election = True
+        self._pass(8, lambda: None)
+        for name in sorted(self.fabric.neighbours.keys() - self.wiring.processes.keys()):
+            self.wiring.start(name)
+        self.settle()
+        lost = [f"{sent_s:.1f} {packet}" for sent_s, packet in self._with_a_path if not packet.delivered]
+        expect(not lost, NO_DROPS, f"{len(lost)} were lost that had a path, the first sent at {lost[:1]}")
+        self.promises.check_accounts(self.leader.state, nodes_failed=True, endpoints_died=False)
+
+    def _pass(self, seconds: float, happen: Callable[[], None]) -> None:
+        for _ in range(round(seconds / TICK_S)):
+            self._note_releases()
+            self.tick(happen)
+
+    def _lose_the_leader(self) -> None:
+        """It may also go on, or be followed by another soon."""
+        away_s = self.rng.choice([0, 3, math.inf, math.inf])
+        if away_s:
+            self.has_election = False
+            self._depose()
+        if away_s < math.inf:
+            self.after(away_s, lambda: setattr(self, "has_election", True))
+
+    def _fail(self) -> None:
+        """Picks an endpoint, one of its switches, or any other node that carries packets."""
+        ports = [port for release in self._releases for port in release.chain.service.ports]
+        endpoints = [port.endpoint for port in ports] or list(self.fabric.endpoints)
+        uplinks = [switch for name in endpoints for switch in self.fabric.endpoints[name].switches]
+        hosts = [switch for release in self._releases for switch in sorted(release.switches)]
+        name = self.rng.choice(self.rng.choice([endpoints, uplinks, hosts or uplinks]))
+        if any(failure.node == name for failure in self._failures):
+            return
+        if name in self.fabric.switches and self.rng.random() < 0.3:
+            self.note(f"! kill {name}")
+            self.nodes_failed = True
+            self.promises.taken_for_dead.add(name)
+            self.wiring.kill(name)
+            self._failures.append(Failure(name, math.inf))
+            return
+        seconds = self.rng.choice([2, 4, 7, 12])
+        self.fail_node(name, "pause", seconds)
+        self._failures.append(Failure(name, self.now_s + seconds))
+
+    def _note_releases(self) -> None:
+        if self.leader:
+            self._releases = list(self.leader.state.releases.values())
+            deployments = self.leader.state.deployments.values()
+            self._serving.append({each.id: self.leader.state.release(each.serving) for each in deployments})
+
+    def _send_and_note_paths(self) -> None:
+        first = len(self.promises.packets)
+        self.send_packets()
+        out = {failure.node for failure in self._failures if self.now_s < failure.until_s + GRACE_S}
+        for packet in self.promises.packets[first:]:
+            releases = {serving.get(packet.deployment) for serving in self._serving}
+            if all(release and self._has_path(packet, release, out) for release in releases):
+                self._with_a_path.append((self.now_s, packet))
+
+    def _has_path(self, packet: Packet, release: Release, out: set[str]) -> bool:
+        """Says whether working switches join both endpoints and a loaded copy of each segment."""
+        [goal] = [port.endpoint for port in release.chain.service.ports if port.port == packet.to_port]
+        if packet.endpoint in out or goal in out:
+            return False
+        needs = [set(self.fabric.neighbours[goal])]
+        for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True):
+            needs.append({copy.switch for copy in copies if self._has_loaded(copy.switch, segment.id)})
+        islands = (self._island(switch, out) for switch in self.fabric.neighbours[packet.endpoint])
+        return any(all(island & one_of for one_of in needs) for island in islands)
+
+    def _has_loaded(self, switch: str, segment: str) -> bool:
+        process = self.wiring.processes.get(switch)
+        return bool(process) and any(each.id == segment for each in process.pipeline.segments)
+
+    def _island(self, start: str, out: set[str]) -> set[str]:
+        island, ahead = set(), [start]
+        while ahead:
+            if (name := ahead.pop()) in self.fabric.switches and name not in out and name not in island:
+                island.add(name)
+                ahead += self.fabric.neighbours[name]
+        return island
