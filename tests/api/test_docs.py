@@ -1,8 +1,9 @@
-"""The tutorial's commands run as written, and the examples in docs/api.md are valid."""
+"""The README's and the guides' commands run as written, and the examples in docs/api.md are valid."""
 
 import os
 import re
 import shlex
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -58,6 +59,15 @@ def test_the_guide_to_ones_own_program_runs_as_written(tmp_path):
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     with running_cluster(tmp_path / "examples/fabric.json", tmp_path / "run"):
         run_steps(list(steps_of("your-program.md")), tmp_path, TASUKI_STATE="run")
+
+
+def test_the_readmes_commands_run_as_written(tmp_path):
+    """With a program's JSON, so that it needs no p4c. What runs until it is ended has tests of its own."""
+    shutil.copy(ROOT / "examples/controller/learning.json", tmp_path / "mine.json")
+    [block] = blocks("../README.md", "sh")
+    commands = [line for line in block.replace("mine.p4", "mine.json").splitlines() if " & " not in line]
+    with running_cluster(ROOT / "examples/fabric.json", tmp_path / "run"):
+        run_steps([(command, "") for command in commands], tmp_path)
 
 
 def test_the_formats_that_are_shown_can_be_read():
