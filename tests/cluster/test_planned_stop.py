@@ -63,7 +63,8 @@ def test_a_stop_under_traffic_accounts_for_every_packet_though_its_leader_dies(t
         rig.client.stop_cluster()
         sending.result()
         rig.cluster.signal(signal.SIGKILL, rig.client.cluster().leader)
-        assert rig.client.deployment("app").waiting_for == "the cluster to start again"
+        stopped = rig.client.deployment("app")
+        assert (stopped.state, stopped.waiting_for) == ("rolling_out", "the cluster to start again")
 
         rig.client.start_cluster()
         seen, cells, entered, delivered, drops, register_losses = held_by(rig, "app")
