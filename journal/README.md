@@ -88,6 +88,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [What a poll costs the leader](api-polling.md)
 - [How far `plan`, `drain --dry-run` and `trace` can be believed](dry-runs.md)
 - [A trace that speaks of the source](tracing-the-source.md)
+- [Showing a tenant the packets that were really dropped](samples-of-real-drops.md)
 - [A live map of 1,200 switches](a-map-of-1200-switches.md)
 - [A family nobody had seen](a-family-nobody-had-seen.md)
 - [An endpoint that comes back](a-returning-endpoint.md)

@@ -52,7 +52,8 @@ class Request:
     @property
     def changes_state(self) -> bool:
         reading = (
-            urlsplit(self.path).path.endswith(("/plan", "/trace", "/captures")) and self.method == "POST"
+            urlsplit(self.path).path.endswith(("/plan", "/trace", "/captures", "/packets", "/drop-samples"))
+            and self.method == "POST"
         )
         return self.method != "GET" and not reading
 
@@ -76,6 +77,8 @@ def _well_formed(vni: int) -> list[Request]:
         *[Request("POST", f"{one}/plan", body(vni))] * 3,
         *[Request("POST", f"{one}/trace", json.dumps({"port": 1, "frame": samples.frame().hex()}).encode())]
         * 2,
+        Request("POST", f"{one}/packets", json.dumps({"port": 1, "frame": samples.frame().hex()}).encode()),
+        Request("POST", f"{one}/drop-samples", json.dumps({"duration_s": 0.001}).encode()),
         *(Request("POST", f"{one}/{verb}") for verb in ("pause", "resume", "versions/1/restore")),
         *(Request("GET", one + read) for read in reads),
         *(Request("GET", f"/v1/{listing}") for listing in listings),

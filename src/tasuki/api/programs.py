@@ -212,3 +212,28 @@ class Trace(Document):
     steps: tuple[TraceStep, ...] = ()
     dropped_by: str | None = None
     """Where `drop` is "program": the statement, its line, and what led to it."""
+
+
+class DropSampleRequest(Input):
+    duration_s: float = Field(default=1, gt=0, le=5)
+    most_packets: int = Field(default=5, ge=1, le=20)
+
+
+class DropSample(Document):
+    """A packet that `switch` dropped, with the `port`, `frame` and `headers` with which it had entered."""
+
+    port: int
+    frame: str
+    headers: dict[str, dict[str, Value]] = Field(default_factory=dict)
+    reason: str
+    switch: str
+    packets: int
+    """How many of the sampled packets were just like it."""
+    dropped_by: str | None = None
+    """As in a trace. Null if the packet would pass now, since a register, a meter or an entry has changed."""
+
+
+class DropSamples(Document):
+    sampled: int
+    """How many packets were watched: all that entered, or the first few thousand."""
+    drops: tuple[DropSample, ...]

@@ -157,6 +157,15 @@ class Client:
     def trace(self, name: str, packet: api.TraceRequest) -> api.Trace:
         return self._tell(api.Trace, "POST", packet, "deployments", name, "trace")
 
+    def send_packet(self, name: str, packet: api.TraceRequest) -> None:
+        """Send one real packet in by a port."""
+        content = packet.model_dump_json(exclude_unset=True).encode()
+        self._transport.send(Request("POST", _path("deployments", name, "packets"), SOLVE_TIMEOUT_S, content))
+
+    def sample_drops(self, name: str, wanted: api.DropSampleRequest) -> api.DropSamples:
+        """Watch the live traffic for a while, and return packets that the program dropped."""
+        return self._tell(api.DropSamples, "POST", wanted, "deployments", name, "drop-samples")
+
     def write(
         self,
         name: str,

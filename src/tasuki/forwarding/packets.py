@@ -41,6 +41,9 @@ ORIGIN_BYTES = 8
 REVISIONS = 1 << 32
 """A packet has its revision modulo this, and 0 for none."""
 NO_TAG = -1
+# A rule that is sampled also puts each frame that its segment takes and gives in this outlet. The tag of
+# such a record is the output port, or else one of the other two.
+SAMPLES_OUTLET, SAMPLE_ARRIVAL, SAMPLE_DROP = 1 << 20, TAGS, TAGS - 1
 # All other packets wait while segments run. So excess gets this long at a time, and no more.
 MOST_EXCESS_S = 0.1
 _BURST_S = 1.0
@@ -164,6 +167,7 @@ class Loop(Protocol):
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None: ...
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None: ...
+    def set_sampled(self, tag: int, is_sampled: bool, /) -> None: ...
     def process(self, link: int, records: Records, /) -> None: ...
     def enter(self, datagrams: Records, /) -> None: ...
     def take(self) -> list[tuple[int, bytes, bytes]]: ...
@@ -221,6 +225,7 @@ class PacketLoop:
         self._most_carried_bytes = budget_bytes - TAG_BYTES
         self._rules: dict[int, Rule | None] = {}
         self._ingress: dict[int, IngressRule | None] = {}
+        self._sampled: set[int] = set()
         self.outlets: dict[int, tuple[bytearray, array[int]]] = {}
         self.ran = False  # Set when a segment runs.
         self._counts: Counter[tuple[int, int]] = Counter()
@@ -229,6 +234,14 @@ class PacketLoop:
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None:
         self._rules[tag] = rule
+        self._sampled.discard(tag)
+
+    def set_sampled(self, tag: int, is_sampled: bool, /) -> None:
+        """Holds for a tag's present rule, if it has one."""
+        if is_sampled:
+            self._sampled.add(tag)
+        else:
+            self._sampled.discard(tag)
 
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:
         self._ingress[vni] = rule
@@ -333,6 +346,7 @@ class PacketLoop:
     def _run(self, tag: int, rule: Rule, runner: Runner, packet: _Packet) -> None:
         """Runs a packet and each of its copies. From the first copy beyond the allowance, they are excess."""
         self.ran, started_s, mark = True, self._cpu_clock(), packet.mark
+        self._sample(tag, SAMPLE_ARRIVAL, packet.frame)
         port, frame, carried_bytes = runner.process(rule.in_port, packet.frame)
         for number in itertools.count():
             if not mark and port is not None:
@@ -355,6 +369,7 @@ class PacketLoop:
         self, tag: int, rule: Rule, port: int | None, carried_bytes: int, packet: _Packet
     ) -> None:
         self._counts[tag, Event.RAN] += 1
+        self._sample(tag, SAMPLE_DROP if port is None else port, packet.frame)
         if port is None:
             self._counts[tag, Event.PROGRAM] += 1
         elif port not in rule.exits:
@@ -372,6 +387,11 @@ class PacketLoop:
         else:
             self._counts[tag, Event.DEPARTED + exit_.outlet] += 1
             self._append(tag, group, exit_, packet)
+
+    def _sample(self, tag: int, kind: int, frame: bytes) -> None:
+        if tag in self._sampled:
+            kept = b"" if kind == SAMPLE_DROP else frame[:LARGEST_PACKET_BYTES]
+            self._append(tag, 0, Exit(SAMPLES_OUTLET, kind), _Packet(kept, 0))
 
     def _append(self, tag: int, group: int, exit_: Exit, packet: _Packet) -> None:
         if exit_.outlet not in self.outlets:

@@ -66,6 +66,7 @@ def drive(loop, seed):
                     2,
                 )
                 loop.set_rule(tag, rule if random.random() < 0.9 else None)
+                loop.set_sampled(random.choice(TAGS), random.random() < 0.4)
             case 1:
                 bounds = tuple(sorted(random.getrandbits(32) for _ in range(random.randrange(4))))
                 rule = IngressRule(tag, bounds, draw_exits(random), random.choice([70, 1500]), 99)

@@ -23,7 +23,7 @@ from tasuki.cli.display.fabric import (
     switches,
     tenants,
 )
-from tasuki.cli.display.programs import counters, explanation, registers, trace
+from tasuki.cli.display.programs import counters, drop_sample, explanation, registers, trace
 from tasuki.cli.display.words import plain
 
 __all__ = [
@@ -32,6 +32,7 @@ __all__ = [
     "deployment",
     "differences",
     "drain_progress",
+    "drop_sample",
     "drops",
     "endpoints",
     "entries",

@@ -76,6 +76,19 @@ def trace(shown: api.Trace) -> Lines:
         yield indented(Text(shown.frame or "", overflow="fold"))
 
 
+def drop_sample(shown: api.DropSample) -> Lines:
+    why = shown.dropped_by or shown.reason
+    if shown.reason == "program" and not shown.dropped_by:
+        why = "the program, by a meter, or by a register or an entry that has changed since"
+    packets = counted(shown.packets, "packet")
+    yield Text.assemble(
+        plain(f"{packets} from port {shown.port}, dropped at {shown.switch}: "), plain(why, "red")
+    )
+    for header, fields in shown.headers.items():
+        values = ", ".join(f"{name}={_number(f'{header}.{name}', value)}" for name, value in fields.items())
+        yield indented(Text.assemble(plain(header, "bold"), plain(f"  {values}", "dim")))
+
+
 def _step(step: api.TraceStep) -> Text:
     words, lookup = plain(step.text), step.lookup
     if step.holds is not None:

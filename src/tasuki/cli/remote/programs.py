@@ -1,5 +1,6 @@
 """`explain`, `graph`, `trace`, `counters`, `registers` and `drops`."""
 
+import math
 from collections.abc import Iterable
 from enum import StrEnum
 from pathlib import Path
@@ -14,6 +15,8 @@ if TYPE_CHECKING:
     from tasuki.cli.remote.session import Session
 
 PANEL = "Look inside a deployment"
+
+_SAMPLES_A_SECOND = 3
 
 app = typer.Typer()
 
@@ -87,8 +90,11 @@ def trace(
     ] = None,
     tcp: Annotated[bool, typer.Option("--tcp", help="A TCP SYN, instead of UDP.")] = False,
     frame: Annotated[str | None, typer.Option(metavar="HEX", help="Or a whole Ethernet frame.")] = None,
+    send: Annotated[bool, typer.Option("--send", help="Then send it, as a real packet.")] = False,
 ) -> None:
-    """Follow one packet through the source program line by line, and over the switches. Nothing is sent.
+    """Follow one packet through the source program line by line, and over the switches.
+
+    Nothing is sent unless you say so.
 
     Examples:
       tasuki trace firewall --port 1 --src 10.0.1.1:4000 --dst 10.0.2.2:443 --tcp
@@ -100,9 +106,12 @@ def trace(
     if (frame is None) == (destination is None):
         raise typer.BadParameter("give either --dst or --frame")
     packet = frames.build(source, destination, tcp=tcp) if destination else frames.from_hex(frame or "")
+    request = api.TraceRequest(port=port, frame=packet.hex())
     with session.progress(f"{name}: tracing"):
-        found = session.client.trace(name, api.TraceRequest(port=port, frame=packet.hex()))
-    session.show(found, display.trace)
+        found = session.client.trace(name, request)
+    if send:
+        session.client.send_packet(name, request)
+    session.show(found, lambda shown: [*display.trace(shown), *["It has been sent."] * send])
 
 
 @app.command(rich_help_panel=PANEL)
@@ -138,17 +147,52 @@ def registers(session: "Session", name: Name, array: ArrayName = None) -> None:
 @app.command(rich_help_panel=PANEL)
 @remote
 def drops(
-    session: "Session", name: Annotated[str | None, typer.Argument(help="Only this deployment.")] = None
+    session: "Session",
+    name: Annotated[str | None, typer.Argument(help="Only this deployment.")] = None,
+    follow: Annotated[
+        bool, typer.Option("--follow", "-f", help="Show samples of its drops as they happen.")
+    ] = False,
+    count: Annotated[
+        int | None, typer.Option(min=1, help="With --follow, stop after so many samples.")
+    ] = None,
 ) -> None:
-    """List dropped packets, by deployment and reason.
+    """List dropped packets by deployment and reason, or follow one deployment's.
 
-    Example:
+    Examples:
       tasuki drops
+      tasuki drops --follow firewall
     """
     from tasuki.cli import display
 
+    if follow:
+        if name is None:
+            raise typer.BadParameter("--follow needs a deployment's name")
+        _follow_drops(session, name, count or math.inf)
+        return
     only = session.client.deployment(name).name if name else None
     session.show([row for row in session.client.drops() if only in (None, row.deployment)], display.drops)
+
+
+def _follow_drops(session: "Session", name: str, most_samples: float) -> None:
+    """Show samples of what the program drops, and how every reason's count grows."""
+    from collections import Counter
+
+    from tasuki import api
+    from tasuki.cli import display
+
+    counted = Counter(session.client.deployment(name).drops)
+    typer.echo(f"Following the drops of {name}. Ctrl-C ends it.", err=True)
+    shown = 0
+    while shown < most_samples:
+        wanted = api.DropSampleRequest(most_packets=int(min(_SAMPLES_A_SECOND, most_samples - shown)))
+        for sample in session.client.sample_drops(name, wanted).drops:
+            session.show(sample, display.drop_sample)
+            shown += 1
+        earlier, counted = counted, Counter(session.client.deployment(name).drops)
+        if more := counted - earlier:
+            session.say(
+                {"more_drops": more}, "Counted: " + ", ".join(f"{n:,} {why}" for why, n in more.items())
+            )
 
 
 def _chosen(names: Iterable[str], wanted: str | None, kind: str) -> list[str]:

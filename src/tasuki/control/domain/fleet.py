@@ -149,8 +149,14 @@ class Fleet:
         answer = await self._ask(node, query)
         return externs.decode_cells(answer) if answer else {}
 
-    async def send_packets_out(self, endpoint: str, deployment: str, frames: list[bytes]) -> None:
-        await self._ask(endpoint, externs.PacketOutOrder(deployment, frames))
+    async def send_packets_out(
+        self, endpoint: str, deployment: str, frames: list[bytes], *, vni: int | None = None
+    ) -> None:
+        await self._ask(endpoint, externs.PacketOutOrder(deployment, frames, vni))
+
+    async def sample(self, switch: str, deployment: str, *, goes_on: bool) -> bytes:
+        """Return the encoded `SegmentRun`s that a switch has gathered, and have it start afresh or stop."""
+        return await self._ask(switch, externs.SampleOrder(deployment, goes_on))
 
     async def fetch_packets_in(self, endpoint: str, deployment: str) -> list[bytes]:
         """Waits a while for some, and may give none."""

@@ -19,9 +19,10 @@ from tasuki.control.leader import Leader
 from tasuki.control.request import read_request
 from tasuki.entries import View
 from tasuki.errors import ConflictError, InputError
+from tasuki.fabric import Port
 from tasuki.forwarding import Deliver, Hop, Ingress, Run
 from tasuki.forwarding.flows import flow_hash, share_bounds
-from tasuki.rollout import Deployment, Generation, Situation
+from tasuki.rollout import Deployment, Generation, Release, Situation
 from tasuki.split import Split
 
 MOST_COPIES = 64
@@ -46,16 +47,33 @@ class Snapshot:
 async def trace(
     leader: Leader, situation: Situation, deployment: Deployment, packet: api.TraceRequest, tenant: str | None
 ) -> api.Trace:
+    port_of(situation, deployment, packet.port)
+    snapshot = await snapshot_of(leader, situation, deployment)
+    return await leader.workers.run(partial(follow, snapshot, packet.port, packet.frame_bytes()), tenant)
+
+
+def serving(situation: Situation, deployment: Deployment) -> tuple[Generation, Release]:
+    """Return what a packet that enters now would meet."""
     current = situation.state.current(deployment.id)
     release = situation.state.release(current.release) if current else None
     if current is None or release is None:
         raise ConflictError(f"{deployment.name} carries no packets yet. Wait until it is live.")
-    if packet.port not in (ports := [port.port for port in release.chain.service.ports]):
-        raise InputError(f"{deployment.name} has no port {packet.port}, only {', '.join(map(str, ports))}.")
+    return current, release
+
+
+def port_of(situation: Situation, deployment: Deployment, number: int) -> Port:
+    ports = {port.port: port for port in serving(situation, deployment)[1].chain.service.ports}
+    if number not in ports:
+        raise InputError(f"{deployment.name} has no port {number}, only {', '.join(map(str, ports))}.")
+    return ports[number]
+
+
+async def snapshot_of(leader: Leader, situation: Situation, deployment: Deployment) -> Snapshot:
+    current, release = serving(situation, deployment)
     with leader.blobs.reading(situation.state):
         split = await split_of(leader, release)
         document = await document_of(leader, situation.state, deployment, release.version)
-    snapshot = Snapshot(
+    return Snapshot(
         deployment.name,
         release.version,
         document,
@@ -66,7 +84,6 @@ async def trace(
         frozenset(situation.observed.down),
         situation.fabric.mtu_bytes - release.chain.metadata_bytes,
     )
-    return await leader.workers.run(partial(follow, snapshot, packet.port, packet.frame_bytes()), tenant)
 
 
 def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:
@@ -81,7 +98,7 @@ def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:
     if not switches:
         return route
     source = _interpreter(narrator.program, snapshot, p4.State(copy.deepcopy(snapshot.registers)))
-    copies = list(islice(copies_of(source, port, frame, _most_passes(snapshot.generation)), MOST_COPIES))
+    copies = list(islice(copies_of(source, port, frame, most_passes(snapshot.generation)), MOST_COPIES))
     return _narrated(route, narrator, copies, switches)
 
 
@@ -191,7 +208,7 @@ def _interpreter(program: p4.Program, snapshot: Snapshot, state: p4.State) -> p4
     return p4.Interpreter(program, snapshot.entries.entries(program.tables()), state=state)
 
 
-def _most_passes(generation: Generation) -> int:
+def most_passes(generation: Generation) -> int:
     earlier_passes = 0
     for entries in generation.routing.entries.values():
         for entry in entries:

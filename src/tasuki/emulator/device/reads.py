@@ -68,9 +68,11 @@ async def answer(device: Device, query: Query) -> bytes:
         case externs.FillOrder():
             _fill(device, query)
             return b""
-        case externs.PacketOutOrder(deployment, frames):
-            device.node.enter_by_cpu_port(deployment, frames)
+        case externs.PacketOutOrder(deployment, frames, vni):
+            device.node.enter(deployment, frames, vni)
             return b""
+        case externs.SampleOrder(deployment, goes_on):
+            return msgspec.json.encode(device.node.sample(deployment, goes_on=goes_on))
         case externs.PacketInOrder(deployment, wait_s):
             return msgspec.json.encode(await device.node.cpu_ports.fetch(deployment, wait_s))
 

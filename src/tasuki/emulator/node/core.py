@@ -6,6 +6,7 @@ whatever it came for, carries out what the machine then has to say, and lets the
 
 import asyncio
 import contextlib
+import functools
 import os
 import sys
 import time
@@ -37,11 +38,13 @@ from tasuki.forwarding import (
 )
 from tasuki.forwarding.cpu_port import PacketsIn
 from tasuki.forwarding.machine import Notice
-from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, split_records
+from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, record, split_records, vxlan_header
+from tasuki.forwarding.sampling import SegmentRun
 from tasuki.wire.directory import Directory
 
 # How often a lost neighbour is dialled again.
 RETRY_S = 0.2
+_LONGEST_SAMPLING_S = 15.0
 
 
 class Node:
@@ -82,6 +85,7 @@ class Node:
         self._next_turn: asyncio.Handle | None = None
         self._next_tick: asyncio.TimerHandle | None = None
         self._next_retry: asyncio.TimerHandle | None = None
+        self._sampling_ends: dict[str, asyncio.TimerHandle] = {}
 
     async def start(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -109,7 +113,7 @@ class Node:
         self._is_closed = True
         self._loop.remove_reader(self._datapath.doorbell())
         self._datapath.stop()
-        for pending in (self._next_turn, self._next_tick, self._next_retry):
+        for pending in (self._next_turn, self._next_tick, self._next_retry, *self._sampling_ends.values()):
             if pending:
                 pending.cancel()
         with self._locked():
@@ -185,10 +189,27 @@ class Node:
 
     # From tenants' controllers
 
-    def enter_by_cpu_port(self, deployment: str, frames: list[bytes]) -> None:
+    def enter(self, deployment: str, frames: list[bytes], vni: int | None) -> None:
+        """Takes frames from the control plane, as excess: by a VNI's port, or else by the CPU port."""
         with self.exclusive():
-            if not self._machine.enter_by_cpu_port(deployment, frames):
-                raise ConflictError(f"The CPU port is not at {self.name} at present.")
+            if vni is None:
+                has_entered = self._machine.enter_by_cpu_port(deployment, frames)
+            else:
+                routes = self._machine.routes_by_vni().get(vni)
+                if has_entered := routes is not None and routes.deployment == deployment:
+                    self._machine.enter(b"".join(record(EXCESS, vxlan_header(vni) + each) for each in frames))
+            if not has_entered:
+                raise ConflictError(f"That port is not at {self.name} at present.")
+
+    def sample(self, deployment: str, *, goes_on: bool) -> list[SegmentRun]:
+        """Returns the samples so far. Unless it is told again, sampling that goes on ends by itself."""
+        if ending := self._sampling_ends.pop(deployment, None):
+            ending.cancel()
+        if goes_on:
+            stop = functools.partial(self.sample, deployment, goes_on=False)
+            self._sampling_ends[deployment] = self._loop.call_later(_LONGEST_SAMPLING_S, stop)
+        with self.exclusive():
+            return self._machine.sample(deployment, goes_on=goes_on)
 
     @contextlib.contextmanager
     def owned_cells(self, register_id: str, generation: int) -> Iterator[Cells]:

@@ -37,6 +37,7 @@ from tasuki.forwarding.messages import (
 )
 from tasuki.forwarding.node import Binding, NodeRoutes, Progress, SenderRule
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, PacketLoop, Records, Runner
+from tasuki.forwarding.sampling import SegmentRun
 
 _REMEMBERED_GENERATIONS = 32
 
@@ -189,6 +190,10 @@ class NodeMachine:
     def enter_by_cpu_port(self, deployment: str, frames: list[bytes]) -> bool:
         """Takes packets from a tenant's controller. Returns False if its CPU port is not here at present."""
         return self._traffic.enter_by_cpu_port(deployment, frames)
+
+    def sample(self, deployment: str, *, goes_on: bool) -> list[SegmentRun]:
+        """Returns what a deployment's segments have been seen to do here, and starts afresh or stops."""
+        return self._traffic.sample(deployment, goes_on=goes_on)
 
     def note_traffic(self, *, ran: bool) -> None:
         """Packets have passed through the loop. `ran` says that they may have written to registers."""

@@ -15,6 +15,7 @@ from tasuki.forwarding.messages import Message
 from tasuki.forwarding.packets import (
     EXCESS,
     ORIGIN_BYTES,
+    SAMPLES_OUTLET,
     TAGS,
     Event,
     Exit,
@@ -22,8 +23,10 @@ from tasuki.forwarding.packets import (
     Loop,
     Rule,
     record,
+    split_records,
     vxlan_header,
 )
+from tasuki.forwarding.sampling import Sampler, SegmentRun
 
 NO_DEPLOYMENT = ""
 MOST_HELD_BYTES = 256 << 20
@@ -78,6 +81,7 @@ class Traffic:
         # By VNI, or for a CPU port, which has none, by its deployment.
         self._entrances: dict[int | str, Vertex] = {}
         self._held_bytes = 0
+        self._samplers: dict[str, Sampler] = {}
 
     def add_link(self, neighbour: str, most_bytes: int) -> None:
         """`most_bytes` is the largest packet that the link takes, less the tag."""
@@ -184,6 +188,30 @@ class Traffic:
         self.sort_output()
         return True
 
+    def sample(self, deployment: str, *, goes_on: bool) -> list[SegmentRun]:
+        """Returns what a deployment's segments have been seen to do, and starts afresh or stops."""
+        self.sort_output()
+        earlier = self._samplers.pop(deployment, Sampler())
+        if goes_on:
+            self._samplers[deployment] = Sampler()
+        self._set_sampled(deployment, is_sampled=goes_on)
+        return earlier.runs
+
+    def _take_samples(self, batch: Batch) -> None:
+        sampling = {deployment for deployment, sampler in self._samplers.items() if not sampler.is_full}
+        for tag, (kind, frame) in zip(batch.tags(), split_records(batch.records), strict=True):
+            vertex = self.vertices.get(tag)
+            if vertex and (routes := vertex.generation.routes).deployment in sampling:
+                self._samplers[routes.deployment].note(routes.generation, vertex.entry, kind, frame)
+        for deployment in sampling:
+            if self._samplers[deployment].is_full:
+                self._set_sampled(deployment, is_sampled=False)
+
+    def _set_sampled(self, deployment: str, *, is_sampled: bool) -> None:
+        for tag, vertex in self.vertices.items():
+            if vertex.generation.routes.deployment == deployment:
+                self.loop.set_sampled(tag, is_sampled)
+
     def _take_one_turn(self, place: NoRoute) -> list[Packet]:
         packets, turn_bytes = [], 0
         while place in self.buffer and turn_bytes < TURN_BYTES:
@@ -213,6 +241,9 @@ class Traffic:
         for outlet, records, origins in self.loop.take():
             if outlet < _OWN:
                 self.send(self._neighbours[outlet], Batch(records, origins))
+                continue
+            if outlet == SAMPLES_OUTLET:
+                self._take_samples(Batch(records, origins))
                 continue
             if outlet == _NO_ROUTE:
                 self._reroute([Batch(records, origins)])

@@ -116,6 +116,19 @@ class Interpreter:
                 outcomes.append(outcome)
         return outcomes
 
+    def parsed_headers(self, port: int, frame: bytes) -> dict[str, dict[str, int]]:
+        """Return the fields of each header that the parser finds, in the order of the deparser."""
+        packet, program = self._arrive(port, frame, now_us=0), self.program
+        headers = [program.headers[name] for name in program.deparser if packet.is_valid(name)]
+        return {
+            header.name: {
+                name: packet.unsigned(Field(header.name, name))
+                for name, kind in header.fields.items()
+                if not kind.varbit
+            }
+            for header in headers
+        }
+
     def _leave(self, packet: Packet, out_port: int, steps: _Steps) -> Outcome:
         if packet.unsigned(EGRESS_SPEC) == DROP_PORT:
             return Outcome(None, trace=tuple(steps or ()))

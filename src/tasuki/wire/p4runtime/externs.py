@@ -148,10 +148,18 @@ class FillOrder(_Query, frozen=True):
 
 
 class PacketOutOrder(_Query, frozen=True):
-    """Has an endpoint send frames in by a deployment's CPU port."""
+    """Has an endpoint send frames in by a deployment's CPU port, or by its port with that `vni`."""
 
     deployment: str
     frames: list[bytes]
+    vni: int | None = None
+
+
+class SampleOrder(_Query, frozen=True):
+    """Takes what a deployment's segments have been seen to do, as a list of `SegmentRun`."""
+
+    deployment: str
+    goes_on: bool
 
 
 class PacketInOrder(_Query, frozen=True):
@@ -161,7 +169,7 @@ class PacketInOrder(_Query, frozen=True):
     wait_s: float
 
 
-Order = FillOrder | PacketOutOrder | PacketInOrder
+Order = FillOrder | SampleOrder | PacketOutOrder | PacketInOrder
 """These change something, though nothing that is stored. Only a node's primary controller may give one."""
 
 Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | Order

@@ -39,3 +39,15 @@ async def trace_packet(name: str, packet: api.TraceRequest, context: Context) ->
     return await inspection.trace(
         context.leader, context.situation, context.find(name), packet, context.tenant
     )
+
+
+@router.post("/packets", status_code=204)
+async def send_packet(name: str, packet: api.TraceRequest, context: Context) -> None:
+    """Send one real packet in by a port, as if from a host. It counts as beyond the port's demand."""
+    await inspection.send_packet(context.leader, context.situation, context.find(name), packet)
+
+
+@router.post("/drop-samples")
+async def sample_drops(name: str, wanted: api.DropSampleRequest, context: Context) -> api.DropSamples:
+    """Watch the live traffic for a while, and show packets that the program dropped, and why."""
+    return await inspection.sample_drops(context.leader, context.find(name), wanted, context.tenant)

@@ -2,6 +2,7 @@
 #include "loop.h"
 
 enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14 };
+enum { SAMPLES_OUTLET = 1 << 20, SAMPLE_ARRIVAL = EXCESS - 1, SAMPLE_DROP = EXCESS - 2 };
 static const double MOST_EXCESS_S = 0.1, BURST_S = 1;
 
 static inline Rule **find_rule(Loop *self, i64 key) {
@@ -85,9 +86,16 @@ static inline void leave(Loop *self, Rule *rule, Exit *exit, Frame packet, u16 m
     }
 }
 
+static void sample(Loop *self, Rule *rule, i64 kind, Frame frame) {
+    frame.length = kind == SAMPLE_DROP ? 0 : Py_MIN(frame.length, LARGEST_PACKET_BYTES);
+    put_out(self, rule, &(Exit){.outlet = SAMPLES_OUTLET, .tag = kind}, frame, 0, 0);
+}
+
 static inline void leave_segment(Loop *self, Rule *rule, Packet packet, u16 mark, u32 revision) {
     Exit *exit = find_exit(rule, packet.port);
     count(self, rule, RAN);
+    if (rule->is_sampled)
+        sample(self, rule, packet.port == NO_PORT ? SAMPLE_DROP : packet.port, packet.frame);
     if (packet.port == NO_PORT)
         count(self, rule, PROGRAM);
     else if (!exit)
@@ -250,7 +258,7 @@ void loop_process(Loop *self, i64 link, Frame records) {
             continue;
         }
         if (gathered.count && (gathered.count == LANES || gathered.rules[0]->machine != rule->machine ||
-                               gathered.revision != revision))
+                               gathered.revision != revision || rule->is_sampled))
             run(self, &gathered, now_us);
         if (!rule->machine) {
             leave(self, rule, find_exit(rule, 0), frame, tag & EXCESS, revision);
@@ -260,6 +268,8 @@ void loop_process(Loop *self, i64 link, Frame records) {
             count(self, rule, OVER_DEMAND);
             continue;
         }
+        if (rule->is_sampled)
+            sample(self, rule, SAMPLE_ARRIVAL, frame);
         if (rule->machine->waiting_copies) {
             run_with_copies(self, rule, frame, tag & EXCESS, revision, now_us);
             continue;
@@ -491,6 +501,16 @@ static PyObject *loop_add(Loop *self, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *set_sampled(Loop *self, PyObject *arguments) {
+    i64 tag;
+    int is_sampled;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "Lp", &tag, &is_sampled))
+        return NULL;
+    if (*find_rule(self, tag))
+        (*find_rule(self, tag))->is_sampled = is_sampled;
+    Py_RETURN_NONE;
+}
+
 static int loop_init(Loop *self, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
     self->untagged.tag = NO_TAG;
     return PyArg_ParseTuple(arguments, "L", &self->most_carried_bytes) ? 0 : -1;
@@ -522,6 +542,7 @@ PyTypeObject LoopType = {
     .tp_methods = (PyMethodDef[]){
         {"add", (PyCFunction)loop_add, METH_VARARGS, NULL},
         {"remove", (PyCFunction)loop_remove, METH_O, NULL},
+        {"set_sampled", (PyCFunction)set_sampled, METH_VARARGS, NULL},
         {"process", (PyCFunction)process, METH_VARARGS, NULL},
         {"enter", (PyCFunction)enter, METH_O, NULL},
         {"with_markers", (PyCFunction)with_markers, METH_VARARGS, NULL},

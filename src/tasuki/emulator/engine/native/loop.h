@@ -21,7 +21,7 @@ typedef struct Rule {
     i64 key, tag, in_port, *numbers;
     Exit too_big, *exits;
     size_t number_count, exit_count;
-    bool counted;
+    bool counted, is_sampled;
     u64 counts[EVENT_COUNT], *arrivals; /* `arrivals` has one for each link in `numbers`. */
 } Rule;
 

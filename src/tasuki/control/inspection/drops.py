@@ -1,0 +1,106 @@
+"""Samples of the packets that a deployment's program drops, and test packets to provoke them."""
+
+import asyncio
+import contextlib
+import copy
+import weakref
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from functools import partial
+from itertools import islice
+
+import msgspec
+
+from tasuki import api, p4
+from tasuki.control.inspection.narration import Narrator, copies_of
+from tasuki.control.inspection.sources import sessions_left_out
+from tasuki.control.inspection.traces import MOST_COPIES, Snapshot, most_passes, port_of, serving, snapshot_of
+from tasuki.control.leader import Leader
+from tasuki.control.request import read_request
+from tasuki.errors import NotFoundError, UnavailableError
+from tasuki.forwarding.sampling import DroppedPacket, SegmentRun, dropped_packets
+from tasuki.rollout import Deployment, Situation
+
+_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+"""A switch keeps one sample of a deployment at a time."""
+
+
+async def sample_drops(
+    leader: Leader, deployment: Deployment, wanted: api.DropSampleRequest, tenant: str | None
+) -> api.DropSamples:
+    """Have the segments' hosts sample for a while, and explain the commonest of the drops."""
+    async with _turns.setdefault(deployment.id, asyncio.Lock()):
+        situation = leader.situation()
+        hosts = [switch for switch in serving(situation, deployment)[1].switches if situation.up(switch)]
+        await _sample_at(leader, hosts, deployment, goes_on=True)
+        await asyncio.sleep(wanted.duration_s)
+        encoded = await _sample_at(leader, hosts, deployment, goes_on=False)
+    sampled, dropped = await leader.workers.run(partial(_commonest, encoded, wanted.most_packets), tenant)
+    if not dropped:
+        return api.DropSamples(sampled=sampled, drops=())
+    snapshot = await snapshot_of(leader, leader.situation(), deployment)
+    drops = await leader.workers.run(partial(_explain, snapshot, dropped), tenant)
+    return api.DropSamples(sampled=sampled, drops=drops)
+
+
+async def send_packet(
+    leader: Leader, situation: Situation, deployment: Deployment, packet: api.TraceRequest
+) -> None:
+    """Have a port's endpoint take a frame as if one of its hosts had sent it."""
+    port = port_of(situation, deployment, packet.port)
+    vni = None if port.is_cpu else port.vni
+    await leader.fleet.send_packets_out(port.endpoint, deployment.id, [packet.frame_bytes()], vni=vni)
+
+
+async def _sample_at(
+    leader: Leader, hosts: Iterable[str], deployment: Deployment, *, goes_on: bool
+) -> dict[str, bytes]:
+    """Return what each switch has gathered, still encoded. One that does not answer is left out."""
+    gathered = {}
+
+    async def ask(switch: str) -> None:
+        with contextlib.suppress(NotFoundError, UnavailableError):
+            gathered[switch] = await leader.fleet.sample(switch, deployment.id, goes_on=goes_on)
+
+    await asyncio.gather(*map(ask, hosts))
+    return gathered
+
+
+def _commonest(encoded: Mapping[str, bytes], most: int) -> tuple[int, list[tuple[DroppedPacket, int]]]:
+    """Count the packets that were seen to enter, and list dropped ones with how often each came."""
+    runs = {switch: msgspec.json.decode(each, type=list[SegmentRun]) for switch, each in encoded.items()}
+    sampled = sum(run.frame is not None for of_switch in runs.values() for run in of_switch)
+    return sampled, Counter(dropped_packets(runs)).most_common(most)
+
+
+def _explain(snapshot: Snapshot, dropped: list[tuple[DroppedPacket, int]]) -> tuple[api.DropSample, ...]:
+    """Run each packet through the source, for its headers and the statement that drops it."""
+    narrator = None
+    if snapshot.document is not None:
+        request = read_request(snapshot.name, snapshot.document)
+        narrator = Narrator(request.program, request.entries, without=sessions_left_out(snapshot.split))
+    samples = []
+    for packet, count in dropped:
+        sample = api.DropSample(
+            port=packet.port,
+            frame=packet.frame.hex(),
+            reason=packet.reason,
+            switch=packet.switch,
+            packets=count,
+        )
+        samples.append(_narrated(sample, packet, narrator, snapshot) if narrator else sample)
+    return tuple(samples)
+
+
+def _narrated(
+    sample: api.DropSample, packet: DroppedPacket, narrator: Narrator, snapshot: Snapshot
+) -> api.DropSample:
+    entries = snapshot.entries.entries(narrator.program.tables())
+    source = p4.Interpreter(narrator.program, entries, state=p4.State(copy.deepcopy(snapshot.registers)))
+    headers = source.parsed_headers(packet.port, packet.frame)
+    copies = islice(
+        copies_of(source, packet.port, packet.frame, most_passes(snapshot.generation)), MOST_COPIES
+    )
+    ending = next((passes[-1] for passes in copies if passes[-1].dropped), None)
+    dropped_by = narrator.why_dropped(ending) if ending and packet.reason == "program" else None
+    return sample.model_copy(update={"headers": headers, "dropped_by": dropped_by})

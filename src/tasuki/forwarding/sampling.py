@@ -1,0 +1,101 @@
+"""Finds out which packets a program really drops, and gives each back as it entered.
+
+The switch that drops a packet may not know what it looked like, since earlier segments have put their values
+in its headers. So for a moment every segment notes a digest of each frame that it takes and gives. A dropped
+frame's digest is among the outputs of the segment before, and so on back to the first, which keeps frames.
+"""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+
+from tasuki.forwarding.entries import Entry, Run
+from tasuki.forwarding.packets import SAMPLE_ARRIVAL, SAMPLE_DROP
+from tasuki.p4 import PASS_PORT
+
+FIRST_SEGMENT_BYTES = 1 << 20
+"""A switch stops sampling once it has seen this much, in and out."""
+_LATER_SEGMENTS_SHARE = 3
+"""Later segments see more before they stop, so that they also see the first one's last packets."""
+
+
+@dataclass(slots=True)
+class SegmentRun:
+    """One packet in one segment. `step` is its pass and segment, and `drop` why it or a copy ended there."""
+
+    generation: int
+    step: tuple[int, int]
+    port: int
+    digest: bytes
+    frame: bytes | None
+    outputs: list[bytes] = field(default_factory=list)
+    drop: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class DroppedPacket:
+    """`port` and `frame` are those with which it entered."""
+
+    generation: int
+    port: int
+    frame: bytes
+    reason: str
+    switch: str
+
+
+class Sampler:
+    """Gathers what one deployment's segments do on one switch."""
+
+    def __init__(self) -> None:
+        self.runs: list[SegmentRun] = []
+        self._room_bytes = float(FIRST_SEGMENT_BYTES)
+
+    @property
+    def is_full(self) -> bool:
+        return self._room_bytes <= 0
+
+    def note(self, generation: int, entry: Entry, kind: int, frame: bytes) -> None:
+        """Take one record of the loop's samples. `kind` is an output port, or says that there is none."""
+        action = entry.action
+        if not isinstance(action, Run):
+            return
+        step = action.earlier_passes, action.segment
+        self._room_bytes -= len(frame) / (_LATER_SEGMENTS_SHARE if any(step) else 1)
+        if kind == SAMPLE_ARRIVAL:
+            whole = None if any(step) else frame
+            self.runs.append(SegmentRun(generation, step, action.in_port, _digest(frame), whole))
+        elif kind == SAMPLE_DROP:
+            self.runs[-1].drop = "program"
+        elif kind not in entry.groups:
+            self.runs[-1].drop = "too_many_passes" if kind == PASS_PORT else "no_such_port"
+        else:
+            self.runs[-1].outputs.append(_digest(frame))
+
+
+def dropped_packets(runs: Mapping[str, Sequence[SegmentRun]]) -> Iterator[DroppedPacket]:
+    """Yield the packets that the switches saw from their entry to their drop. `runs` are by switch."""
+    makers: dict[tuple[int, bytes], list[SegmentRun]] = defaultdict(list)
+    for of_switch in runs.values():
+        for run in of_switch:
+            for output in run.outputs:
+                makers[run.generation, output].append(run)
+    for switch, of_switch in runs.items():
+        for run in of_switch:
+            first = _first_run(run, makers) if run.drop else None
+            if run.drop and first and first.frame:
+                yield DroppedPacket(run.generation, first.port, first.frame, run.drop, switch)
+
+
+def _first_run(run: SegmentRun, makers: Mapping[tuple[int, bytes], list[SegmentRun]]) -> SegmentRun | None:
+    """Follow a packet back to where it entered. Return None if a segment on the way was not sampling."""
+    while run.frame is None:
+        earlier = [each for each in makers.get((run.generation, run.digest), ()) if each.step < run.step]
+        if not earlier:
+            return None
+        run = max(earlier, key=lambda each: each.step)
+    return run
+
+
+def _digest(frame: bytes) -> bytes:
+    return hashlib.blake2b(frame, digest_size=8).digest()

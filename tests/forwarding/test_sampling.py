@@ -1,0 +1,36 @@
+"""A dropped packet is followed back, by digests, to the frame that entered."""
+
+from tasuki.forwarding.entries import Entry, Run
+from tasuki.forwarding.packets import SAMPLE_ARRIVAL, SAMPLE_DROP
+from tasuki.forwarding.sampling import FIRST_SEGMENT_BYTES, DroppedPacket, Sampler, dropped_packets
+
+FIRST, SECOND = Entry(Run(0, in_port=7), {0: ()}, ()), Entry(Run(1), {2: ()}, ())
+
+
+def sampled(entry, *packets):
+    sampler = Sampler()
+    for arrived, port, left in packets:
+        sampler.note(1, entry, SAMPLE_ARRIVAL, arrived)
+        sampler.note(1, entry, port, left)
+    return sampler
+
+
+def test_only_a_packet_that_was_seen_all_the_way_is_given():
+    first = sampled(FIRST, (b"good", 0, b"g"), (b"bad", 0, b"b"), (b"lost", 0, b"lost"))
+    second = sampled(
+        SECOND,
+        (b"unseen", SAMPLE_DROP, b""),
+        (b"b", SAMPLE_DROP, b""),
+        (b"g", 2, b"g"),
+        (b"lost", 9, b"lost"),
+    )
+    assert list(dropped_packets({"a": first.runs, "b": second.runs})) == [
+        DroppedPacket(1, 7, b"bad", "program", "b"),
+        DroppedPacket(1, 7, b"lost", "no_such_port", "b"),
+    ]
+
+
+def test_later_segments_go_on_sampling_after_the_first_is_full():
+    packet = bytes(FIRST_SEGMENT_BYTES), SAMPLE_DROP, b""
+    assert sampled(FIRST, packet).is_full
+    assert not sampled(SECOND, packet).is_full
