@@ -2,9 +2,10 @@
 
 python -m benchmarks.packets.failover WORKLOAD --pps 3000000 --kills 20
 
-A killed switch's neighbours cannot write to it, so packets that come later are delayed and not lost. The
-figure is therefore the longest delay of any packet in the whole fabric in the second after a kill. The same
-figure for the second before shows how much of it is the machine's own noise.
+A killed switch's neighbours cannot write to it, so packets that come later are delayed and not lost. Traffic
+is back once those have arrived. So the first figure is the longest delay, in the whole fabric, of any packet
+that was sent within 25 ms of the kill. The second is that of any packet in the second after it, and takes in
+the time for which the flip to new routes holds packets. Both are also taken with no kill, to show the noise.
 """
 
 import argparse
@@ -15,7 +16,9 @@ import statistics
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from benchmarks.packets.line_rate import describe
 from tasuki.cluster import RunningCluster, running_cluster
@@ -23,6 +26,7 @@ from tasuki.cluster.exercise import Exercise
 from tasuki.emulator.traffic import Report, Traffic
 
 WARM_UP_S, WATCH_S, RECOVERY_S = 5, 1, 1
+AROUND_S = 0.025
 BUSIEST = 100
 
 
@@ -38,27 +42,41 @@ def cpu_ticks(pid: int) -> int:
     return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
 
 
-def longest_delay_ms(traffic: Traffic, victim: int | None = None) -> float:
-    before = traffic.report()
+class Delays(NamedTuple):
+    """The longest of any packet that was sent around an instant, and of any in the second after."""
+
+    around_ms: float
+    after_ms: float
+
+
+def time_packets(traffic: Traffic, victim: int | None = None) -> Delays:
+    before, instant = traffic.report(), time.time() + 4 * AROUND_S
+    traffic.start_stopwatch(instant - AROUND_S, 2 * AROUND_S)
+    time.sleep(max(instant - time.time(), 0))
     if victim:
         os.kill(victim, signal.SIGKILL)
+    is_late = time.time() > instant + AROUND_S / 2  # Then only the second figure is sure to cover the kill.
     time.sleep(WATCH_S)
-    return Report(latency=Counter(traffic.report().latency) - Counter(before.latency)).latency_ms(1)
+    after = Report(latency=Counter(traffic.report().latency) - Counter(before.latency))
+    time.sleep(RECOVERY_S if victim else 0)
+    return Delays(after.latency_ms(1) if is_late else traffic.read_stopwatch() * 1000, after.latency_ms(1))
 
 
-def summary(delays_ms: list[float]) -> str:
+def summary(delays_ms: Sequence[float]) -> str:
     return f"median {statistics.median(delays_ms):.0f} ms, worst {max(delays_ms):.0f} ms"
 
 
 def kill_in_turn(cluster: RunningCluster, traffic: Traffic, kills: int) -> list[str]:
     """Kills the busiest switch, and then others of the hundred busiest."""
     busiest, *others = busy_switches(cluster)
-    quiet_ms, killed_ms = [], []
+    quiet, killed = [], []
     for victim in [busiest, *random.Random(1).sample(others, kills - 1)]:
-        quiet_ms.append(longest_delay_ms(traffic))
-        killed_ms.append(longest_delay_ms(traffic, victim))
-        time.sleep(RECOVERY_S)
+        quiet.append(time_packets(traffic))
+        killed.append(time_packets(traffic, victim))
+    (back_ms, killed_ms), (usual_ms, quiet_ms) = zip(*killed, strict=True), zip(*quiet, strict=True)
     return [
+        "around each kill: " + " ".join(f"{delay_ms:.0f}" for delay_ms in back_ms),
+        f"traffic back after a kill: {summary(back_ms)}; with no kill: {summary(usual_ms)}",
         "after each kill: " + " ".join(f"{delay_ms:.0f}" for delay_ms in killed_ms),
         f"longest delay after a kill: {summary(killed_ms)}; before it: {summary(quiet_ms)}",
     ]

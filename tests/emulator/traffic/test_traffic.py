@@ -21,7 +21,7 @@ from tasuki.emulator.engine import (
 from tasuki.emulator.traffic import Sample, Tally, Tenant, Traffic, Vectors, packets
 from tasuki.emulator.traffic.checker import NOBODY, Checker
 from tasuki.emulator.traffic.flows import make_flows
-from tasuki.emulator.traffic.sender import Sender
+from tasuki.emulator.traffic.sender import Sender, now_us
 from tasuki.fabric import Demand, Port, Service
 from tasuki.forwarding.packets import record, split_records, vxlan_header
 
@@ -217,14 +217,18 @@ def test_the_native_sender_makes_the_packets_that_its_twin_makes(bench):
 
 def test_the_native_checker_doubts_the_packets_that_its_twin_doubts(bench):
     checker, random = bench.checker, Random(2)
-    ours, theirs = ((checker.sinks.copy(), checker.patterns, checker.latency.copy()) for _ in range(2))
+    checker.stopwatch[0] = (now_us() - 10**6) % (1 << 32), 10**9, 0
+    ours, theirs = (
+        (checker.sinks.copy(), checker.patterns, checker.latency.copy(), checker.stopwatch.copy())
+        for _ in range(2)
+    )
     for _ in range(60):
         outputs = [bytearray(output) for output in bench.outputs()]
         for output in random.sample(outputs, 9):
             output[random.choice([-random.randint(1, 16), random.randrange(60)])] ^= 1 << random.randrange(8)
         outputs += [*random.sample(outputs, 3), outputs[0][: random.randrange(40)]]
-        records, now_us = b"".join(record(0, output) for output in outputs), random.getrandbits(32)
-        assert sift_packets(records, *ours, now_us) == packets.sift_packets(records, *theirs, now_us)
+        records, at_us = b"".join(record(0, output) for output in outputs), random.getrandbits(32)
+        assert sift_packets(records, *ours, at_us) == packets.sift_packets(records, *theirs, at_us)
     assert [rows.tobytes() for rows in ours] == [rows.tobytes() for rows in theirs]
 
 

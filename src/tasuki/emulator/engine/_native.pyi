@@ -153,5 +153,5 @@ def make_packets(
     """See `tasuki.emulator.traffic.packets`, for this and the next."""
 
 def sift_packets(
-    records: bytes, sinks: object, patterns: object, delays: object, now_us: int, /
+    records: bytes, sinks: object, patterns: object, delays: object, stopwatch: object, now_us: int, /
 ) -> bytes: ...

@@ -17,6 +17,7 @@ from tasuki.emulator.traffic.packets import (
     NONE,
     SHARED,
     SINK,
+    STOPWATCH,
     Doubt,
     Rows,
     count_right,
@@ -39,6 +40,7 @@ class Checker:
 
     def __init__(self, tenants: Sequence[Tenant], flows: Sequence[Flow]) -> None:
         self.latency = np.zeros(32 * LATENCY_BUCKETS_PER_DOUBLING + 1, np.int64)
+        self.stopwatch: Rows = np.zeros(1, STOPWATCH)
         self.faults: Counter[tuple[str, str]] = Counter()
         self.examples: list[str] = []
         self._versions = {tenant.name: {1: tenant.vectors} for tenant in tenants}
@@ -77,7 +79,7 @@ class Checker:
         return np.asarray(np.any(list(self._drops[tenant].values()), axis=0))
 
     def check(self, records: bytes) -> None:
-        doubtful = sift_packets(records, self.sinks, self.patterns, self.latency, now_us())
+        doubtful = sift_packets(records, self.sinks, self.patterns, self.latency, self.stopwatch, now_us())
         for doubt, datagram in split_records(doubtful):
             if doubt == Doubt.UNMARKED:
                 self._note(None, "mangled", "a packet came with no valid mark")

@@ -99,6 +99,14 @@ class Traffic:
         """The version is live, so no packet sent from now on may get an older one."""
         self._ask(methodcaller("require", tenant, version), tenant)
 
+    def start_stopwatch(self, from_time: float, for_s: float) -> None:
+        """Times apart the packets that are sent in a span, which begins at a Unix time."""
+        self._ask(methodcaller("start_stopwatch", int(from_time * 1e6) % (1 << 32), int(for_s * 1e6)))
+
+    def read_stopwatch(self) -> float:
+        """Returns the longest delay so far of any of those, in seconds."""
+        return float(max(self._ask(Worker.read_stopwatch)) / 1e6)
+
     def report(self) -> Report:
         """Totals so far. Packets on their way count as sent, and not yet as anything else."""
         return sum(self._ask(Worker.report), Report())
@@ -135,12 +143,16 @@ def processes_for(pps: float) -> int:
 def with_sinks(
     versions: Sequence[Version], vxlan: Mapping[str, str], take_port: Callable[[], int]
 ) -> list[Version]:
-    """Has each port deliver to its own endpoint's machine, at a UDP port taken for its deployment."""
-    sinks = {name: take_port() for name in sorted({version.name for version in versions})}
+    """Has each port deliver to its own endpoint's machine, at a UDP port taken for it.
+
+    A socket for each port, and not for each deployment, gives a large tenant room for the burst after a flip.
+    """
+    ports = sorted({(version.name, port.port) for version in versions for port in version.service.ports})
+    sinks = {port: take_port() for port in ports}
     hosts = {endpoint: host_and_port(address)[0] for endpoint, address in vxlan.items()}
     return [
         version.delivered_to(
-            {p.port: f"{hosts[p.endpoint]}:{sinks[version.name]}" for p in version.service.ports}
+            {p.port: f"{hosts[p.endpoint]}:{sinks[version.name, p.port]}" for p in version.service.ports}
         )
         for version in versions
     ]

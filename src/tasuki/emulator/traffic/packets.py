@@ -28,6 +28,9 @@ _WINDOW = (_WINDOW_WORDS - 1) * 64
 
 Rows = NDArray[Any]
 
+STOPWATCH = np.dtype([("from_us", "u4"), ("for_us", "u4"), ("longest_delay_us", "u4")])
+"""Times only the packets that were sent within some span."""
+
 SOURCE = np.dtype(
     [
         ("until", "f8"),  # where its share of its port's packets ends, from 0 to 1
@@ -116,10 +119,13 @@ def make_packets(
     return b"".join(records)
 
 
-def sift_packets(records: bytes, sinks: Rows, patterns: Rows, delays: Rows, now_us: int) -> bytes:
+def sift_packets(
+    records: bytes, sinks: Rows, patterns: Rows, delays: Rows, stopwatch: Rows, now_us: int
+) -> bytes:
     """Counts the packets that equal their flow's pattern as right, and returns the rest, each with a `Doubt`.
 
-    Rows are by flow number. `delays` counts packets by the logarithm of their delay.
+    Rows are by flow number. `delays` counts packets by the logarithm of their delay. `stopwatch` is one row
+    of `STOPWATCH`.
     """
     doubtful = []
     for _, datagram in split_records(records):
@@ -128,8 +134,7 @@ def sift_packets(records: bytes, sinks: Rows, patterns: Rows, delays: Rows, now_
         if mark is None or not 0 <= row < len(sinks) or not sinks[row]["known"]:
             doubtful.append(record(Doubt.UNMARKED, datagram))
             continue
-        delay_us = (now_us - mark.sent_us + _WORD // 2) % _WORD - _WORD // 2  # below 0 if clocks differ
-        delays[int(math.log2(max(delay_us, 1)) * LATENCY_BUCKETS_PER_DOUBLING)] += 1
+        _note_delay(mark, delays, stopwatch[0], now_us)
         sink = sinks[row]
         if not _is_first_arrival(sink, mark.sequence):
             doubtful.append(record(Doubt.DUPLICATE, datagram))
@@ -138,6 +143,14 @@ def sift_packets(records: bytes, sinks: Rows, patterns: Rows, delays: Rows, now_
         else:
             count_right(sink, datagram)
     return b"".join(doubtful)
+
+
+def _note_delay(mark: Mark, delays: Rows, stopwatch: Any, now_us: int) -> None:
+    signed_us = (now_us - mark.sent_us + _WORD // 2) % _WORD - _WORD // 2  # below 0 if clocks differ
+    delay_us = max(signed_us, 1)
+    delays[int(math.log2(delay_us) * LATENCY_BUCKETS_PER_DOUBLING)] += 1
+    if (mark.sent_us - int(stopwatch["from_us"])) % _WORD < stopwatch["for_us"]:
+        stopwatch["longest_delay_us"] = max(stopwatch["longest_delay_us"], delay_us)
 
 
 def _is_first_arrival(sink: Any, sequence: int) -> bool:

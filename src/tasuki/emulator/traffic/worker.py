@@ -63,6 +63,12 @@ class Worker:
     def require(self, tenant: str, version: int) -> None:
         self._sender.require(tenant, version)
 
+    def start_stopwatch(self, from_us: int, for_us: int) -> None:
+        self._checker.stopwatch[0] = from_us, for_us, 0
+
+    def read_stopwatch(self) -> int:
+        return int(self._checker.stopwatch[0]["longest_delay_us"])
+
     def serve(self, parent: Connection) -> None:
         """Sends once a tick, and checks in between. A command is a function of this worker."""
         self._readable.register(parent, select.POLLIN)

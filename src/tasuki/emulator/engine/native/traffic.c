@@ -21,6 +21,10 @@ typedef struct {
     u64 seen[WINDOW_WORDS];
 } Sink;
 
+typedef struct {
+    u32 from_us, for_us, longest_delay_us;
+} Stopwatch;
+
 static u8 padding[LARGEST_PACKET_BYTES + 1];
 
 __attribute__((constructor)) static void fill_padding(void) {
@@ -109,11 +113,12 @@ static void count_right(Sink *sink, Frame datagram, Mark mark) {
 
 PyObject *sift_packets(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Frame records, datagram;
-    Py_buffer sinks, patterns, delays;
+    Py_buffer sinks, patterns, delays, stopwatches;
     u32 now_us;
-    if (!PyArg_ParseTuple(arguments, "y#w*y*w*I", &records.bytes, &records.length, &sinks, &patterns, &delays,
-                          &now_us))
+    if (!PyArg_ParseTuple(arguments, "y#w*y*w*w*I", &records.bytes, &records.length, &sinks, &patterns, &delays,
+                          &stopwatches, &now_us))
         return NULL;
+    Stopwatch *stopwatch = (size_t)stopwatches.len >= sizeof *stopwatch ? stopwatches.buf : NULL;
     const size_t sink_count = sinks.len / sizeof(Sink), width = sink_count ? patterns.len / sink_count : 0;
     Buffer doubtful = {0};
     for (u16 tag; next_record(&records, &tag, &datagram);) {
@@ -126,7 +131,10 @@ PyObject *sift_packets(PyObject *Py_UNUSED(module), PyObject *arguments) {
             append_record(&doubtful, UNMARKED, datagram);
             continue;
         }
-        size_t bucket = log2(Py_MAX((int32_t)(now_us - mark.sent_us), 1)) * DELAY_BUCKETS_PER_DOUBLING;
+        u32 delay_us = Py_MAX((int32_t)(now_us - mark.sent_us), 1);
+        if (stopwatch && mark.sent_us - stopwatch->from_us < stopwatch->for_us)
+            stopwatch->longest_delay_us = Py_MAX(stopwatch->longest_delay_us, delay_us);
+        size_t bucket = log2(delay_us) * DELAY_BUCKETS_PER_DOUBLING;
         if (bucket < delays.len / sizeof(u64))
             ((u64 *)delays.buf)[bucket]++;
         Frame pattern = {(u8 *)patterns.buf + row * width, Py_MIN((size_t)sink->length, width)};
@@ -140,5 +148,6 @@ PyObject *sift_packets(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyBuffer_Release(&sinks);
     PyBuffer_Release(&patterns);
     PyBuffer_Release(&delays);
+    PyBuffer_Release(&stopwatches);
     return bytes_of(&doubtful);
 }
