@@ -24,6 +24,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [What sixty thousand random splits found](sixty-thousand-splits.md)
 - [Copies and passes](copies-and-passes.md)
 - [Meters as registers](meters-as-registers.md)
+- [Digests, idle time-outs, direct meters and queues](externs-on-demand.md)
 
 ## Placement
 

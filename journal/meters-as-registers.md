@@ -32,4 +32,4 @@ Every cell has a row, rated or not. P4Runtime only ever modifies a meter, and a 
 A value set's members shape the program too: each becomes a case of the parser. The compiler reasons from which headers can be
 present, so a set that could change under it would have to be taken as matching anything. The price is that a controller cannot write one.
 
-Direct meters need a bucket for each row, and so a cell that is given out and taken back as rows come and go. That is not built.
+Direct meters, and a way for a controller to name a meter or fill a value set, came later: see [externs-on-demand.md](externs-on-demand.md).

@@ -85,9 +85,7 @@ def rig(tmp_path):
 
 def test_one_rate_holds_for_all_ports_from_the_file_and_from_a_controller(rig):
     policer, controller = rig
-    (warning,) = policer.client.plan("policer", policer.document()).warnings
-    assert policer.client.deployment("policer").warnings == (warning,)
-    assert warning.code == "meter_rates" and "Policer.allowances" in warning.message
+    assert policer.offer(4) == {AS_SENT: 4}
 
     policer.apply(policer.document({"meter": "Policer.allowances", "index": 1, "config": bursts(4, 10)}))
     shown = policer.client.deployment("policer")

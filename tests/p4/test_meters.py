@@ -128,11 +128,9 @@ def test_a_meter_survives_random_cuts(seed):
     assert not differences(program, split_at_random(program, Random(seed), ALL_PASSES), entries, packets)
 
 
-def test_a_meter_that_the_entries_do_not_name_is_left_as_it_is_and_warned_of():
+def test_a_meter_that_the_entries_do_not_name_is_left_as_it_is():
     written = document(running(RUN))
     assert p4.load_program(written, {"table_entries": []}) == p4.load_program(written)
-    assert p4.find_omissions(written)
-    assert not p4.find_omissions(written, {"meter_entries": [{"meter": "m"}]})
 
 
 @pytest.mark.parametrize("body", [(), (RUN, RUN), (p4.If(B, (RUN,)),), (p4.Exit(), RUN)])

@@ -9,7 +9,6 @@ from tasuki import p4
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 LINE = {"source_info": {"filename": "src/main.p4", "line": 7}}
-DEPTH = {"type": "field", "value": ["standard_metadata", "enq_qdepth"]}
 
 
 def in_pipeline(**parts):
@@ -23,16 +22,12 @@ def in_action(op: str, *parameters):
 @pytest.mark.parametrize(
     ("document", "kind", "name"),
     [
-        ({"meter_arrays": [{"name": "m"} | LINE]}, "meter_rates", "m"),
-        ({"meter_arrays": [{"name": "m", "is_direct": True} | LINE]}, "direct_meters", "m"),
-        ({"learn_lists": [{"name": "learned"} | LINE]}, "digests", "learned"),
-        ({"parse_vsets": [{"name": "types"} | LINE]}, "value_sets", "types"),
-        ({"calculations": [{"algo": "crc32_custom"} | LINE]}, "hash_parameters", "crc32_custom"),
-        (in_pipeline(action_profiles={"selector": {"algo": "toeplitz"}}), "hash_parameters", "toeplitz"),
-        (in_pipeline(tables={"name": "flows", "support_timeout": True}), "idle_timeouts", "flows"),
-        (in_pipeline(tables={"key": [{"target": DEPTH["value"]}]}), "queue_depths", "enq_qdepth"),
-        (in_pipeline(conditionals={"expression": DEPTH}), "queue_depths", "enq_qdepth"),
-        (in_action("assign", {}, DEPTH), "queue_depths", "enq_qdepth"),
+        ({"calculations": [{"name": "calc", "algo": "crc32_custom"} | LINE]}, "hash_parameters", "calc"),
+        (
+            in_pipeline(action_profiles={"name": "ecmp", "selector": {"algo": "toeplitz"}}),
+            "hash_parameters",
+            "ecmp",
+        ),
         (in_action("assert"), "assertions", "assert"),
         (in_action("log_msg"), "log_messages", "log_msg"),
     ],
@@ -43,8 +38,9 @@ def test_each_use_is_found_once_with_its_line(document, kind, name):
     )
 
 
-def test_a_header_field_that_is_named_like_a_queue_is_no_omission():
-    assert not p4.find_omissions(in_action("assign", {"type": "field", "value": ["report", "enq_qdepth"]}))
+def test_a_crc_that_is_given_parameters_is_no_omission():
+    document = {"calculations": [{"name": "calc", "algo": "crc32_custom"}]}
+    assert not p4.find_omissions(document, {"crc_entries": [{"calculation": "calc", "polynomial": 7}]})
 
 
 def test_a_program_that_gets_all_it_asks_for_has_none():

@@ -16,7 +16,13 @@ from tests.support.p4runtime import P4INFO, P4INFO_TEXT, PROGRAM
 
 def pipeline(p4info):
     program = p4.load_program(PROGRAM)
-    return load_pipeline(program, Schema.of(program, p4.load_profiles(PROGRAM)), p4info)
+    return load_pipeline(
+        program,
+        Schema.of(program, p4.load_profiles(PROGRAM)),
+        p4info,
+        p4.load_externs(PROGRAM),
+        p4.Settings(),
+    )
 
 
 def test_a_derived_p4info_has_the_names_aliases_and_ids_that_p4c_gives():

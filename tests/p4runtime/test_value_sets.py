@@ -1,16 +1,18 @@
-"""A value set is filled from the entries file, on a running cluster too, and outlasts a new pipeline."""
+"""A value set is filled from the entries file, on a running cluster too, and is kept as entries are."""
 
 import json
 from dataclasses import replace
 from random import Random
 
 import pytest
+from finsy.proto import p4r
 
 from tasuki import p4
 from tasuki.errors import InputError
 from tasuki.p4 import Assign, Const, op, valid
 from tasuki.split import ALL_PASSES
 from tests.support.chains import differences, split_at_random
+from tests.support.p4runtime import Set
 from tests.support.programs import samples
 from tests.support.programs.samples import OUT, A, B, frame
 
@@ -43,18 +45,24 @@ def matches(switch, a: int, b: int) -> bool:
 def test_members_match_and_an_edit_of_them_alone_takes_effect(new_switch):
     keys = {"program": program(), "p4info": None, "cpu_port": None}
     switch = new_switch(entries={}, **keys)
-    assert [warning.code for warning in switch.rig.client.deployment(switch.name).warnings] == ["value_sets"]
     assert not matches(switch, 1, 2)
 
     switch.deploy(entries=filled([1, 2], [3, "0x04"]), **keys)
-    assert not switch.rig.client.deployment(switch.name).warnings
     assert matches(switch, 1, 2) and matches(switch, 3, 4) and not matches(switch, 2, 1)
 
     switch.deploy(entries=filled([2, 1]), **keys)
     assert matches(switch, 2, 1) and not matches(switch, 1, 2)
 
-    switch.primary().set_pipeline(p4info=None, p4_device_config=json.dumps(program()).encode())
+    controller, config = (
+        switch.primary(),
+        {"p4info": None, "p4_device_config": json.dumps(program()).encode()},
+    )
+    controller.set_pipeline(Set.RECONCILE_AND_COMMIT, **config)
     assert matches(switch, 2, 1)
+    (member,) = controller.read(p4r.ValueSetEntry())[0].members
+    assert [field.exact.value for field in member.match] == [b"\2", b"\1"]
+    controller.set_pipeline(Set.VERIFY_AND_COMMIT, **config)
+    assert not matches(switch, 2, 1)
 
 
 @pytest.mark.parametrize("seed", range(4))

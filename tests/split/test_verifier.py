@@ -48,7 +48,7 @@ def only_reason(program):
     "steps",
     [
         (hashing(1000),),
-        (hashing(0, "crc8_custom"),),
+        (hashing(0, "hash_ex"),),
         (p4.Advance(Const(8)), hashing(1000)),
         (p4.ExtractNext("label"), p4.ShiftStack("label", -1), hashing(1000)),
     ],

@@ -74,6 +74,7 @@ class SigningSegment:
         self._binding, self._cells, self._last = binding, cells, last
 
     waiting_copies = 0
+    reads_queues = False
 
     def meet(self, revision, _stamps):
         return revision

@@ -11,14 +11,16 @@ from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
-from tasuki.forwarding import Register
+from tasuki.forwarding import Register, preset_of
 from tasuki.p4 import (
     FAN_OUT_TABLES,
     Entries,
     Program,
+    Settings,
     find_omissions,
     fit_together,
     load_entries,
+    load_externs,
     load_profiles,
     load_program,
     load_segment,
@@ -75,7 +77,8 @@ def compile_version(
         if kept and kept.catalog:
             entries = starting_entries(Catalog.decode(kept.catalog), entries)
         if request.p4info is not None:
-            load_pipeline(program, Schema.of(program, load_profiles(request.program)), request.p4info)
+            schema = Schema.of(program, load_profiles(request.program))
+            load_pipeline(program, schema, request.p4info, load_externs(request.program), Settings())
         return program, entries
 
     try:
@@ -93,7 +96,7 @@ def compile_version(
         ChainSegment(
             _segment_id(job, segment, bank, blobs, written_rows or {}),
             segment.needs,
-            tuple(_register(job, r) for r in segment.registers),
+            tuple(_register(job, r, entries.presets.get(r.name)) for r in segment.registers),
         )
         for segment, bank in zip(result.segments, banks, strict=True)
     )
@@ -186,11 +189,16 @@ def _segment_id(
     return kept
 
 
-def _register(job: CompileJob, shape: RegisterShape) -> Register:
-    """Identify a register. It keeps its id, and so its cells, while it keeps its name, width and size."""
+def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] | None) -> Register:
+    """Identify a register. It keeps its id, and so its cells, while it keeps its name, width and size.
+
+    Presets other than those that it began with make it a new one.
+    """
+    beginning = f"+{digest(msgspec.msgpack.encode(preset_of(presets)))[:12]}" if presets else ""
     for segment in job.earlier[-1].chain.segments if job.earlier else ():
         for register in segment.registers:
-            if RegisterShape(register.name, register.width_bits, register.size) == shape:
+            has_the_shape = RegisterShape(register.name, register.width_bits, register.size) == shape
+            if has_the_shape and register.id.endswith(beginning):
                 return replace(register, writes_per_packet=shape.writes_per_packet)
-    new_id = f"{job.deployment}:{shape.name}.{job.version}"
+    new_id = f"{job.deployment}:{shape.name}.{job.version}{beginning}"
     return Register(new_id, shape.name, shape.width_bits, shape.size, shape.writes_per_packet)

@@ -140,6 +140,10 @@ class Entries:
         finally:
             writes.unguard(holder)
 
+    def oldest_version(self, deployment: str) -> int:
+        """Return the oldest version that a write would have to fit."""
+        return min((release.version for release in self._writer.deployment(deployment).releases), default=0)
+
     def has_writes(self, deployment: str) -> bool:
         return self._writer.deployment(deployment).has_writes
 

@@ -3,8 +3,8 @@
 All of this runs in a worker. It is apart from the server so that a worker need not import that.
 """
 
-from collections import defaultdict
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
@@ -16,7 +16,7 @@ from google.protobuf.message import DecodeError
 from tasuki.control.request import read_request
 from tasuki.entries import Schema
 from tasuki.errors import InputError
-from tasuki.p4 import find_omissions, load_profiles, load_program, read_settings
+from tasuki.p4 import Settings, load_externs, load_profiles, load_program, read_settings
 from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 
 _REPLACED_KEYS = ("program", "entries", "keep_entries", "p4info", "cookie")
@@ -35,7 +35,8 @@ def load_config(name: str, body: bytes, left_out: tuple[str, ...] = ()) -> Confi
     request = read_request(name, body)
     program = load_program(request.program, request.entries, without=left_out)
     schema = Schema.of(program, load_profiles(request.program))
-    return Config(load_pipeline(program, schema, request.p4info), request.cookie)
+    externs, settings = load_externs(request.program), read_settings(request.entries)
+    return Config(load_pipeline(program, schema, request.p4info, externs, settings), request.cookie)
 
 
 def program_in(name: str, body: bytes) -> bytes:
@@ -43,14 +44,19 @@ def program_in(name: str, body: bytes) -> bytes:
 
 
 def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> bytes:
-    """Return a deployment's document with another program and no rows. A repeat gives the same bytes."""
+    """Return a deployment's document with another program and no rows. A repeat gives the same bytes.
+
+    Meters and digests stay named, which spares the controller a second edit when it turns them on again.
+    """
     config = p4r.ForwardingPipelineConfig.FromString(encoded_config)
     present = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
     keys: dict[str, object] = {key: raw for key, raw in present.items() if key not in _REPLACED_KEYS}
     keys["program"] = program = _json_in(config.p4_device_config)
-    old_entries = bytes(present.get("entries", b"null"))
-    if old_entries != b"null" and (settings := _settings_that_apply(old_entries, bytes(program))):
-        keys["entries"] = settings
+    settings = _settings_in(present, program)
+    if not keep_entries:
+        settings = replace(settings, value_sets={})
+    if settings != Settings():
+        keys["entries"] = settings.as_file()
     if config.p4info != p4i.P4Info():
         keys["p4info"] = text_format.MessageToString(config.p4info, as_one_line=True)
     if config.HasField("cookie"):
@@ -60,19 +66,53 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
     return msgspec.json.encode(keys)
 
 
-def _settings_that_apply(old_entries: bytes, program: bytes) -> dict[str, list[object]]:
-    """Return an entries file that names the same meters and fills the same value sets, in a new program.
+def with_settings(body: bytes, added: Settings) -> bytes | None:
+    """Return a document that keeps the present entries and has more settings, or None if it has those."""
+    present = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+    settings = _settings_in(present, present["program"])
+    wanted = settings.overridden_by(added)
+    wanted = replace(
+        wanted, value_sets={name: members for name, members in wanted.value_sets.items() if members}
+    )
+    if wanted == settings:
+        return None
+    presets = {key: raw for key, raw in _entries_in(present).items() if key == "register_entries"}
+    entries = msgspec.structs.asdict(wanted.as_file()) | presets
+    return msgspec.json.encode({**present, "entries": entries, "keep_entries": True})
 
-    A controller could not put either back.
+
+def with_settings_kept(earlier_body: bytes, body: bytes) -> bytes | None:
+    """Add to a document that keeps entries the last version's settings. Return None if it lacks none.
+
+    Its author may never have seen those that a controller added, and the entries could not be kept without.
     """
-    settings, kept = read_settings(old_entries), defaultdict[str, list[object]](list)
-    for each in find_omissions(program):
-        if each.kind == "meter_rates" and each.name in settings.rated_meters:
-            kept["meter_entries"].append({"meter": each.name})
-        elif each.kind == "value_sets" and each.name in settings.value_sets:
-            members = settings.value_sets[each.name]
-            kept["value_set_entries"].append({"value_set": each.name, "members": members})
-    return kept
+    earlier, keys = (msgspec.json.decode(each, type=dict[str, msgspec.Raw]) for each in (earlier_body, body))
+    kept = _settings_in(earlier, keys["program"])
+    if kept == Settings():
+        return None
+    entries = _entries_in(keys)
+    own = read_settings(msgspec.json.encode(entries))
+    lacking = Settings(
+        rated_meters=kept.rated_meters - own.rated_meters,
+        digests=kept.digests - own.digests,
+        value_sets={name: members for name, members in kept.value_sets.items() if name not in own.value_sets},
+    )
+    if lacking == Settings():
+        return None
+    extended: dict[str, object] = dict(entries)
+    for key, added in msgspec.structs.asdict(lacking.as_file()).items():
+        extended[key] = [*msgspec.json.decode(entries.get(key, b"[]"), type=list[msgspec.Raw]), *added]
+    return msgspec.json.encode({**keys, "entries": extended})
+
+
+def _entries_in(keys: Mapping[str, msgspec.Raw]) -> dict[str, msgspec.Raw]:
+    return msgspec.json.decode(keys.get("entries", b"null"), type=dict[str, msgspec.Raw] | None) or {}
+
+
+def _settings_in(keys: Mapping[str, msgspec.Raw], program: msgspec.Raw) -> Settings:
+    """Return those of a document's settings that apply to a program, which need not be its own."""
+    settings = read_settings(msgspec.json.encode(_entries_in(keys)))
+    return settings if settings == Settings() else load_externs(bytes(program)).those_that_apply(settings)
 
 
 def _json_in(device_config: bytes) -> msgspec.Raw:

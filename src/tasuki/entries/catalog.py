@@ -27,7 +27,9 @@ class Catalog:
                 base[Space(Kind.DEFAULT, name)] = {b"": _value(0, (held.default,))}
             rows: dict[bytes, bytes] = {}
             for order, row in enumerate(table.const_entries or held.rows):
-                rows.setdefault(items.row_key(row.match, row.priority), _value(order, row.calls))
+                rows.setdefault(
+                    items.row_key(row.match, row.priority), _value(order, row.calls, row.idle_timeout_ns)
+                )
             if rows:
                 base[Space(Kind.ROW, name)] = rows
         return cls(schema, base)
@@ -40,5 +42,7 @@ class Catalog:
         return msgspec.msgpack.decode(blob, type=cls)
 
 
-def _value(order: int, calls: tuple[p4.Call, ...]) -> bytes:
-    return items.value_of(order, items.encode(Body((), items.pack_calls(calls))))
+def _value(order: int, calls: tuple[p4.Call, ...], idle_timeout_ns: int = 0) -> bytes:
+    return items.value_of(
+        order, items.encode_body(Body((), items.pack_calls(calls), idle_timeout_ns=idle_timeout_ns))
+    )

@@ -2,12 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import replace
 
 from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.items import Body, Change, Changes, Kind, ShallowBody, Space
 from tasuki.entries.schema import CheckedUpdate, Schema
-from tasuki.entries.updates import Code, DefaultAction, Entity, Rejection, Verb
+from tasuki.entries.updates import Code, DefaultAction, Entity, Rejection, TableEntry, Verb
 
 MOST_BYTES = 256 << 20
 """Of one deployment's items. Tables' sizes alone would not bound them, since they do not count groups."""
@@ -24,6 +25,8 @@ class Contents:
         self.spaces: defaultdict[Space, dict[bytes, bytes]] = defaultdict(dict)
         self.size_bytes = 0
         self._users: dict[_Address, dict[_Address, None]] = {}
+        # For each direct meter's rates that have been written to: its number of cells, and those of no row.
+        self._free_cells: dict[Space, tuple[int, set[int | None]]] = {}
         for space, held in (spaces or {}).items():
             self.fill(space, held)
 
@@ -51,7 +54,21 @@ class Contents:
             self.size_bytes += len(key) + len(value)
             for source in items.sources_in(items.body_in(value)):
                 self._users.setdefault((source.space, source.key), {})[space, key] = None
+        if space in self._free_cells:
+            _, free = self._free_cells[space]
+            free.update([_cell_in(old)] if old else [])
+            free.difference_update([_cell_in(value)] if value else [])
         return old
+
+    def free_cell(self, rates: Space, cell_count: int) -> int | None:
+        """Return a cell of a direct meter that no row of its rates has, if there is one."""
+        if self._free_cells.get(rates, (None,))[0] != cell_count:
+            taken = map(_cell_in, self.spaces[rates].values())
+            self._free_cells[rates] = cell_count, set[int | None](range(cell_count)).difference(taken)
+        _, free = self._free_cells[rates]
+        cell = free.pop() if free else None  # Unlike a look at its first member, this takes constant time.
+        free.update([] if cell is None else [cell])
+        return cell
 
     def users_of(self, space: Space, key: bytes) -> list[_Address]:
         return list(self._users.get((space, key), ()))
@@ -70,7 +87,17 @@ class View:
         """Give the rows of a table, const ones included, or the members or the groups of a profile."""
         held = self._contents.spaces.get(space, {})
         self.listed += len(held)
-        return self._decoded(space, list(held), list(held.values()))
+        entities = self._decoded(space, list(held), list(held.values()))
+        rates = dict(self._rates_for(space))
+        return (_with_rates(entity, rates) for entity in entities) if rates else entities
+
+    def rows_that_time_out(self, table: str) -> dict[bytes, bytes]:
+        """Return a table's items that have an idle time-out. They are left packed, since few ever matter."""
+        held = self._contents.spaces.get(Space(Kind.ROW, table), {})
+        return {key: value for key, value in held.items() if items.has_idle_timeout(value)}
+
+    def value_of(self, space: Space, key: bytes) -> bytes | None:
+        return self._contents.spaces.get(space, {}).get(key)
 
     def count(self, space: Space) -> int:
         return len(self._contents.spaces.get(space, ()))
@@ -78,8 +105,12 @@ class View:
     def find(self, like: Entity) -> Entity | None:
         """Look up the entity that has the same key."""
         space, key = items.address_of(like)
-        value = self._contents.spaces.get(space, {}).get(key)
-        return None if value is None else items.unpack(space, key, items.body_in(value), self.schema.tables)
+        value = self.value_of(space, key)
+        if value is None:
+            return None
+        return _with_rates(
+            items.unpack(space, key, items.body_in(value), self.schema.tables), self._rates_for(space)
+        )
 
     def default_of(self, table: str) -> Entity:
         """Return a table's default action, which is the program's own unless one has been set."""
@@ -108,6 +139,13 @@ class View:
             ranked = p4.by_precedence(rows, priorities=table.has_priorities)
             found[name] = p4.TableEntries(ranked, items.calls_in(default)[0] if default else None)
         return p4.Entries(found)
+
+    def _rates_for(self, space: Space) -> Mapping[bytes, bytes]:
+        """Return the items that have the rates of a space's rows."""
+        table = self.schema.tables.get(space.name) if space.kind is Kind.ROW else None
+        if table is None or table.rates_table is None:
+            return {}
+        return self._contents.spaces.get(Space(Kind.ROW, table.rates_table), {})
 
     def _decoded(self, space: Space, keys: list[bytes], values: list[bytes]) -> Iterator[Entity]:
         for key, value in zip(keys, values, strict=True):
@@ -141,6 +179,30 @@ class Transaction:
 
     def apply(self, update: CheckedUpdate, schema: Schema, order: int) -> Rejection | None:
         """Carry out an update. `order` is for a new item. A rejection may leave steps to roll back."""
+        rejection = self._apply_to_item(update, schema, order)
+        table = schema.tables[update.space.name] if update.space.kind is Kind.ROW else None
+        if rejection or table is None or table.rates_table is None:
+            return rejection
+        row_id = p4.row_id(*items.unpack_row_key(update.key, table))
+        return self._set_rates(schema.tables[table.rates_table], row_id, update.meter_config, order)
+
+    def _set_rates(
+        self, rates: p4.TableSignature, row_id: int, config: p4.MeterConfig | None, order: int
+    ) -> Rejection | None:
+        """Give a row's direct meter its rates, or take them away. A row keeps its cell while it has any."""
+        space, key = Space(Kind.ROW, rates.name), _rates_key(row_id)
+        old = self.contents.get(space, key)
+        if config is None:
+            if old is not None:
+                self.put(space, key, None)
+            return None
+        cell = _cell_in(old) if old else self.contents.free_cell(space, rates.max_size)
+        if cell is None:
+            return Rejection(Code.RESOURCE_EXHAUSTED, f"{space} is full, at {rates.max_size}")
+        body = Body((), items.pack_calls(p4.direct_rate_row(row_id, config, cell).calls))
+        return self._set(space, key, order, items.encode_body(body))
+
+    def _apply_to_item(self, update: CheckedUpdate, schema: Schema, order: int) -> Rejection | None:
         space, key, body = update.space, update.key, update.body
         old = self.contents.get(space, key)
         if update.verb is Verb.INSERT:
@@ -150,6 +212,8 @@ class Transaction:
                 return Rejection(Code.RESOURCE_EXHAUSTED, f"{space} is full, at {schema.capacity(space)}")
         elif old is None and space.kind is not Kind.DEFAULT:
             return Rejection(Code.NOT_FOUND, f"{space} has no such {_NOUNS[space.kind]}")
+        if update.sets_only_rates:
+            return None
         if body is None:
             if self.contents.users_of(space, key):
                 return Rejection(Code.FAILED_PRECONDITION, f"that {_NOUNS[space.kind]} of {space} is in use")
@@ -188,6 +252,24 @@ class Transaction:
                 return Rejection(Code.NOT_FOUND, f"{source.space} has no such {_NOUNS[source.space.kind]}")
             if source.space.kind is Kind.GROUP:  # A row's only source, whose calls it takes as they are.
                 as_encoded = items.decode_shallow(items.body_in(value)).calls
-                return items.encode(ShallowBody(body.sources, as_encoded, body.metadata))
+                return items.encode_body(
+                    ShallowBody(body.sources, as_encoded, body.metadata, body.idle_timeout_ns)
+                )
             calls += items.decode_body(items.body_in(value)).calls * source.weight
-        return items.encode(Body(body.sources, tuple(calls), body.metadata))
+        return items.encode_body(Body(body.sources, tuple(calls), body.metadata, body.idle_timeout_ns))
+
+
+def _rates_key(row_id: int) -> bytes:
+    return items.row_key(p4.direct_rate_match(row_id), 0)
+
+
+def _cell_in(value: bytes) -> int | None:
+    return p4.cell_in(items.calls_in(value)[0])
+
+
+def _with_rates(entity: Entity, rates: Mapping[bytes, bytes]) -> Entity:
+    """Add its `meter_config` to a row. That is kept in the table of rates, where a switch needs it."""
+    if not rates or not isinstance(entity, TableEntry):
+        return entity
+    value = rates.get(_rates_key(p4.row_id(entity.match, entity.priority)))
+    return replace(entity, meter_config=p4.config_in(items.calls_in(value)[0])) if value else entity

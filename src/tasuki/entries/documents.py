@@ -65,15 +65,23 @@ def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader, schema: S
     if len(row.actions) > MOST_CALLS:
         raise InputError(f"an entry may have {MOST_CALLS} actions")
     key = items.row_key(reader.match(row), reader.priority(row))
-    body = None if verb is Verb.DELETE else items.encode(Body((), items.pack_calls(reader.calls(row))))
-    return CheckedUpdate(verb, Space(Kind.ROW, row.table), key, body)
+    if verb is Verb.DELETE:
+        return CheckedUpdate(verb, Space(Kind.ROW, row.table), key, None)
+    reader.check_resources(row)
+    body = Body((), items.pack_calls(reader.calls(row)), idle_timeout_ns=row.idle_timeout_ns)
+    return CheckedUpdate(verb, Space(Kind.ROW, row.table), key, items.encode_body(body), row.meter_config)
 
 
 def dump_row(entity: TableEntry | DefaultAction, schema: Schema) -> dict[str, Any]:
     """Write a row or a default action. One that names a member or a group is given with their actions."""
     table = schema.tables[entity.table]
     if isinstance(entity, TableEntry):
-        return p4.dump_entry(p4.Entry(entity.match, entity.calls, entity.priority), table)
+        row = p4.dump_entry(p4.Entry(entity.match, entity.calls, entity.priority), table)
+        if entity.idle_timeout_ns:
+            row["idle_timeout_ns"] = entity.idle_timeout_ns
+        if entity.meter_config:
+            row["meter_config"] = msgspec.structs.asdict(entity.meter_config)
+        return row
     if entity.call is None:
         return {"table": entity.table, "default_action": True}
     return p4.dump_default(entity.call, table)

@@ -55,6 +55,7 @@ class Body(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sources: tuple[Source, ...]
     calls: tuple[PackedCall, ...]
     metadata: bytes = b""
+    idle_timeout_ns: int = 0
 
 
 class ShallowBody(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -63,6 +64,7 @@ class ShallowBody(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sources: tuple[Source, ...]
     calls: msgspec.Raw
     metadata: bytes = b""
+    idle_timeout_ns: int = 0
 
 
 class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -81,10 +83,16 @@ decode_shallow = msgspec.msgpack.Decoder(ShallowBody).decode
 decode_changes = msgspec.msgpack.Decoder(list[Change]).decode
 _decode_numbers = msgspec.msgpack.Decoder(list[_Number]).decode
 _decode_id = msgspec.msgpack.Decoder(int).decode
-_WITHOUT_SOURCES = encode(Body((), ()))[:2]
+# An encoded body begins with how many parts it has, and then with how many sources.
+_PARTS_WITH_TIMEOUT, _NO_SOURCES = encode(Body((), ()))[:2]
 
 
 # Values
+
+
+def encode_body(body: Body | ShallowBody) -> bytes:
+    """One with no idle time-out leaves that part out, so that rows with one are found without decoding."""
+    return encode(body if body.idle_timeout_ns else (body.sources, body.calls, body.metadata))
 
 
 def value_of(order: int, body: bytes) -> bytes:
@@ -106,7 +114,11 @@ def calls_in(value: bytes) -> tuple[Call, ...]:
 
 def sources_in(body: bytes) -> tuple[Source, ...]:
     """Return a body's sources. Most have none, and those are not decoded."""
-    return () if body.startswith(_WITHOUT_SOURCES) else decode_shallow(body).sources
+    return () if body[1] == _NO_SOURCES else decode_shallow(body).sources
+
+
+def has_idle_timeout(value: bytes) -> bool:
+    return value[_ORDER_BYTES] == _PARTS_WITH_TIMEOUT
 
 
 # Entities
@@ -128,12 +140,10 @@ def address_of(entity: Entity) -> tuple[Space, bytes]:
 def pack(entity: Entity, profile: str = "") -> bytes:
     """Encode what an entity holds. `profile` is that of its table, if it names a member or a group."""
     match entity:
-        case TableEntry(member=int(member)):
-            body = Body((Source(Space(Kind.MEMBER, profile), encode(member)),), (), entity.metadata)
-        case TableEntry(group=int(group)):
-            body = Body((Source(Space(Kind.GROUP, profile), encode(group)),), (), entity.metadata)
         case TableEntry():
-            body = Body((), pack_calls(entity.calls), entity.metadata)
+            named = [(Kind.MEMBER, entity.member), (Kind.GROUP, entity.group)]
+            sources = tuple([Source(Space(kind, profile), encode(n)) for kind, n in named if n is not None])
+            body = Body(sources, pack_calls(entity.calls), entity.metadata, entity.idle_timeout_ns)
         case DefaultAction():
             body = Body((), pack_calls([entity.call] if entity.call else []), entity.metadata)
         case Member():
@@ -142,7 +152,7 @@ def pack(entity: Entity, profile: str = "") -> bytes:
             members = Space(Kind.MEMBER, entity.profile)
             sources = tuple(Source(members, encode(member), weight) for member, weight in entity.members)
             body = Body(sources, (), entity.metadata)
-    return encode(body)
+    return encode_body(body)
 
 
 def unpack(space: Space, key: bytes, body: bytes, tables: Mapping[str, TableSignature]) -> Entity:
@@ -154,7 +164,9 @@ def unpack(space: Space, key: bytes, body: bytes, tables: Mapping[str, TableSign
             match, priority = unpack_row_key(key, tables[space.name])
             named = {source.space.kind: _decode_id(source.key) for source in held.sources}
             member, group = named.get(Kind.MEMBER), named.get(Kind.GROUP)
-            return TableEntry(space.name, match, priority, calls, member, group, held.metadata)
+            return TableEntry(
+                space.name, match, priority, calls, member, group, held.metadata, held.idle_timeout_ns
+            )
         case Kind.DEFAULT:
             return DefaultAction(space.name, calls[0] if calls else None, held.metadata)
         case Kind.MEMBER:

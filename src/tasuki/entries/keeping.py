@@ -67,11 +67,11 @@ def starting_entries(kept: Catalog, given: p4.Entries) -> p4.Entries:
             for key, value in () if _is_const(space, kept.schema) else kept.base.get(space, {}).items():
                 entity = items.unpack(space, key, items.body_in(value), kept.schema.tables)
                 if isinstance(entity, TableEntry):
-                    rows.append(p4.Entry(entity.match, entity.calls, entity.priority))
+                    rows.append(p4.Entry(entity.match, entity.calls, entity.priority, entity.idle_timeout_ns))
                 elif isinstance(entity, DefaultAction):
                     default = entity.call
         tables[name] = p4.TableEntries(tuple(rows), default)
-    return p4.Entries(tables)
+    return p4.Entries(tables, given.presets)
 
 
 def _is_const(space: Space, schema: Schema) -> bool:

@@ -21,12 +21,17 @@ _LARGEST_ID = (1 << 32) - 1
 
 
 class CheckedUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """An update that is sound in itself, as an item. `body` is None where the item is to go."""
+    """An update that is sound in itself, as an item. `body` is None where the item is to go.
+
+    One that `sets_only_rates` has none either, and leaves the item alone.
+    """
 
     verb: Verb
     space: Space
     key: bytes
     body: bytes | None
+    meter_config: p4.MeterConfig | None = None
+    sets_only_rates: bool = False
 
     @classmethod
     def decode_all(cls, encoded: bytes) -> list["CheckedUpdate"]:
@@ -80,12 +85,16 @@ class Schema:
         entity, profile = update.entity, None
         if rejection := self._why_unsound(update):
             return rejection
+        meter_config = None
         if isinstance(entity, TableEntry):
             profile = self.profile_by_table.get(entity.table)
+            meter_config = None if update.verb is Verb.DELETE else entity.meter_config
         is_reset = isinstance(entity, DefaultAction) and entity.call is None
-        goes = update.verb is Verb.DELETE or is_reset
+        goes = update.verb is Verb.DELETE or is_reset or update.sets_only_rates
         body = None if goes else items.pack(entity, profile.name if profile else "")
-        return CheckedUpdate(update.verb, *items.address_of(entity), body)
+        return CheckedUpdate(
+            update.verb, *items.address_of(entity), body, meter_config, update.sets_only_rates
+        )
 
     def allows_all_of(self, origin: "Schema", space: Space) -> bool:
         """Say whether any one item that another version allows in a space fits this one too."""
@@ -99,7 +108,11 @@ class Schema:
     def _allows_table_of(self, origin: "Schema", name: str) -> bool:
         """The usual edits, which resize a table or add an action, need no look at its rows."""
         old, new = origin.tables.get(name), self.tables.get(name)
-        if old is None or new is None or replace(new, max_size=old.max_size, actions=old.actions) != old:
+        if old is None or new is None:
+            return False
+        if replace(new, max_size=old.max_size, actions=old.actions, rates_table=old.rates_table) != old:
+            return False
+        if name.startswith(p4.RATES_PREFIX) and new.max_size < old.max_size:  # Its rows may name cells.
             return False
         old_profile, new_profile = origin.profile_by_table.get(name), self.profile_by_table.get(name)
         if old_profile and (new_profile is None or new_profile.name != old_profile.name):
@@ -146,9 +159,7 @@ class Schema:
                 return Rejection(Code.NOT_FOUND, str(unknown("table", entity.table, self.tables)))
             if isinstance(entity, DefaultAction):
                 return _check_default(update.verb, entity, table)
-            if rejection := _check_match(entity, table):
-                return rejection
-            return None if update.verb is Verb.DELETE else self._check_action(entity, table)
+            return self._check_row(update, entity, table)
         profile = self.profiles.get(entity.profile)
         if profile is None:
             return Rejection(Code.NOT_FOUND, str(unknown("action profile", entity.profile, self.profiles)))
@@ -157,6 +168,15 @@ class Schema:
         if isinstance(entity, Group):
             return _check_group(entity, profile)
         return None if update.verb is Verb.DELETE else self._check_member(entity, profile)
+
+    def _check_row(self, update: Update, entry: TableEntry, table: TableSignature) -> Rejection | None:
+        if table.has_const_entries and not update.sets_only_rates:
+            return Rejection(Code.PERMISSION_DENIED, "the table has const entries")
+        if (rejection := _check_match(entry, table)) or update.verb is Verb.DELETE:
+            return rejection
+        if fault := table.fault_in_resources(entry.idle_timeout_ns, entry.meter_config):
+            return _invalid(fault)
+        return None if update.sets_only_rates else self._check_action(entry, table)
 
     def _check_action(self, entry: TableEntry, table: TableSignature) -> Rejection | None:
         named = entry.group if entry.member is None else entry.member
@@ -210,8 +230,6 @@ def _check_group(group: Group, profile: ActionProfile) -> Rejection | None:
 
 
 def _check_match(entry: TableEntry, table: TableSignature) -> Rejection | None:
-    if table.has_const_entries:
-        return Rejection(Code.PERMISSION_DENIED, "the table has const entries")
     if not table.keys:
         return _invalid("the table has no key, so only its default action can be set")
     if len(entry.match) != len(table.keys):
@@ -250,4 +268,5 @@ def _check_call(call: Call, table: TableSignature) -> Rejection | None:
             return Rejection(
                 Code.OUT_OF_RANGE, f"{place}: {shown(argument)} does not fit in {parameter.bits} bits"
             )
-    return None
+    fault = p4.fault_in_rates(table.name, table.max_size, call)
+    return _invalid(fault) if fault else None

@@ -3,7 +3,7 @@
 import enum
 from dataclasses import dataclass
 
-from tasuki.p4 import Call, Match
+from tasuki.p4 import Call, Match, MeterConfig
 
 
 @dataclass(frozen=True, slots=True)
@@ -11,7 +11,8 @@ class TableEntry:
     """A row, known by its table, match and priority. The priority is 0 unless a key is ternary or a range.
 
     It has exactly one of `calls`, `member` and `group`, unless it is being deleted. Several calls need a
-    selector. `metadata` is kept for the controller, and means nothing to a switch.
+    selector. `metadata` is kept for the controller, and means nothing to a switch. Nor does
+    `idle_timeout_ns`, which is 0 for none. `meter_config` has the rates of the row's direct meter.
     """
 
     table: str
@@ -21,6 +22,8 @@ class TableEntry:
     member: int | None = None
     group: int | None = None
     metadata: bytes = b""
+    idle_timeout_ns: int = 0
+    meter_config: MeterConfig | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,8 +65,11 @@ class Verb(enum.Enum):
 
 @dataclass(frozen=True, slots=True)
 class Update:
+    """One that `sets_only_rates` modifies a row's `meter_config`, and leaves the rest of the row as it is."""
+
     verb: Verb
     entity: Entity
+    sets_only_rates: bool = False
 
 
 class Code(enum.IntEnum):

@@ -21,7 +21,7 @@ from typing import NamedTuple, Protocol
 
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.flows import flow_hash
-from tasuki.p4 import PASS_PORT
+from tasuki.p4 import PASS_PORT, Queue
 
 RECORD_HEADER = struct.Struct("<HH")
 LARGEST_PACKET_BYTES = 0xFFFF
@@ -69,6 +69,12 @@ class Runner(Protocol):
 
     def next_copy(self, frame: bytes, /) -> tuple[int | None, bytes, int]:
         """Makes one of those, from the same frame."""
+
+    @property
+    def reads_queues(self) -> bool: ...
+
+    def set_queue(self, port: int, queue: Queue, /) -> None:
+        """Says what the next packets find ahead of them, if they leave by this port."""
 
 
 class Event(enum.IntEnum):
@@ -215,7 +221,10 @@ class _Packet(NamedTuple):
 
 
 class PacketLoop:
-    """`cpu_clock` gives the thread's processor time. The default clocks never move."""
+    """`cpu_clock` gives the thread's processor time. The default clocks never move.
+
+    `queue_between` says what a packet finds between two links. Without a datapath, queues are empty.
+    """
 
     def __init__(
         self, budget_bytes: int, cpu_clock: Callable[[], float] = float, clock: Callable[[], float] = float
@@ -227,6 +236,7 @@ class PacketLoop:
         self._ingress: dict[int, IngressRule | None] = {}
         self._sampled: set[int] = set()
         self.outlets: dict[int, tuple[bytearray, array[int]]] = {}
+        self.queue_between: Callable[[int, int], Queue] | None = None
         self.ran = False  # Set when a segment runs.
         self._counts: Counter[tuple[int, int]] = Counter()
         self._sent_markers: defaultdict[int, dict[int, int]] = defaultdict(dict)
@@ -260,6 +270,7 @@ class PacketLoop:
                 self._counts[NO_TAG, Event.UNKNOWN_TAG] += 1
             else:
                 self._counts[tag, Event.ARRIVED + link] += 1
+                self._show_queues(rule, link)
                 self._pass(tag, rule, _Packet(packet, mark, self._received_markers[link].get(tag, 0)))
 
     def enter(self, datagrams: Records, /) -> None:
@@ -332,6 +343,11 @@ class PacketLoop:
             if exit_.outlet not in dead_links:
                 return exit_
         return None
+
+    def _show_queues(self, rule: Rule, link: int) -> None:
+        if self.queue_between and rule.runner and rule.runner.reads_queues:
+            for port, exit_ in rule.exits.items():
+                rule.runner.set_queue(port, self.queue_between(link, exit_.outlet) if exit_ else Queue())
 
     def _pass(self, tag: int, rule: Rule, packet: _Packet) -> None:
         if rule.runner is None:

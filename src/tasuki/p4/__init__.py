@@ -9,16 +9,19 @@ from tasuki.p4.access import (
     implicit_writes,
     is_glue,
     most_writes,
+    read_after_queueing,
     reads,
     statements_in,
     writes,
 )
 from tasuki.p4.bmv2.dump import dump_program
+from tasuki.p4.bmv2.externs import Externs, load_externs
 from tasuki.p4.bmv2.load import load_program, load_segment
 from tasuki.p4.bmv2.omissions import Omission, OmissionKind, find_omissions
 from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.bmv2.profiles import ActionProfile, load_profiles
 from tasuki.p4.bmv2.source_map import LAST_CHOICE, Excerpt, map_source
+from tasuki.p4.digests import DigestConfig, digest_config_in, digest_row, digest_table
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
 from tasuki.p4.expressions import (
     COMPARISONS,
@@ -40,15 +43,27 @@ from tasuki.p4.expressions import (
     valid,
     walk,
 )
-from tasuki.p4.hashes import HASHES
+from tasuki.p4.hashes import CRCS, HASHES, Crc
 from tasuki.p4.interpreter.state import State
 from tasuki.p4.interpreter.switch import Interpreter, Outcome, Step
 from tasuki.p4.interpreter.values import apply_operator, stored
-from tasuki.p4.metering.rates import MeterConfig, rate_row, rate_tables, rates_in
+from tasuki.p4.metering.rates import (
+    RATES_PREFIX,
+    MeterConfig,
+    cell_in,
+    config_in,
+    direct_rate_match,
+    direct_rate_row,
+    fault_in_rates,
+    rate_row,
+    rate_tables,
+    rates_in,
+)
 from tasuki.p4.program import (
     ARRIVAL_TIME,
     CHECKSUM_ERROR,
     CORE_ERRORS,
+    DIGEST_PREFIX,
     DROP_PORT,
     EGRESS_PORT,
     EGRESS_SESSIONS,
@@ -66,6 +81,7 @@ from tasuki.p4.program import (
     PARSER_ERROR,
     PASS_PORT,
     PRIORITY,
+    ROW_ID_PREFIX,
     STANDARD_METADATA,
     Action,
     Advance,
@@ -90,6 +106,7 @@ from tasuki.p4.program import (
     ParserStep,
     Pipeline,
     Program,
+    Queue,
     SelectKey,
     Table,
     Verify,
@@ -107,7 +124,7 @@ from tasuki.p4.runtime import (
     fit_together,
     load_entries,
 )
-from tasuki.p4.settings import read_settings
+from tasuki.p4.settings import Settings, read_settings
 from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
 from tasuki.p4.statements import (
     Assign,
@@ -119,6 +136,7 @@ from tasuki.p4.statements import (
     Exit,
     Hash,
     If,
+    Learn,
     Literal,
     Meter,
     Random,
@@ -140,6 +158,8 @@ __all__ = [
     "COMPARISONS",
     "CONNECTIVES",
     "CORE_ERRORS",
+    "CRCS",
+    "DIGEST_PREFIX",
     "DROP_PORT",
     "EGRESS_PORT",
     "EGRESS_SESSIONS",
@@ -160,6 +180,8 @@ __all__ = [
     "PARSER_ERROR",
     "PASS_PORT",
     "PRIORITY",
+    "RATES_PREFIX",
+    "ROW_ID_PREFIX",
     "SESSION_TRUNCATION",
     "STANDARD_METADATA",
     "VALID",
@@ -182,6 +204,8 @@ __all__ = [
     "CopyHeader",
     "CopyStack",
     "Count",
+    "Crc",
+    "DigestConfig",
     "DirectMeter",
     "Drop",
     "Entries",
@@ -189,6 +213,7 @@ __all__ = [
     "Excerpt",
     "Exit",
     "Expression",
+    "Externs",
     "Extract",
     "ExtractNext",
     "Field",
@@ -200,6 +225,7 @@ __all__ = [
     "Key",
     "KeySignature",
     "LastField",
+    "Learn",
     "Literal",
     "Lookahead",
     "Masked",
@@ -222,6 +248,7 @@ __all__ = [
     "ParserStep",
     "Pipeline",
     "Program",
+    "Queue",
     "Random",
     "Range",
     "ReadRegister",
@@ -230,6 +257,7 @@ __all__ = [
     "SelectKey",
     "SetInvalid",
     "SetValid",
+    "Settings",
     "ShiftStack",
     "State",
     "Statement",
@@ -245,12 +273,20 @@ __all__ = [
     "arrays",
     "by_precedence",
     "calculation_reads",
+    "cell_in",
+    "config_in",
+    "digest_config_in",
+    "digest_row",
+    "digest_table",
+    "direct_rate_match",
+    "direct_rate_row",
     "dump_default",
     "dump_entries",
     "dump_entry",
     "dump_program",
     "entity_in",
     "envelope_bytes",
+    "fault_in_rates",
     "fields_in",
     "find_omissions",
     "fit_together",
@@ -262,6 +298,7 @@ __all__ = [
     "is_boolean",
     "is_glue",
     "load_entries",
+    "load_externs",
     "load_profiles",
     "load_program",
     "load_segment",
@@ -272,6 +309,7 @@ __all__ = [
     "rate_row",
     "rate_tables",
     "rates_in",
+    "read_after_queueing",
     "read_settings",
     "reads",
     "rewrite",

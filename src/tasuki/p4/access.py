@@ -123,6 +123,17 @@ def calculation_reads(calculation: Calculation, program: Program) -> set[Field]:
     return fields | _validity_of(fields, program)
 
 
+def read_after_queueing(program: Program) -> set[Field]:
+    """Those that egress reads, or the update of a checksum."""
+    found: set[Field] = set()
+    for node in program.egress.nodes.values():
+        found |= reads(node, program) | implicit_reads(node, program)
+    for checksum in program.checksums:
+        if checksum.update:
+            found |= fields_in(checksum.condition) | calculation_reads(checksum.calculation, program)
+    return found
+
+
 def is_glue(table: Table) -> bool:
     """Whether the table takes no stage: it has no key, and only moves, masks, shifts and selects."""
     return not table.keys and all(map(_is_glue_statement, statements_in(table)))

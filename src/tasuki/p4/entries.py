@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import xxhash
 
-_ROW_ID_BITS = 53  # The most that every JSON parser keeps exact.
+ROW_ID_BITS = 53  # The most that every JSON parser keeps exact.
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,17 +44,19 @@ class Entry:
     """One match for each key, and one call, or behind a selector a group: `calls[hash % len(calls)]`.
 
     The higher priority wins. It is 0 in a table that has no ternary or range key.
+    An idle time-out concerns only the controller, and no packet can tell.
     """
 
     match: tuple[Match, ...]
     calls: tuple[Call, ...]
     priority: int = 0
+    idle_timeout_ns: int = field(default=0, compare=False)
 
 
 def row_id(match: Iterable[Match], priority: int) -> int:
     """Number a row by its key alone, so that every switch and version gives it the same counter cell."""
     parts = [f"{m.low:x}-{m.high:x}" if isinstance(m, Range) else f"{m.value:x}&{m.mask:x}" for m in match]
-    return xxhash.xxh3_64_intdigest(f"{priority} {' '.join(parts)}".encode()) >> (64 - _ROW_ID_BITS)
+    return xxhash.xxh3_64_intdigest(f"{priority} {' '.join(parts)}".encode()) >> (64 - ROW_ID_BITS)
 
 
 def by_precedence(rows: Iterable[Entry], *, priorities: bool) -> tuple[Entry, ...]:
@@ -85,12 +87,19 @@ _EMPTY = TableEntries()
 
 @dataclass(frozen=True, slots=True)
 class Entries:
-    """By table name. A table with neither rows nor a default is absent."""
+    """By table name. A table with neither rows nor a default is absent.
+
+    `presets` has the cells that each register starts with, by index. All other cells start as 0.
+    """
 
     tables: Mapping[str, TableEntries] = field(default_factory=dict)
+    presets: Mapping[str, Mapping[int, int]] = field(default_factory=dict)
 
     def of(self, table: str) -> TableEntries:
         return self.tables.get(table, _EMPTY)
 
-    def restrict(self, tables: Container[str]) -> "Entries":
-        return Entries({name: held for name, held in self.tables.items() if name in tables})
+    def restrict(self, tables: Container[str], registers: Container[str] = ()) -> "Entries":
+        return Entries(
+            {name: held for name, held in self.tables.items() if name in tables},
+            {name: cells for name, cells in self.presets.items() if name in registers},
+        )

@@ -7,6 +7,7 @@ import binascii
 import functools
 import operator
 from collections.abc import Callable
+from dataclasses import dataclass
 
 import xxhash
 
@@ -17,30 +18,47 @@ def _words(data: bytes, size: int) -> list[int]:
     return [int.from_bytes(data[at : at + size].ljust(size, b"\0")) for at in range(0, len(data), size)]
 
 
-def _reflected_crc(polynomial: int) -> Callable[[bytes], int]:
-    """`polynomial` has its bits reversed. The remainder starts at 0 and is not inverted."""
+def reflected(value: int, bits: int) -> int:
+    """Return a value with the order of its bits reversed."""
+    return int(f"{value:0{bits}b}"[::-1], 2)
 
-    def divide(remainder: int) -> int:
+
+@dataclass(frozen=True, slots=True)
+class Crc:
+    """A cyclic redundancy check of 8, 16, 32 or 64 bits. Its parameters have simple_switch's names."""
+
+    bits: int
+    polynomial: int
+    initial_remainder: int = 0
+    final_xor_value: int = 0
+    data_reflected: bool = False
+    remainder_reflected: bool = False
+
+    def __call__(self, data: bytes) -> int:
+        table, ones = remainders(self.bits, self.polynomial), (1 << self.bits) - 1
+        remainder = self.initial_remainder
+        for byte in data.translate(_REFLECTED_BYTES) if self.data_reflected else data:
+            remainder = table[byte ^ remainder >> self.bits - 8] ^ remainder << 8 & ones
+        if self.remainder_reflected:
+            remainder = reflected(remainder, self.bits)
+        return remainder ^ self.final_xor_value
+
+
+_REFLECTED_BYTES = bytes(reflected(byte, 8) for byte in range(256))
+
+
+@functools.lru_cache(maxsize=64)
+def remainders(bits: int, polynomial: int) -> tuple[int, ...]:
+    """Return what is left of each byte, followed by zeros, once the polynomial has divided it."""
+    table = []
+    for byte in range(256):
+        remainder = byte << bits - 8
         for _ in range(8):
-            remainder = remainder >> 1 ^ (polynomial if remainder & 1 else 0)
-        return remainder
-
-    table = [divide(byte) for byte in range(256)]
-    return lambda data: functools.reduce(lambda crc, byte: crc >> 8 ^ table[(crc ^ byte) & 0xFF], data, 0)
-
-
-@functools.cache
-def _crc8_of_byte(remainder: int) -> int:
-    for _ in range(8):
-        remainder = remainder << 1 ^ (0x107 if remainder & 0x80 else 0)
-    return remainder
-
-
-def _crc8(data: bytes) -> int:
-    remainder = 0
-    for byte in data:
-        remainder = _crc8_of_byte(remainder ^ byte)
-    return remainder
+            remainder <<= 1
+            if remainder >> bits:
+                remainder ^= 1 << bits | polynomial
+        table.append(remainder)
+    return tuple(table)
 
 
 def _internet_checksum(data: bytes) -> int:
@@ -62,16 +80,21 @@ def _mixed_fnv(data: bytes) -> int:
     return value + (value << 5) & _WORD_32
 
 
-_crc16 = _reflected_crc(0xA001)
+_CRC_16 = Crc(16, 0x8005, data_reflected=True, remainder_reflected=True)
+_CRC_32 = Crc(32, 0x04C11DB7, _WORD_32, _WORD_32, data_reflected=True, remainder_reflected=True)
+
+CUSTOM_CRCS = {
+    "crc8_custom": Crc(8, 0x07),
+    "crc16_custom": _CRC_16,
+    "crc32_custom": _CRC_32,
+    "crc64_custom": Crc(64, 0x1B, data_reflected=True, remainder_reflected=True),
+}
+"""The algorithms that can be given other parameters."""
+CRCS = {**CUSTOM_CRCS, "crc16": _CRC_16, "crc32": _CRC_32, "crcCCITT": Crc(16, 0x1021, 0xFFFF)}
 
 HASHES: dict[str, Callable[[bytes], int]] = {
-    "crc8_custom": _crc8,
-    "crc16": _crc16,
-    "crc16_custom": _crc16,
-    "crc32": binascii.crc32,
-    "crc32_custom": binascii.crc32,
-    "crc64_custom": _reflected_crc(0xD800000000000000),
-    "crcCCITT": lambda data: binascii.crc_hqx(data, 0xFFFF),
+    **CRCS,
+    "crc32": binascii.crc32,  # The same, and much faster.
     "csum16": _internet_checksum,
     "cksum16": _internet_checksum,
     "xor16": lambda data: functools.reduce(operator.xor, _words(data, 2), 0),

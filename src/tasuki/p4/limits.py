@@ -25,3 +25,9 @@ MAX_PACKET_OPERATIONS = 1 << 18  # on the dearest way through a program, as `wor
 def words(bits: int) -> int:
     """What a value of this width counts for against `MAX_PARTS` and `MAX_MATCH_WORDS`."""
     return 1 + bits // 64
+
+
+MAX_DIGESTS = 32
+"""Of those that are turned on. Each takes a buffer on the switches that send it."""
+MAX_DIGEST_WORDS = 256
+MAX_PRESET_CELLS = 1 << 18

@@ -34,6 +34,12 @@ MULTICAST_GROUPS = f"{ADDED_PREFIX}multicast_groups"
 INGRESS_SESSIONS = f"{ADDED_PREFIX}ingress_clone_sessions"
 EGRESS_SESSIONS = f"{ADDED_PREFIX}egress_clone_sessions"
 FAN_OUT_TABLES = (INGRESS_SESSIONS, MULTICAST_GROUPS, EGRESS_SESSIONS)
+DIGEST_PREFIX = f"{ADDED_PREFIX}digest."
+"""Begins the name of the table that sends a digest."""
+ROW_ID_PREFIX = f"{ADDED_PREFIX}meter_row."
+"""Begins the name of a direct meter that gives the id of the row that was hit, and not a colour."""
+HITS_PREFIX = f"{ADDED_PREFIX}hits."
+"""Begins the name of a direct counter that is there only to show which rows are idle."""
 # The prefixes of the headers in which a packet takes values to its next pass, and finds them there.
 OUTGOING_ENVELOPE = f"{ADDED_PREFIX}again."
 INCOMING_ENVELOPE = f"{ADDED_PREFIX}resumed."
@@ -73,6 +79,13 @@ def is_added(name: str) -> bool:
 
 MatchKind = typing.Literal["exact", "lpm", "ternary", "range"]
 ArrayKind = typing.Literal["register", "counter", "meter"]
+
+
+class Queue(typing.NamedTuple):
+    """What a packet finds ahead of it on its way out: so many packets, which take so long to leave."""
+
+    depth: int = 0
+    delay_us: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -218,15 +231,22 @@ class ByAction:
 
 @dataclass(frozen=True, slots=True)
 class DirectMeter:
-    """On a hit, and before the action, sets `target` to green (0)."""
+    """On a hit, and before the action, sets `target` to green (0), or else to the entry's `row_id`."""
 
     name: str
     target: Field
 
+    @property
+    def gives_row_id(self) -> bool:
+        return self.name.startswith(ROW_ID_PREFIX)
+
 
 @dataclass(frozen=True, slots=True)
 class Table:
-    """`next` names the following node, where None is the pipeline's end, or says how to choose it."""
+    """`next` names the following node, where None is the pipeline's end, or says how to choose it.
+
+    One whose entries may have idle time-outs always has a direct counter, which shows their hits.
+    """
 
     name: str
     keys: tuple[Key, ...]
@@ -239,6 +259,7 @@ class Table:
     selector: Calculation | None = None
     direct_counter: str | None = None
     direct_meter: DirectMeter | None = None
+    has_idle_timeouts: bool = False
     source: str = field(default="", compare=False)  # the file and line, where p4c has noted them
 
     @property
@@ -352,6 +373,13 @@ class Program:
         """Those that the switch sets, the time of enqueuing first. It sets none if any but qid is missing."""
         fields = [self.intrinsic(name) for name in _QUEUE]
         return [field for field in fields if field] if all(fields[:-1]) else []
+
+    def queue_readings(self) -> dict[Field, int]:
+        """The queue fields that show a `Queue`, each with the position there of what it shows."""
+        if not (fields := self.queue_fields()):
+            return {}
+        _, enq_qdepth, deq_timedelta, deq_qdepth, *_ = fields
+        return {enq_qdepth: 0, deq_timedelta: 1, deq_qdepth: 0}
 
     def intrinsic(self, name: str) -> Field | None:
         """The field that the switch calls by this name, one of `INTRINSICS`, if the program has it."""

@@ -7,13 +7,15 @@ from typing import Annotated, Any
 import msgspec
 
 from tasuki.errors import InputError
-from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence
+from tasuki.p4.digests import digest_entries
+from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
 from tasuki.p4.faults import Document, Place, Value, by_name, decode, find, read_number, shown, unknown
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE, words
-from tasuki.p4.metering.rates import MeterEntry, rate_entries
+from tasuki.p4.metering.rates import MeterConfig, direct_rate_entries, fault_in_rates, rate_entries
+from tasuki.p4.presets import RegisterEntry, read_presets, write_presets
 from tasuki.p4.program import Program, Table
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, rows_for
-from tasuki.p4.settings import ValueSetEntry
+from tasuki.p4.settings import SettingsFile
 from tasuki.p4.signatures import KeySignature, TableSignature, signature_of
 
 
@@ -32,16 +34,17 @@ class WrittenRow(msgspec.Struct, forbid_unknown_fields=True, gc=False):
     actions: list[_Member] = []
     priority: Annotated[int, msgspec.Meta(ge=0, le=MAX_SIZE)] = 0
     default_action: bool = False
+    idle_timeout_ns: Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)] = 0
+    meter_config: MeterConfig | None = None
 
 
-class _File(msgspec.Struct, forbid_unknown_fields=True):
+class _File(SettingsFile, msgspec.Struct, forbid_unknown_fields=True):
     """The tutorials' files also say which program they are for. Here the deployment says that."""
 
     table_entries: list[WrittenRow] = []
     multicast_group_entries: list[MulticastGroup] = []
     clone_session_entries: list[CloneSession] = []
-    meter_entries: list[MeterEntry] = []
-    value_set_entries: list[ValueSetEntry] = []  # `load_program` reads these.
+    register_entries: list[RegisterEntry] = []
     target: Any = None
     p4info: Any = None
     bmv2_json: Any = None
@@ -64,11 +67,11 @@ def load_entries(document: Document | None, program: Program) -> Entries:
         )
         if size > MAX_MATCH_WORDS:
             raise InputError(f"the entries have more than {MAX_MATCH_WORDS} words of keys")
-        loaded = rate_entries(file.meter_entries, program)
+        loaded = rate_entries(file.meter_entries, program) | digest_entries(file.digest_entries)
         for name, rows in sorted(grouped.items()):
             with Place("table", name):
-                loaded[name] = _read_table(tables[name], program, rows)
-        return Entries(dict(sorted(loaded.items())))
+                loaded |= _read_table(tables[name], program, rows)
+        return Entries(dict(sorted(loaded.items())), read_presets(file.register_entries, program))
 
 
 def _replication_rows(file: _File, program: Program) -> Iterator[WrittenRow]:
@@ -92,7 +95,8 @@ def dump_entries(entries: Entries, program: Program) -> bytes:
         if held.default:
             rows.append(dump_default(held.default, table))
         rows.extend(dump_entry(entry, table) for entry in held.rows)
-    return msgspec.json.encode({"table_entries": rows})
+    presets = {"register_entries": write_presets(entries.presets)} if entries.presets else {}
+    return msgspec.json.encode({"table_entries": rows, **presets})
 
 
 def dump_default(call: Call, table: TableSignature) -> dict[str, Any]:
@@ -117,8 +121,13 @@ def fit_together(program: Program, a: Entries, b: Entries, written: Mapping[str,
     )
 
 
-def _read_table(table: Table, program: Program, rows: Iterable[tuple[int, WrittenRow]]) -> TableEntries:
-    reader, default = RowReader(signature_of(table, program)), None
+def _read_table(
+    table: Table, program: Program, rows: Iterable[tuple[int, WrittenRow]]
+) -> dict[str, TableEntries]:
+    """Return a table's entries by its name, and those of its table of rates if some row has any."""
+    signature = signature_of(table, program)
+    reader, default = RowReader(signature), None
+    rates: dict[int, MeterConfig] = {}
     entries: dict[tuple[tuple[Match, ...], int], Entry] = {}
     priorities = table.has_priorities
     for number, row in rows:
@@ -128,13 +137,19 @@ def _read_table(table: Table, program: Program, rows: Iterable[tuple[int, Writte
                 if table.const_default and default != table.default:
                     raise InputError("the table's default action is const")
                 continue
-            entry = Entry(reader.match(row), reader.calls(row), reader.priority(row))
+            entry = Entry(reader.match(row), reader.calls(row), reader.priority(row), row.idle_timeout_ns)
+            reader.check_resources(row)
             # With priorities the earlier of two equals wins, so the later one is merely idle.
             if entries.setdefault((entry.match, entry.priority), entry) is not entry and not priorities:
                 raise InputError("an earlier entry has the same match")
+            if row.meter_config:
+                rates.setdefault(row_id(entry.match, entry.priority), row.meter_config)
     if len(entries) > table.max_size:
         raise InputError(f"it has {len(entries)} entries, and its max_size is {table.max_size}")
-    return TableEntries(by_precedence(entries.values(), priorities=priorities), default)
+    loaded = {table.name: TableEntries(by_precedence(entries.values(), priorities=priorities), default)}
+    if rates and signature.rates_table:
+        loaded[signature.rates_table] = direct_rate_entries(rates)
+    return loaded
 
 
 class RowReader:
@@ -148,7 +163,13 @@ class RowReader:
         call, *others = self.calls(row)
         if others or row.match:
             raise InputError("a default action is one action, and has no match")
+        if row.idle_timeout_ns or row.meter_config:
+            raise InputError("a default action has no idle time-out and no meter")
         return call
+
+    def check_resources(self, row: WrittenRow) -> None:
+        if fault := self._table.fault_in_resources(row.idle_timeout_ns, row.meter_config):
+            raise InputError(fault)
 
     def priority(self, row: WrittenRow) -> int:
         return row.priority if self._table.has_priorities else 0
@@ -199,7 +220,10 @@ class RowReader:
                     raise unknown("parameter", name, names)
                 by_name(parameters, "parameter")
                 raise InputError(f"parameter {names[len(arguments)]!r} is missing")
-        return Call(action, tuple(arguments))
+        call = Call(action, tuple(arguments))
+        if fault := fault_in_rates(self._table.name, self._table.max_size, call):
+            raise InputError(fault)
+        return call
 
 
 def _read_match(given: Value | list[Value] | None, key: KeySignature) -> Match:

@@ -1,10 +1,11 @@
 """The parts of an entries file that shape the program itself, so that to change them is to change it."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
+from tasuki.p4.digests import DigestEntry
 from tasuki.p4.faults import Document, Place, Value, decode
 from tasuki.p4.metering.rates import MeterEntry
 
@@ -17,21 +18,69 @@ class ValueSetEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     members: list[Member]
 
 
-class _File(msgspec.Struct):
+class CrcEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`calculation` is p4c's name for a call of `hash`, or the name of an action selector."""
+
+    calculation: str
+    polynomial: Value
+    initial_remainder: Value = 0
+    final_xor_value: Value = 0
+    data_reflected: bool = False
+    remainder_reflected: bool = False
+
+
+class SettingsFile(msgspec.Struct):
+    """The keys of an entries file that name settings."""
+
     meter_entries: list[MeterEntry] = []
+    digest_entries: list[DigestEntry] = []
     value_set_entries: list[ValueSetEntry] = []
+    crc_entries: list[CrcEntry] = []
+
+
+class _Row(msgspec.Struct, gc=False):
+    table: str = ""
+    meter_config: dict[str, object] | None = None
+
+
+class _File(SettingsFile):
+    table_entries: list[_Row] = []
 
 
 @dataclass(frozen=True, slots=True)
 class Settings:
-    """Which meters can have rates, and the members of each value set."""
+    """Which meters can have rates, which digests can be sent, and what value sets and CRCs are given.
 
-    rated_meters: tuple[str, ...]
-    value_sets: Mapping[str, list[Member]]
+    The direct meters of `rated_tables` can have rates too, since some row gives them one.
+    """
+
+    rated_meters: frozenset[str] = frozenset()
+    rated_tables: frozenset[str] = frozenset()
+    digests: frozenset[str] = frozenset()
+    value_sets: Mapping[str, list[Member]] = field(default_factory=dict)
+    crcs: Mapping[str, CrcEntry] = field(default_factory=dict)
 
     def encode(self) -> bytes:
         """Equal settings give equal bytes, and none give no bytes."""
-        return msgspec.json.encode(self, order="sorted") if self.rated_meters or self.value_sets else b""
+        return b"" if self == Settings() else msgspec.json.encode(self, order="sorted")
+
+    def overridden_by(self, later: "Settings") -> "Settings":
+        return Settings(
+            self.rated_meters | later.rated_meters,
+            self.rated_tables | later.rated_tables,
+            self.digests | later.digests,
+            {**self.value_sets, **later.value_sets},
+            {**self.crcs, **later.crcs},
+        )
+
+    def as_file(self) -> SettingsFile:
+        """Return entries that have these settings, but for `rated_tables`, and that turn nothing on."""
+        return SettingsFile(
+            [MeterEntry(name) for name in sorted(self.rated_meters)],
+            [DigestEntry(name, None) for name in sorted(self.digests)],
+            [ValueSetEntry(name, members) for name, members in sorted(self.value_sets.items())],
+            [self.crcs[name] for name in sorted(self.crcs)],
+        )
 
 
 def read_settings(entries: Document | None) -> Settings:
@@ -40,4 +89,10 @@ def read_settings(entries: Document | None) -> Settings:
     value_sets: dict[str, list[Member]] = {}
     for entry in file.value_set_entries:
         value_sets.setdefault(entry.value_set, []).extend(entry.members)
-    return Settings(tuple(sorted({entry.meter for entry in file.meter_entries})), value_sets)
+    return Settings(
+        rated_meters=frozenset(entry.meter for entry in file.meter_entries),
+        rated_tables=frozenset(row.table for row in file.table_entries if row.meter_config is not None),
+        digests=frozenset(entry.digest for entry in file.digest_entries),
+        value_sets=value_sets,
+        crcs={entry.calculation: entry for entry in file.crc_entries},
+    )

@@ -4,6 +4,7 @@ import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from tasuki.p4.metering.rates import MeterConfig, rates_table_of
 from tasuki.p4.program import MatchKind, Parameter, Program, Table, is_added
 
 
@@ -32,6 +33,17 @@ class TableSignature:
     has_selector: bool
     has_const_entries: bool
     has_const_default: bool
+    has_idle_timeouts: bool = False
+    rates_table: str | None = None
+    """Where the rates of its direct meter are, if that can be given any."""
+
+    def fault_in_resources(self, idle_timeout_ns: int, meter_config: MeterConfig | None) -> str | None:
+        """Say why a row of this table cannot have such a time-out, or such rates."""
+        if idle_timeout_ns and not self.has_idle_timeouts:
+            return "an idle time-out needs a table with `support_timeout = true`"
+        if meter_config and not self.rates_table:
+            return "a meter_config needs a direct meter, which the deployment's `meter_entries` name"
+        return None
 
     @property
     def is_declared(self) -> bool:
@@ -55,4 +67,6 @@ def signature_of(table: Table, program: Program) -> TableSignature:
         has_selector=table.selector is not None,
         has_const_entries=bool(table.const_entries),
         has_const_default=table.const_default,
+        has_idle_timeouts=table.has_idle_timeouts,
+        rates_table=rates_table_of(table),
     )

@@ -1,14 +1,14 @@
 """What an action or a parser state does. Each statement means what its primitive means on simple_switch.
 
-Primitives without effect on a switch that has no digest listener (digests, logging, assertions) have no
-statement: the loader leaves them out, and `find_omissions` reports them. Clones and further passes are asked
-for by `Assign`: see `replication`.
+Logging and assertions have no statement: the loader leaves them out, and `find_omissions` reports them.
+Clones, further passes and digests are asked for by `Assign`: see `replication` and `digests`.
 """
 
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 
 from tasuki.p4.expressions import Expression, Field, rewrite
+from tasuki.p4.hashes import Crc
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,11 +24,13 @@ class Calculation:
     """A hash of the inputs' bits, end to end and then padded with zeros to whole bytes.
 
     A field of an invalid header is left out. The payload is whatever the parser did not consume.
+    `crc` replaces the default parameters of an algorithm that has some.
     """
 
     algorithm: str
     inputs: tuple[Field | Literal, ...]
     with_payload: bool = False
+    crc: Crc | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -149,6 +151,14 @@ class Meter:
 
 
 @dataclass(frozen=True, slots=True)
+class Learn:
+    """Leaves the present values of some fields for the controller to fetch. `digest` names its table."""
+
+    digest: str
+    fields: tuple[Field, ...]
+
+
+@dataclass(frozen=True, slots=True)
 class Truncate:
     """The packet will leave with at most this many bytes."""
 
@@ -166,7 +176,7 @@ class If:
 
 Statement = (
     Assign | SetValid | SetInvalid | CopyHeader | CopyStack | ShiftStack | Drop | Exit
-    | Hash | Random | ReadRegister | WriteRegister | Count | Meter | Truncate | If
+    | Hash | Random | ReadRegister | WriteRegister | Count | Meter | Learn | Truncate | If
 )  # fmt: skip
 
 _EXPRESSION_SLOTS: dict[type, tuple[str, ...]] = {
@@ -195,11 +205,13 @@ def operands(statement: Statement) -> list[Expression]:
     found = [getattr(statement, slot) for slot in _EXPRESSION_SLOTS.get(type(statement), ())]
     if isinstance(statement, Hash):
         found += [part for part in statement.calculation.inputs if isinstance(part, Field)]
+    elif isinstance(statement, Learn):
+        found += statement.fields
     return found
 
 
 def rewrite_statement(statement: Statement, rule: Callable[[Expression], Expression]) -> Statement:
-    """Applies `rewrite` to each expression, inside an `If` too. Targets and a hash's inputs stay."""
+    """Applies `rewrite` to each expression, inside an `If` too. Fields that are only named stay."""
     slots = _EXPRESSION_SLOTS.get(type(statement), ())
     statement = replace(statement, **{slot: rewrite(getattr(statement, slot), rule) for slot in slots})  # type: ignore[arg-type]
     if isinstance(statement, If):

@@ -61,7 +61,7 @@ _LOOKUP = 16
 # What a switch has no instruction for runs in software: rare hashes, and some arithmetic on wide values.
 _SOFTWARE_CALL = 400
 _SOFTWARE_HASH_PER_BYTE = 48
-_HARDWARE_HASHES = ("crc16", "crc32", "crc64", "csum16", "cksum16", "xor", "identity")
+_HARDWARE_HASHES = ("crc", "csum16", "cksum16", "xor", "identity")
 _WIDEST_HARDWARE_WORDS = 16
 _BITWISE = frozenset({"&", "|", "^", "~", "?"})
 _SHIFTS_AND_CASTS = frozenset({"<<", ">>", "two_comp_mod", "sat_cast", "usat_cast"})

@@ -5,7 +5,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.p4runtime.pipeline import Array
-from tasuki.p4runtime.values import invalid, to_bytes
+from tasuki.p4runtime.values import invalid, to_bytes, to_signed_bytes
 
 _CellMessage = p4r.CounterEntry | p4r.RegisterEntry | p4r.MeterEntry
 
@@ -63,9 +63,6 @@ def read_value(register: Array, data: p4d.P4Data) -> int:
 
 
 def write_value(register: Array, value: int) -> p4d.P4Data:
-    if not register.is_signed:
-        return p4d.P4Data(bitstring=to_bytes(value))
-    if value >> (register.bits - 1):
-        value -= 1 << register.bits
-    magnitude = ~value if value < 0 else value
-    return p4d.P4Data(bitstring=value.to_bytes(magnitude.bit_length() // 8 + 1, signed=True))
+    return p4d.P4Data(
+        bitstring=to_signed_bytes(value, register.bits) if register.is_signed else to_bytes(value)
+    )

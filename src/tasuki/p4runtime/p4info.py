@@ -35,7 +35,7 @@ def read_p4info(text: str) -> p4i.P4Info:
         raise InputError(f"The deployment's `p4info` cannot be read: {str(error)[:300]}") from None
 
 
-def derive_p4info(program: p4.Program, schema: Schema) -> p4i.P4Info:
+def derive_p4info(program: p4.Program, schema: Schema, externs: p4.Externs) -> p4i.P4Info:
     """Describe a program. Headers named `packet_in` and `packet_out` are taken to be the controller's."""
     info = p4i.P4Info(pkg_info=p4i.PkgInfo(arch="v1model"))
     tables = [table for table in program.tables().values() if p4.signature_of(table, program).is_declared]
@@ -54,7 +54,9 @@ def derive_p4info(program: p4.Program, schema: Schema) -> p4i.P4Info:
     _add_profiles(info, schema, described)
     _add_direct_counters(info, tables, described)
     _add_arrays(info, program)
-    _add_meters(info, program)
+    _add_meters(info, externs, described)
+    _add_digests(info, program, externs)
+    _add_value_sets(info, program, externs)
     _add_controller_headers(info, program)
     return info
 
@@ -64,6 +66,8 @@ def _describe_table(
 ) -> None:
     info.size = table.max_size
     info.is_const_table = info.has_initial_entries = signature.has_const_entries
+    if table.has_idle_timeouts:
+        info.idle_timeout_behavior = info.NOTIFY_CONTROL
     for number, key in enumerate(signature.keys, 1):
         info.match_fields.add(id=number, name=key.name, bitwidth=key.bits, match_type=_MATCH_TYPES[key.kind])
     for action in table.actions:
@@ -84,7 +88,10 @@ def _add_profiles(info: p4i.P4Info, schema: Schema, tables: dict[str, p4i.Table]
 
 
 def _add_direct_counters(info: p4i.P4Info, tables: list[p4.Table], described: dict[str, p4i.Table]) -> None:
-    counted = {table.direct_counter: described[table.name] for table in tables if table.direct_counter}
+    counted = {}
+    for table in tables:
+        if table.direct_counter and not p4.is_added(table.direct_counter):
+            counted[table.direct_counter] = described[table.name]
     for name, preamble in _preambles(p4i.P4Ids.DIRECT_COUNTER, counted).items():
         spec = p4i.CounterSpec(unit=p4i.CounterSpec.BOTH)
         info.direct_counters.add(preamble=preamble, spec=spec, direct_table_id=counted[name].preamble.id)
@@ -103,13 +110,42 @@ def _add_arrays(info: p4i.P4Info, program: p4.Program) -> None:
         register.type_spec.bitstring.bit.bitwidth = program.arrays[name].bits
 
 
-def _add_meters(info: p4i.P4Info, program: p4.Program) -> None:
-    """Describe those that can be given rates."""
-    tables = p4.rate_tables(program)
-    for name, preamble in _preambles(p4i.P4Ids.METER, tables).items():
-        counts_bytes = p4.PACKET_LENGTH in p4.reads(tables[name], program)
-        spec = p4i.MeterSpec(unit=p4i.MeterSpec.BYTES if counts_bytes else p4i.MeterSpec.PACKETS)
-        info.meters.add(preamble=preamble, spec=spec, size=tables[name].max_size)
+def _add_meters(info: p4i.P4Info, externs: p4.Externs, tables: dict[str, p4i.Table]) -> None:
+    def spec_of(name: str) -> p4i.MeterSpec:
+        counts_bytes = externs.meters[name].type == "bytes"
+        return p4i.MeterSpec(unit=p4i.MeterSpec.BYTES if counts_bytes else p4i.MeterSpec.PACKETS)
+
+    indirect = [name for name, meter in externs.meters.items() if not meter.is_direct]
+    for name, preamble in _preambles(p4i.P4Ids.METER, indirect).items():
+        info.meters.add(preamble=preamble, spec=spec_of(name), size=externs.meters[name].size)
+    direct = {
+        name: tables[m.binding] for name, m in externs.meters.items() if m.is_direct and m.binding in tables
+    }
+    for name, preamble in _preambles(p4i.P4Ids.DIRECT_METER, direct).items():
+        info.direct_meters.add(
+            preamble=preamble, spec=spec_of(name), direct_table_id=direct[name].preamble.id
+        )
+        direct[name].direct_resource_ids.append(preamble.id)
+
+
+def _add_digests(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> None:
+    """Each is a struct. p4c's JSON lacks the names of its members, so they get those of the fields sent."""
+    for name, preamble in _preambles(p4i.P4Ids.DIGEST, externs.digests).items():
+        try:
+            fields = externs.digest_fields(name, program)
+        except InputError:
+            continue  # It could not be turned on, and the program runs well without it.
+        info.digests.add(preamble=preamble).type_spec.struct.name = name
+        members = info.type_info.structs[name].members
+        for field in fields:
+            members.add(name=field.name).type_spec.bitstring.bit.bitwidth = program.bits(field)
+
+
+def _add_value_sets(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> None:
+    for name, preamble in _preambles(p4i.P4Ids.VALUE_SET, externs.value_sets).items():
+        described = info.value_sets.add(preamble=preamble, size=externs.value_sets[name].max_size)
+        for number, bits in enumerate(externs.key_widths(name, program), 1):
+            described.match.add(id=number, bitwidth=bits, match_type=p4i.MatchField.EXACT)
 
 
 def _add_controller_headers(info: p4i.P4Info, program: p4.Program) -> None:

@@ -1,6 +1,6 @@
 """A P4Info tied to its program. Things are matched by name, and their keys and parameters by position."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from typing import TypeVar
@@ -11,6 +11,8 @@ from tasuki import p4
 from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.p4.faults import unknown
+from tasuki.p4.settings import Member
+from tasuki.p4runtime.digests import Digest
 from tasuki.p4runtime.p4info import PACKET_IN, PACKET_OUT, derive_p4info, read_p4info
 from tasuki.p4runtime.packets import ControllerHeader
 from tasuki.p4runtime.values import invalid
@@ -49,7 +51,10 @@ class Action:
 
 @dataclass(frozen=True)
 class Table:
-    """`counter` is the name of its direct counter."""
+    """`counter` is the name of its direct counter, and `meter` that of its direct meter.
+
+    `hits` names the counter that shows which rows are idle, if they can have time-outs.
+    """
 
     id: int
     signature: p4.TableSignature
@@ -57,7 +62,8 @@ class Table:
     actions: Mapping[int, Action]
     profile_id: int
     counter: str | None
-    has_idle_timeout: bool
+    meter: str | None
+    hits: str | None
 
     @property
     def name(self) -> str:
@@ -98,10 +104,22 @@ class Array:
 
 @dataclass(frozen=True, slots=True)
 class Meter:
-    """`rates_table` is None for one that the deployment's entries do not name, which is always green."""
+    """`rates_table` is None for one that the deployment's entries do not name yet."""
 
     cells: Array
     rates_table: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class ValueSet:
+    """`field_bits` has the widths of its fields in the P4Info, by id, and `key_bits` those of the keys."""
+
+    id: int
+    name: str
+    size: int
+    field_bits: Mapping[int, int]
+    key_bits: tuple[int, ...]
+    members: Sequence[Member]
 
 
 @dataclass(frozen=True, slots=True)
@@ -114,6 +132,8 @@ class Pipeline:
     counters: Mapping[int, Array]
     registers: Mapping[int, Array]
     meters: Mapping[int, Meter]
+    digests: Mapping[int, Digest]
+    value_sets: Mapping[int, ValueSet]
     packet_in: ControllerHeader
     packet_out: ControllerHeader
     fan_out_tables: tuple[str, ...] = ()
@@ -131,28 +151,34 @@ def chosen(things: Mapping[int, Thing], number: int, noun: str) -> list[Thing]:
     return [by_id(things, number, noun)] if number else list(things.values())
 
 
-def load_pipeline(program: p4.Program, schema: Schema, p4info: str | None) -> Pipeline:
+def load_pipeline(
+    program: p4.Program, schema: Schema, p4info: str | None, externs: p4.Externs, settings: p4.Settings
+) -> Pipeline:
     """Raises `InputError` if the P4Info is another program's. With none, one is derived."""
-    info = derive_p4info(program, schema) if p4info is None else read_p4info(p4info)
+    info = derive_p4info(program, schema, externs) if p4info is None else read_p4info(p4info)
     try:
-        return _bind(info, program, schema)
+        return _bind(info, program, schema, externs, settings)
     except InputError as error:
         raise InputError(f"The P4Info does not describe the program: {error}") from None
 
 
-def _bind(info: p4i.P4Info, program: p4.Program, schema: Schema) -> Pipeline:
+def _bind(
+    info: p4i.P4Info, program: p4.Program, schema: Schema, externs: p4.Externs, settings: p4.Settings
+) -> Pipeline:
     actions, sources = {action.preamble.id: action for action in info.actions}, program.tables()
     tables = {}
     for table in info.tables:
         signature = _named(schema.tables, table.preamble.name, "table")
+        source = sources[signature.name]
         tables[table.preamble.id] = Table(
             id=table.preamble.id,
             signature=signature,
             fields=_bind_fields(table, signature),
             actions={ref.id: _bind_action(ref, actions, signature) for ref in table.action_refs},
             profile_id=table.implementation_id,
-            counter=sources[signature.name].direct_counter,
-            has_idle_timeout=table.idle_timeout_behavior == p4i.Table.NOTIFY_CONTROL,
+            counter=None if p4.is_added(source.direct_counter or "") else source.direct_counter,
+            meter=source.direct_meter.name.removeprefix(p4.ROW_ID_PREFIX) if source.direct_meter else None,
+            hits=source.direct_counter if source.has_idle_timeouts else None,
         )
     profiles = {}
     for profile in info.action_profiles:
@@ -172,6 +198,12 @@ def _bind(info: p4i.P4Info, program: p4.Program, schema: Schema) -> Pipeline:
             for each in info.registers
         },
         meters={each.preamble.id: _bind_meter(each, program) for each in info.meters},
+        digests={each.preamble.id: Digest.of(each, info.type_info, schema.tables) for each in info.digests},
+        value_sets={
+            each.preamble.id: _bind_value_set(each, program, externs, settings)
+            for each in info.value_sets
+            if each.preamble.name in externs.value_sets
+        },
         packet_in=ControllerHeader.of(headers.get(PACKET_IN)),
         packet_out=ControllerHeader.of(headers.get(PACKET_OUT)),
         fan_out_tables=tuple(name for name in p4.FAN_OUT_TABLES if name in schema.tables),
@@ -220,6 +252,20 @@ def _bind_meter(meter: p4i.Meter, program: p4.Program) -> Meter:
     if table is None:
         return Meter(_bind_array(meter.preamble, program), None)
     return Meter(Array(meter.preamble.id, meter.preamble.name, table.max_size), table.name)
+
+
+def _bind_value_set(
+    info: p4i.ValueSet, program: p4.Program, externs: p4.Externs, settings: p4.Settings
+) -> ValueSet:
+    name = info.preamble.name
+    field_bits, key_bits = (
+        {field.id: field.bitwidth for field in info.match},
+        externs.key_widths(name, program),
+    )
+    if sum(field_bits.values()) != sum(key_bits) or min(field_bits.values(), default=0) < 0:
+        raise InputError(f"a member of value set {name!r} has {sum(key_bits)} bits")
+    size, members = externs.value_sets[name].max_size, settings.value_sets.get(name, ())
+    return ValueSet(info.preamble.id, name, size, field_bits, key_bits, members)
 
 
 def _named(things: Mapping[str, Thing], name: str, noun: str) -> Thing:

@@ -11,6 +11,7 @@ from grpclib.exceptions import GRPCError
 from tasuki.entries import DefaultAction, TableEntry, Verb
 from tasuki.entries.schema import MOST_CALLS
 from tasuki.p4 import Call, Masked, Match, Range
+from tasuki.p4runtime import meters
 from tasuki.p4runtime.pipeline import MatchField, Pipeline, Profile, Table
 from tasuki.p4runtime.values import invalid, to_bytes, to_number
 
@@ -48,7 +49,9 @@ def read_row(pipeline: Pipeline, table: Table, verb: Verb, message: p4r.TableEnt
     else:
         calls = _read_one_shot(pipeline.profiles[table.profile_id], table, action, extras)
     _check_resources(table, message)
-    return TableEntry(table.name, match, priority, calls, member, group, extras.SerializeToString())
+    rates = meters.read_config(message.meter_config) if message.HasField("meter_config") else None
+    kept = extras.SerializeToString()
+    return TableEntry(table.name, match, priority, calls, member, group, kept, message.idle_timeout_ns, rates)
 
 
 def read_match(table: Table, message: p4r.TableEntry) -> tuple[Match, ...]:
@@ -148,15 +151,22 @@ def _read_field(field: MatchField, given: p4r.FieldMatch | None) -> Match:
 
 
 def _check_resources(table: Table, message: p4r.TableEntry) -> None:
-    may_time_out = table.has_idle_timeout and not message.is_default_action
+    may_time_out = table.hits and not message.is_default_action
     if message.HasField("time_since_last_hit"):
         raise invalid("A write cannot set time_since_last_hit.")
     if message.idle_timeout_ns < 0 or (message.idle_timeout_ns and not may_time_out):
         raise invalid(f"That entry of table {table.name!r} takes no such idle time-out.")
-    if message.idle_timeout_ns:
-        raise GRPCError(Status.UNIMPLEMENTED, "Idle time-outs are not supported.")
     if message.HasField("meter_config") or message.HasField("meter_counter_data"):
-        raise GRPCError(Status.UNIMPLEMENTED, "Direct meters cannot be given rates.")
+        require_meter(table, message, counts_colours=message.HasField("meter_counter_data"))
+
+
+def require_meter(table: Table, entry: p4r.TableEntry, *, counts_colours: bool = False) -> str:
+    """Return the name of the direct meter that a message about an entry wants to use."""
+    if table.meter is None:
+        raise invalid(f"Table {table.name!r} has no direct meter.")
+    if entry.is_default_action or counts_colours:
+        raise GRPCError(Status.UNIMPLEMENTED, "A direct meter does not measure misses, or count its colours.")
+    return table.meter
 
 
 def _extras_of(message: p4r.TableEntry) -> p4r.TableEntry:
@@ -198,7 +208,7 @@ def write_row(table: Table, row: Row) -> p4r.TableEntry:
             write_call(table, row.call, message.action.action)
         return message
     write_key(table, row, message)
-    message.is_const = table.signature.has_const_entries
+    message.is_const, message.idle_timeout_ns = table.signature.has_const_entries, row.idle_timeout_ns
     if row.member is not None:
         message.action.action_profile_member_id = row.member
     elif row.group is not None:
@@ -207,6 +217,14 @@ def write_row(table: Table, row: Row) -> p4r.TableEntry:
         _write_one_shot(table, row.calls, message.action.action_profile_action_set)
     else:
         write_call(table, row.calls[0], message.action.action)
+    return message
+
+
+def write_without_action(table: Table, row: TableEntry) -> p4r.TableEntry:
+    """Return a row as a notification of its time-out has it."""
+    message = _extras_of(p4r.TableEntry.FromString(row.metadata))
+    message.idle_timeout_ns = row.idle_timeout_ns
+    write_key(table, row, message)
     return message
 
 

@@ -19,3 +19,11 @@ def to_number(value: bytes, bits: int, what: str) -> int:
     if not value or number >> bits:
         raise invalid(f"{what} needs a value of at most {bits} bits.")
     return number
+
+
+def to_signed_bytes(value: int, bits: int) -> bytes:
+    """Take a value's bits for two's complement, and write that in as few bytes as it needs."""
+    if value >> (bits - 1):
+        value -= 1 << bits
+    magnitude = ~value if value < 0 else value
+    return value.to_bytes(magnitude.bit_length() // 8 + 1, signed=True)

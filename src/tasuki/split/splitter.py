@@ -269,7 +269,11 @@ def _plain_proposal(plain: PlainSplitter, places: list[int]) -> _Proposal:
 
 def segment_entries(program: p4.Program, split: Split, entries: p4.Entries) -> tuple[bytes, ...]:
     """Each segment's entries file. A table keeps its keys and actions, so its entries are the source's."""
-    return tuple(p4.dump_entries(entries.restrict(set(s.tables)), program) for s in split.segments)
+    banks = []
+    for segment in split.segments:
+        registers = {register.name for register in segment.registers}
+        banks.append(p4.dump_entries(entries.restrict(set(segment.tables), registers), program))
+    return tuple(banks)
 
 
 @contextmanager

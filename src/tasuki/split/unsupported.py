@@ -11,13 +11,7 @@ from tasuki.split.result import Split
 _MOST_NAMED = 8
 
 _EFFECTS: dict[p4.OmissionKind, str] = {
-    "meter_rates": "These meters are not in `meter_entries`, so every packet is green",
-    "direct_meters": "Direct meters cannot be given rates, so every packet is green",
-    "digests": "Digests are not sent to a controller",
-    "idle_timeouts": "Entries of these tables never time out",
-    "queue_depths": "Queue depths and delays always read 0",
-    "value_sets": "These value sets are not in `value_set_entries`, so they match nothing",
-    "hash_parameters": "These hashes keep simple_switch's default parameters, which cannot be changed",
+    "hash_parameters": "These hashes are not in `crc_entries`, so they keep their default parameters",
     "assertions": "Assertions are not checked",
     "log_messages": "Messages are not logged",
 }

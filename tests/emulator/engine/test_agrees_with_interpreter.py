@@ -93,7 +93,7 @@ def expected_counters(program, state):
     counters |= {table.direct_counter for table in program.tables().values()}
     expected = {}
     for (name, cell), packets in state.packets.items():
-        if name in counters:
+        if name in counters and not p4.is_added(name):
             expected.setdefault(name, {})[cell] = (packets, state.octets[name, cell])
     return expected
 

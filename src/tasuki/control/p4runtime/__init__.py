@@ -7,6 +7,7 @@ kinds      each kind of entity: what an update of it does, and how it is read
 batches    Write and Read, for any kind
 configs    setting and getting the pipeline
 streams    arbitration, packet-in and packet-out
+notifying  digests and idle time-outs, from the switches to a stream
 ports      the little of gNMI by which controllers find a switch's ports
 ```
 """

@@ -2,21 +2,24 @@
 
 All that a batch does to entries is one write, so packets meet all of it or none, whatever atomicity it asks
 for. Counters and registers are set after that, which the specification's freedom to reorder a batch allows.
+What needs an edit of the program comes before it.
 """
 
 import asyncio
 from collections.abc import Callable, Mapping, Sequence
-from functools import partial
+from functools import partial, reduce
 
 from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
+from tasuki import api, p4
 from tasuki.control.inspection import arrays
+from tasuki.control.p4runtime import configs
 from tasuki.control.p4runtime.kinds import Plan, Reader, kind_of
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.entries import MOST_UPDATES, Verb, View
-from tasuki.errors import NotFoundError
+from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls
@@ -62,6 +65,7 @@ async def write(switch: Switch, call: Call) -> None:
     with switch.controllers.changing():
         batch = await _plan(request, (await switch.config()).pipeline)
         switch.require_access()
+        await _edit_program(switch, request, batch)
         await _check(switch, batch, {at: plan.before for at, plan in batch.plans.items() if plan.before})
         batch.stop_if_atomic()
 
@@ -85,18 +89,58 @@ async def _plan(request: p4r.WriteRequest, pipeline: Pipeline) -> _Batch:
         raise invalid("The request's atomicity is none that P4Runtime has.")
     batch = _Batch(len(request.updates), is_atomic=request.atomicity in _ATOMIC)
     for position, update in enumerate(request.updates):
-        try:
-            kind, message = kind_of(update.entity)
-            if update.type not in _VERBS:
-                raise invalid("An update is an INSERT, a MODIFY or a DELETE.")
-            batch.plans[position] = kind.plan(pipeline, _VERBS[update.type], message)
-        except GRPCError as error:
-            batch.reject(position, error.with_traceback(None))
+        _plan_update(batch, position, update, pipeline)
         if (position + 1) % _PARTS_IN_A_STEP == 0:
             await asyncio.sleep(0)
-    if batch.is_atomic and any(plan.update is None and plan != Plan() for plan in batch.plans.values()):
+    if batch.is_atomic and len(request.updates) > 1 and any(map(_sets_value_set, batch.plans.values())):
+        raise GRPCError(Status.UNIMPLEMENTED, "An atomic batch that sets a value set can do nothing else.")
+    if batch.is_atomic and any(map(_sets_cells, batch.plans.values())):
         raise GRPCError(Status.UNIMPLEMENTED, "Counters and registers cannot be set in an atomic batch.")
     return batch
+
+
+def _plan_update(batch: _Batch, position: int, update: p4r.Update, pipeline: Pipeline) -> None:
+    try:
+        kind, message = kind_of(update.entity)
+        if update.type not in _VERBS:
+            raise invalid("An update is an INSERT, a MODIFY or a DELETE.")
+        batch.plans[position] = kind.plan(pipeline, _VERBS[update.type], message)
+    except GRPCError as error:
+        batch.reject(position, error.with_traceback(None))
+
+
+def _sets_cells(plan: Plan) -> bool:
+    return plan.update is None and plan.settings is None and plan != Plan()
+
+
+def _sets_value_set(plan: Plan) -> bool:
+    return bool(plan.settings and plan.settings.value_sets)
+
+
+async def _edit_program(switch: Switch, request: p4r.WriteRequest, batch: _Batch) -> None:
+    """Give the program, in one edit, all the settings that a batch needs. Most need none."""
+    needs = {position: plan.settings for position, plan in batch.plans.items() if plan.settings}
+    if not needs:
+        return
+    batch.stop_if_atomic()
+    try:
+        await configs.add_settings(switch, reduce(p4.Settings.overridden_by, needs.values()))
+    except (api.RefusedError, ConflictError, InputError) as error:
+        status = (
+            Status.RESOURCE_EXHAUSTED if isinstance(error, api.RefusedError) else Status.FAILED_PRECONDITION
+        )
+        for position in needs:
+            batch.reject(position, GRPCError(status, f"This needs an edit of the program. {error}"))
+        return
+    switch.controllers.arbiter.require_primary(request)
+    pipeline = (await switch.config()).pipeline
+    for count, position in enumerate(needs, 1):
+        if not _sets_value_set(batch.plans[position]):
+            _plan_update(batch, position, request.updates[position], pipeline)
+            if batch.plans.get(position, Plan()).settings:
+                batch.reject(position, GRPCError(Status.ABORTED, "Another edit of the program came between."))
+        if count % _PARTS_IN_A_STEP == 0:
+            await asyncio.sleep(0)
 
 
 async def _check(switch: Switch, batch: _Batch, checks: Mapping[int, Callable[[View], None]]) -> None:

@@ -10,10 +10,12 @@ from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
+from tasuki import p4
 from tasuki.control.http.routes import submissions
 from tasuki.control.inspection import arrays
 from tasuki.control.p4runtime.switch import Switch
-from tasuki.control.pipeline_configs import program_in, with_config
+from tasuki.control.pipeline_configs import program_in, with_config, with_settings
+from tasuki.errors import ConflictError
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import intent
 from tasuki.wire.p4runtime import calls
@@ -23,6 +25,7 @@ _Set = p4r.SetForwardingPipelineConfigRequest
 _Get = p4r.GetForwardingPipelineConfigRequest
 _TAKE_A_CONFIG = (_Set.VERIFY, _Set.VERIFY_AND_SAVE, _Set.VERIFY_AND_COMMIT, _Set.RECONCILE_AND_COMMIT)
 _MESSAGE = "Set by a controller, over P4Runtime."
+_SETTINGS_MESSAGE = "A controller has set a value set, or turned on a meter or a digest."
 _POLL_S = 0.01
 
 
@@ -68,6 +71,34 @@ async def _submit(switch: Switch, request: p4r.SetForwardingPipelineConfigReques
         await submissions.submit_version(
             context, before.name, body, key or None, before.version, message=_MESSAGE
         )
+
+
+async def add_settings(switch: Switch, settings: p4.Settings) -> None:
+    """Submit the same program with more settings, and its entries kept. Return once only that version serves.
+
+    A write must fit every version that serves, and the earlier ones lack the tables that settings add.
+    """
+    context, leader = switch.context, switch.leader
+    async with switch.controllers.settings_turn:
+        before = switch.deployment
+        amend = partial(with_settings, await leader.blobs.get(switch.document(before.version)), settings)
+        body = await leader.workers.run(amend, context.tenant)
+        if body is not None:
+            _require_unpaused(switch)
+            await submissions.submit_version(
+                context, before.name, body, None, before.version, message=_SETTINGS_MESSAGE
+            )
+        version = switch.deployment.version
+        while leader.entries.oldest_version(before.id) < version:
+            _require_unpaused(switch)
+            await asyncio.sleep(_POLL_S)
+            switch.require_access()
+        await _until_live(switch, version)
+
+
+def _require_unpaused(switch: Switch) -> None:
+    if switch.deployment.paused:
+        raise ConflictError(f"The rollouts of {switch.found.name} are paused.")
 
 
 async def _set_paused(switch: Switch, *, paused: bool) -> None:

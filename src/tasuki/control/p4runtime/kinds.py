@@ -4,6 +4,7 @@ To add a kind, write its two functions and name them in `KINDS`. An update is on
 `batches.py` carries the plans out. Whatever packets must meet on all switches alike is an `Update`.
 """
 
+import time
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -17,8 +18,9 @@ from tasuki import p4
 from tasuki.control.inspection import arrays as cells
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
+from tasuki.entries.items import row_key
 from tasuki.errors import UnavailableError
-from tasuki.p4runtime import arrays, meters, profiles, replication, tables
+from tasuki.p4runtime import arrays, digests, meters, profiles, replication, tables, value_sets
 from tasuki.p4runtime.pipeline import Pipeline, Table, by_id, chosen
 from tasuki.p4runtime.values import invalid
 
@@ -31,6 +33,8 @@ class Plan:
 
     `before` and `after` look at the entries on either side of the batch's write, and raise to reject it.
     A `twin` is the same update to a second table, which always has the same rows, and so the same outcome.
+    With `settings`, the program must first be given those. If they only name something, the update is then
+    planned again.
     """
 
     before: Callable[[View], None] | None = None
@@ -39,6 +43,7 @@ class Plan:
     counter: cells.CounterWrite | None = None
     register: cells.RegisterWrite | None = None
     twin: Update | None = None
+    settings: p4.Settings | None = None
 
 
 class Reader:
@@ -71,10 +76,21 @@ def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -
     is_const = table.signature.has_const_entries and not message.is_default_action
     if is_const and sets_count and verb is Verb.MODIFY and not message.HasField("action"):
         return _plan_count(table, message, message.counter_data)
+    if (
+        is_const
+        and verb is Verb.MODIFY
+        and message.HasField("meter_config")
+        and not message.HasField("action")
+    ):
+        return _plan_direct_meter(
+            pipeline, verb, p4r.DirectMeterEntry(table_entry=message, config=message.meter_config)
+        )
     row, before, counter = tables.read_row(pipeline, table, verb, message), None, None
     if sets_count and (not table.counter or any(arrays.read_count(message.counter_data))):
         _require_counter(table, message)  # A default entry counts nothing, so its count may be set to 0.
     if isinstance(row, TableEntry):
+        if row.meter_config and table.meter and not table.signature.rates_table:
+            return _naming_meter(table.meter)
         if table.counter and (sets_count or verb is Verb.INSERT):  # An earlier entry may have had its cell.
             counter = _counter_write(table.counter, row, message.counter_data)
         if table.profile_id and row.calls:
@@ -87,15 +103,29 @@ def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -
 
 async def _read_table_entries(reader: Reader, wanted: p4r.TableEntry) -> AsyncIterator[p4r.Entity]:
     for table in _tables_to_read(reader.pipeline, wanted):
-        if wanted.HasField("time_since_last_hit") and not table.has_idle_timeout:
+        if wanted.HasField("time_since_last_hit") and not table.hits:
             raise invalid(f"Table {table.name!r} has no idle time-out.")
         for row in await _rows(reader, table, wanted):
             message = tables.write_row(table, row)
             if not tables.passes_filters(message, wanted):
                 continue
-            if table.counter and wanted.HasField("counter_data") and isinstance(row, TableEntry):
-                arrays.write_count(await reader.count(table.counter, _cell_of(row)), message.counter_data)
+            if isinstance(row, TableEntry):
+                await _add_resources(reader, table, row, wanted, message)
             yield p4r.Entity(table_entry=message)
+
+
+async def _add_resources(
+    reader: Reader, table: Table, row: TableEntry, wanted: p4r.TableEntry, into: p4r.TableEntry
+) -> None:
+    """Add those parts of an entry that are read only when they are asked for."""
+    if table.counter and wanted.HasField("counter_data"):
+        arrays.write_count(await reader.count(table.counter, _cell_of(row)), into.counter_data)
+    if wanted.HasField("meter_config"):
+        into.MergeFrom(p4r.TableEntry(meter_config=meters.write_config(row.meter_config)))
+    if wanted.HasField("time_since_last_hit"):
+        watch = reader.switch.controllers.idle_watches.get(table.name)
+        idle_ns = watch.idle_ns(row_key(row.match, row.priority), time.monotonic()) if watch else 0
+        into.time_since_last_hit.elapsed_ns = idle_ns
 
 
 def _plan_direct_counter(pipeline: Pipeline, verb: Verb, message: p4r.DirectCounterEntry) -> Plan:
@@ -111,17 +141,25 @@ async def _read_direct_counters(reader: Reader, wanted: p4r.DirectCounterEntry) 
     for table in _tables_to_read(reader.pipeline, entry):
         if not table.counter and not entry.table_id:
             continue
-        counter, is_found = _require_counter(table, entry), False
-        for row in await _rows(reader, table, entry):
-            if isinstance(row, TableEntry) and entry.priority in (0, row.priority):
-                entity, is_found = p4r.Entity(), True
-                tables.write_key(table, row, entity.direct_counter_entry.table_entry)
-                arrays.write_count(
-                    await reader.count(counter, _cell_of(row)), entity.direct_counter_entry.data
-                )
-                yield entity
-        if entry.match and not is_found:
-            raise _no_such_entry(table.name)
+        counter = _require_counter(table, entry)
+        async for row in _rows_with_resources(reader, table, entry):
+            entity = p4r.Entity()
+            tables.write_key(table, row, entity.direct_counter_entry.table_entry)
+            arrays.write_count(await reader.count(counter, _cell_of(row)), entity.direct_counter_entry.data)
+            yield entity
+
+
+async def _rows_with_resources(
+    reader: Reader, table: Table, wanted: p4r.TableEntry
+) -> AsyncIterator[TableEntry]:
+    """Yield the rows whose direct counters or meters are read. A match that finds none is an error."""
+    is_found = False
+    for row in await _rows(reader, table, wanted):
+        if isinstance(row, TableEntry) and wanted.priority in (0, row.priority):
+            is_found = True
+            yield row
+    if wanted.match and not is_found:
+        raise _no_such_entry(table.name)
 
 
 def _plan_count(table: Table, entry: p4r.TableEntry, data: p4r.CounterData | None) -> Plan:
@@ -250,25 +288,101 @@ async def _read_replicas(
 def _plan_meter(pipeline: Pipeline, verb: Verb, message: p4r.MeterEntry) -> Plan:
     _require_modify(verb, "meter")
     meter = by_id(pipeline.meters, message.meter_id, "meter")
-    return Plan(update=Update(verb, meters.read_row(meter, message)))
+    index = arrays.read_index(meter.cells, message)
+    if index is None:
+        raise GRPCError(Status.UNIMPLEMENTED, "A meter's cells are written one by one, each by its index.")
+    if message.HasField("counter_data"):
+        raise GRPCError(Status.UNIMPLEMENTED, "A meter does not count its colours.")
+    config = meters.read_config(message.config) if message.HasField("config") else None
+    if meter.rates_table is None:
+        return _naming_meter(meter.cells.name) if config else Plan()
+    row = p4.rate_row(index, config)
+    return Plan(update=Update(verb, TableEntry(meter.rates_table, row.match, calls=row.calls)))
 
 
 async def _read_meters(reader: Reader, wanted: p4r.MeterEntry) -> AsyncIterator[p4r.Entity]:
     for meter in chosen(reader.pipeline.meters, wanted.meter_id, "meter"):
+        configs: Iterable[tuple[int, p4.MeterConfig | None]]
         if meter.rates_table is None:
-            for index in arrays.cells_to_read(meter.cells, wanted):
-                yield p4r.Entity(meter_entry=meters.write_cell(meter, index, None))
-            continue
-        only = arrays.read_index(meter.cells, wanted)
-        for row in await reader.pick(partial(_rates, meter.rates_table, only)):
-            if isinstance(row, TableEntry):
-                yield p4r.Entity(meter_entry=meters.write_cell(meter, *p4.rates_in(row.match, row.calls)))
+            configs = ((index, None) for index in arrays.cells_to_read(meter.cells, wanted))
+        else:
+            rows = await reader.pick(
+                partial(_rates, meter.rates_table, arrays.read_index(meter.cells, wanted))
+            )
+            configs = (p4.rates_in(row.match, row.calls) for row in rows if isinstance(row, TableEntry))
+        for index, config in configs:
+            message = p4r.MeterEntry(
+                meter_id=meter.cells.id, index=p4r.Index(index=index), config=meters.write_config(config)
+            )
+            yield p4r.Entity(meter_entry=message)
+
+
+def _plan_direct_meter(pipeline: Pipeline, verb: Verb, message: p4r.DirectMeterEntry) -> Plan:
+    _require_modify(verb, "meter")
+    entry = message.table_entry
+    table = by_id(pipeline.tables, entry.table_id, "table")
+    meter = tables.require_meter(table, entry, counts_colours=message.HasField("counter_data"))
+    config = meters.read_config(message.config) if message.HasField("config") else None
+    row = TableEntry(
+        table.name, tables.read_match(table, entry), tables.read_priority(table, entry), meter_config=config
+    )
+    if config and not table.signature.rates_table:
+        return _naming_meter(meter)
+    return Plan(update=Update(verb, row, sets_only_rates=True))
+
+
+async def _read_direct_meters(reader: Reader, wanted: p4r.DirectMeterEntry) -> AsyncIterator[p4r.Entity]:
+    entry = wanted.table_entry
+    for table in _tables_to_read(reader.pipeline, entry):
+        if table.meter or entry.table_id:
+            tables.require_meter(table, entry)
+            async for row in _rows_with_resources(reader, table, entry):
+                message = p4r.DirectMeterEntry(config=meters.write_config(row.meter_config))
+                tables.write_key(table, row, message.table_entry)
+                yield p4r.Entity(direct_meter_entry=message)
+
+
+def _naming_meter(name: str) -> Plan:
+    return Plan(settings=p4.Settings(rated_meters=frozenset({name})))
 
 
 def _rates(table: str, index: int | None, view: View) -> Iterable[Entity | None]:
     if index is None:
         return view.all_in(Space(Kind.ROW, table))
     return [view.find(TableEntry(table, p4.rate_row(index, None).match))]
+
+
+# Digests and value sets
+
+
+def _plan_digest(pipeline: Pipeline, verb: Verb, message: p4r.DigestEntry) -> Plan:
+    digest = by_id(pipeline.digests, message.digest_id, "digest")
+    config = p4.DigestConfig() if verb is Verb.DELETE else digests.read_config(message)
+    if digest.table is not None:
+        return Plan(update=Update(verb, digest.row(config)))
+    if verb is not Verb.INSERT:
+        raise GRPCError(Status.NOT_FOUND, f"Digest {digest.name!r} is not turned on.")
+    return Plan(settings=p4.Settings(digests=frozenset({digest.name})))
+
+
+async def _read_digests(reader: Reader, wanted: p4r.DigestEntry) -> AsyncIterator[p4r.Entity]:
+    for digest in chosen(reader.pipeline.digests, wanted.digest_id, "digest"):
+        if config := await reader.pick(digest.config_in):
+            yield p4r.Entity(digest_entry=digests.write_config(digest, config))
+
+
+def _plan_value_set(pipeline: Pipeline, verb: Verb, message: p4r.ValueSetEntry) -> Plan:
+    """Its members are cases of the parser, so to change them is always to change the program."""
+    if verb is not Verb.MODIFY:
+        raise invalid("A value set always exists, and can only be modified.")
+    value_set = by_id(pipeline.value_sets, message.value_set_id, "value set")
+    members = value_sets.read_members(value_set, message)
+    return Plan(settings=p4.Settings(value_sets={value_set.name: members}))
+
+
+async def _read_value_sets(reader: Reader, wanted: p4r.ValueSetEntry) -> AsyncIterator[p4r.Entity]:
+    for value_set in chosen(reader.pipeline.value_sets, wanted.value_set_id, "value set"):
+        yield p4r.Entity(value_set_entry=value_sets.write_members(value_set))
 
 
 # Counters and registers
@@ -346,9 +460,9 @@ KINDS: Mapping[str, EntityKind] = {
     "register_entry": EntityKind(_plan_register, _read_registers),
     "packet_replication_engine_entry": EntityKind(_plan_replicas, _read_replicas),
     "meter_entry": EntityKind(_plan_meter, _read_meters),
-    "direct_meter_entry": _unsupported("Direct meters' rates"),
-    "digest_entry": _unsupported("Digests"),
-    "value_set_entry": _unsupported("Value sets"),
+    "direct_meter_entry": EntityKind(_plan_direct_meter, _read_direct_meters),
+    "digest_entry": EntityKind(_plan_digest, _read_digests),
+    "value_set_entry": EntityKind(_plan_value_set, _read_value_sets),
     "extern_entry": _unsupported("Externs"),
 }
 """By the name of the case of an `Entity`."""

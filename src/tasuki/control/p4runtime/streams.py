@@ -1,4 +1,4 @@
-"""A controller's stream: arbitration, packet-in and packet-out.
+"""A controller's stream: arbitration, packet-in and packet-out, digests and idle time-outs.
 
 Packet-ins wait at the CPU port's endpoint, and are fetched only while a controller has room for them. So one
 that stops reading costs the leader a bounded queue, and what it misses is counted at the endpoint.
@@ -12,13 +12,14 @@ import contextlib
 import secrets
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Mapping, Sequence
 from typing import cast
 
 from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
+from tasuki.control.p4runtime import notifying
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding.cpu_port import MOST_PPS
@@ -254,9 +255,33 @@ async def _fetch_once(switch: Switch, release: Release, endpoint: str) -> None:
         cast(Controller, receiver).offer(responses)
 
 
+# Digests and idle time-outs
+
+
+async def _notify(controller: Controller) -> None:
+    """Each role's primary gets them all. Whichever stream has the turn watches the switches for every one."""
+    controllers = controller.switch.controllers
+
+    def offer(responses: Sequence[p4r.StreamMessageResponse]) -> None:
+        for receiver in controllers.arbiter.receivers():
+            cast(Controller, receiver).offer(responses)
+
+    async with controllers.notifying_turn:
+        await notifying.watch(controller.switch, offer)
+
+
+async def _take_digest_ack(controller: Controller, request: p4r.StreamMessageRequest) -> None:
+    controllers, ack = controller.switch.controllers, request.digest_ack
+    if not controllers.arbiter.is_primary(controller):
+        raise GRPCError(Status.PERMISSION_DENIED, "Only a primary controller may acknowledge digests.")
+    if lists := controllers.digest_lists.get(ack.digest_id):
+        lists.acknowledge(ack.list_id)
+
+
 _REQUESTS: Mapping[str | None, Callable[[Controller, p4r.StreamMessageRequest], Awaitable[None]]] = {
     "arbitration": _bid,
     "packet": _take_packet_out,
+    "digest_ack": _take_digest_ack,
 }
-_FEEDS = (_end_when_replaced, _send_packets_out, _fetch_packets_in)
+_FEEDS = (_end_when_replaced, _send_packets_out, _fetch_packets_in, _notify)
 """These run for as long as a stream does."""

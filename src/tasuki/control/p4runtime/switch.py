@@ -15,6 +15,8 @@ from tasuki.control.leader import Leader
 from tasuki.control.pipeline_configs import Config, load_config
 from tasuki.errors import DeposedError, NotFoundError
 from tasuki.p4runtime.arbitration import Arbiter
+from tasuki.p4runtime.digests import DigestLists
+from tasuki.p4runtime.idle import IdleWatch
 from tasuki.rollout import Deployment, version_key
 from tasuki.split import tables_left_out
 
@@ -40,11 +42,18 @@ class Pipelines:
 
 @dataclass(slots=True)
 class Controllers:
-    """What all the calls to one deployment share. `streams` are by their idempotency keys."""
+    """What all the calls to one deployment share. `streams` are by their idempotency keys.
+
+    `digest_lists` are by the digest's id, and `idle_watches` by the table's name.
+    """
 
     arbiter: Arbiter = field(default_factory=Arbiter)
     streams: dict[str, Hashable] = field(default_factory=dict)
     packet_in_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    notifying_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    settings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    digest_lists: dict[int, DigestLists] = field(default_factory=dict)
+    idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
     _changes: set[asyncio.Event] = field(default_factory=set)
 
     @contextlib.contextmanager

@@ -2,6 +2,10 @@
 
 Packets go only to a neighbour heard from lately. A busy link stays trusted by a few bytes from the receiver
 now and then. An idle one costs nothing, and one round trip when it is next used.
+
+A link lets a burst through on credit, where a real one would have queued it. So its queue is the credit that
+has been spent and not yet earned again, together with whatever really waits. The receiver can work out the
+first part too. A packet is never shown its own batch, which only the emulator has gathered.
 """
 
 import contextlib
@@ -10,18 +14,22 @@ import os
 import select
 from array import array
 from collections.abc import Mapping
+from dataclasses import replace
 
 from tasuki.emulator.datapath import frames
 from tasuki.emulator.datapath.interface import Upcall
 from tasuki.emulator.datapath.shared import Backlog, Bucket, Shared
 from tasuki.errors import InputError
-from tasuki.forwarding.packets import EXCESS, RECORD_HEADER, record, split_records
+from tasuki.fabric import TAG_BYTES
+from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, RECORD_HEADER, record, split_records
+from tasuki.p4 import Queue
 
 # As shares of the fence time: when a receiver speaks unasked, a sender probes, and a sender holds packets,
 _VOLUNTEER, _PROBE, _TRUST = 0.11, 0.15, 0.19
 # and when a probe's silence is reported, and a watched link is looked at.
 SILENCE, WATCH = 1 / 6, 0.5
 
+_SIZE_WEIGHT = 0.125
 _READ_BYTES = 256 << 10
 # More than this is not left in an outlet, but goes to an outbox, where it can be shed.
 _MOST_WAITING_BYTES = 4 << 20
@@ -34,6 +42,7 @@ class Link:
     ) -> None:
         self._shared, self._links, self._number = shared, links, number
         self.credit, self._reserve_bytes = credit, reserve_bytes
+        self._inflow = replace(credit)  # The neighbour's credit, as far as what arrives shows it.
         self.watched = self.tapped = False
         self._socket = -1
         self.close_session()
@@ -57,6 +66,7 @@ class Link:
         self._silent = False  # Python has been told of a probe with no answer.
         self.waiting = False  # Packets could not go when they were last looked at.
         self.queued, self.queued_bytes = False, 0.0  # Python has something to send first.
+        self._sent_packet_bytes = self._received_packet_bytes = self._backlog_in_bytes = 0.0
 
     def _end_session(self) -> None:
         """Its packets take their backups at once, unless they would overtake any that Python holds."""
@@ -97,6 +107,16 @@ class Link:
         """Returns how long ago the neighbour was heard, in fence times."""
         return (self._shared.now - self._heard_at) / self._shared.fence_s
 
+    # Queues
+
+    def queue_behind(self) -> Queue:
+        """Returns what was ahead, at the neighbour, of the packets that were last read."""
+        return _queue_of(self._backlog_in_bytes, self._received_packet_bytes, self._inflow.per_s)
+
+    def queue_ahead(self) -> Queue:
+        spent_bytes = self.credit.depth - replace(self.credit).refill(self._shared.now)
+        return _queue_of(spent_bytes + self.queued_bytes, self._sent_packet_bytes, self.credit.per_s)
+
     # Writing
 
     def write(self, data: bytes) -> None:
@@ -136,6 +156,7 @@ class Link:
         self._shed_excess(records, origins)
         if not records:
             return True
+        self._sent_packet_bytes = _mean_size(self._sent_packet_bytes, records)
         charged_bytes = len(records) - len(origins) * frames.LENGTH_BYTES
         needs_python = self._socket < 0 or self.queued or self.credit.level < charged_bytes
         self.waiting = needs_python or self._quiet() >= _TRUST or bool(self.unsent)
@@ -189,6 +210,7 @@ class Link:
         if not data:
             return
         self._unread += data
+        self._backlog_in_bytes = self._inflow.depth - self._inflow.refill(self._shared.now)
         self._backlog.note(is_behind=len(data) == _READ_BYTES)
         if self._silent:
             self._tell(Upcall.HEARD)
@@ -223,6 +245,8 @@ class Link:
 
     def _take_frame(self, kind: int, body: bytes) -> None:
         if kind == frames.PACKETS:
+            self._received_packet_bytes = _mean_size(self._received_packet_bytes, body)
+            self._inflow.level = max(self._inflow.level - len(body), 0)
             self._shared.loop.process(self._number, body)
             self._shared.moved = True
             if self.tapped:
@@ -245,3 +269,17 @@ class Link:
         onward.usable_credit()
         onward.credit.level -= len(body)
         return onward._write_frame(frames.WRITES, frames.TAG.pack(hop.tag) + body[frames.TAG.size :])
+
+
+def _mean_size(mean_bytes: float, records: bytes | bytearray) -> float:
+    """Returns a running mean of the packets' sizes, which has taken in the first of a batch."""
+    tag, packet = next(split_records(records), (NO_TAG, b""))
+    if tag in (NO_TAG, MARKER):
+        return mean_bytes
+    return mean_bytes + (len(packet) + TAG_BYTES - mean_bytes) * (_SIZE_WEIGHT if mean_bytes else 1)
+
+
+def _queue_of(backlog_bytes: float, packet_bytes: float, bytes_per_s: float) -> Queue:
+    if not packet_bytes:
+        return Queue()
+    return Queue(int(backlog_bytes / packet_bytes), int(backlog_bytes / bytes_per_s * 1e6))

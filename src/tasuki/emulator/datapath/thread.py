@@ -15,6 +15,7 @@ from tasuki.emulator.datapath.interface import Rate, Upcall
 from tasuki.emulator.datapath.links import WATCH, Link
 from tasuki.emulator.datapath.shared import Bucket, Shared
 from tasuki.forwarding.packets import PacketLoop
+from tasuki.p4 import Queue
 
 _FULLEST_SOCKET_DATAGRAMS = 1 << 18
 
@@ -23,6 +24,7 @@ class PythonDatapath:
     def __init__(self, loop: PacketLoop, fence_s: float) -> None:
         self._shared = Shared(loop, fence_s)
         self._links: dict[int, Link] = {}
+        loop.queue_between = self._queue_between
         self._intakes: dict[int, Intake] = {}
         self._policers: dict[int, Policer] = {}
         self._deliveries: dict[int, tuple[int, int]] = {}
@@ -131,6 +133,12 @@ class PythonDatapath:
                 del outlets[number]
 
     # Links
+
+    def _queue_between(self, in_link: int, out_link: int) -> Queue:
+        """Returns the longer queue: the one that a packet has just left, or the one that it will join."""
+        behind = self._links[in_link].queue_behind() if in_link in self._links else Queue()
+        ahead = self._links[out_link].queue_ahead() if out_link in self._links else Queue()
+        return behind if behind.delay_us > ahead.delay_us else ahead
 
     def add_link(self, link: int, bytes_per_s: float, depth_bytes: float, reserve_bytes: float, /) -> None:
         credit = Bucket(bytes_per_s, depth_bytes, depth_bytes, self._shared.now)

@@ -20,6 +20,9 @@ from tasuki.wire.p4runtime.schema import Schema
 View = TypeVar("View")
 
 _MOST_CAPTURED_PACKETS = 50_000
+_DIGEST_POLL_S = 0.01
+_OLDEST_DIGEST_US = 3_000_000
+"""This rides out a change of leader. What is older would mislead a controller that has just come."""
 
 
 async def schema(device: Device) -> Schema:
@@ -59,6 +62,8 @@ async def answer(device: Device, query: Query) -> bytes:
             return externs.encode_cells(cells.nonzero())
         case externs.CaptureQuery():
             return msgspec.json.encode(await _capture(device, query))
+        case externs.DigestQuery():
+            return msgspec.json.encode(await _digests(device, query))
         case externs.OwnerQuery(register_id, generation, start, stop):
             with device.node.owned_cells(register_id, generation) as cells:
                 found = {start: cells[start]} if stop == start + 1 else cells.nonzero()
@@ -85,6 +90,23 @@ def _fill(device: Device, order: externs.FillOrder) -> None:
             is_clearing = not value and stop - start == cells.size
             records = cells.records_for(cells.nonzero() if is_clearing else range(start, stop), value)
             device.node.write_cells(order.register_id, order.generation, records)
+
+
+async def _digests(device: Device, query: externs.DigestQuery) -> externs.Digests:
+    """The rings are polled, so that a packet which makes a digest never has to wake Python."""
+    rings, now_us = device.tables.segment(query.segment).engine.digests, time.monotonic_ns() // 1000
+    is_another_clock = query.after_us > now_us
+    after_us = max(0 if is_another_clock else query.after_us, now_us - _OLDEST_DIGEST_US)
+    deadline_s = time.monotonic() + query.wait_s
+    while all(ring.newest_us() <= after_us for ring in rings.values()):
+        if time.monotonic() >= deadline_s:
+            return externs.Digests({}, after_us)
+        await asyncio.sleep(_DIGEST_POLL_S)
+    with device.node.exclusive():
+        records = {name: ring.since(after_us) for name, ring in rings.items()}
+        through_us = max(ring.newest_us() for ring in rings.values())
+    by_table = {name: [rings[name].values_in(record) for record in each] for name, each in records.items()}
+    return externs.Digests(by_table, through_us)
 
 
 async def _capture(device: Device, query: externs.CaptureQuery) -> list[CapturedPacket]:

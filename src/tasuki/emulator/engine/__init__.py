@@ -10,6 +10,7 @@ codegen, bytecode        a program into instructions
 jit                      instructions into machine code
 tables, indexes, memory  entries, registers and counters, as words that the machine reads
 replica, direct          writes to those entries, and each row's counts
+digests                  what a segment has to tell the tenant's controller
 loop, datagrams          batches of packets, past the machine and through sockets
 native                   the C behind them
 ```

@@ -35,6 +35,9 @@ class Machine:
     def process(self, port: int, frame: bytes, now_us: int, /) -> tuple[int, bytes, int]:
         """The port, the frame and its carried bytes."""
 
+    def read_queues_from(self, region: int, /) -> None:
+        """Has the loop fill that region with each port's queue, before it runs packets."""
+
     def keep_copies_in(self, region: int, /) -> None:
         """Names the region whose first word is `waiting_copies`. See `codegen/forks.py`."""
 

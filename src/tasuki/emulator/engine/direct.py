@@ -15,11 +15,13 @@ class RowCounters:
     """One table's counts in one replica. A row counts in a *slot*, and is known outside by its `row_id`.
 
     The bank's rows have the first slots. A written row has one for as long as any of its states is kept.
+    What it had counted by then lasts only if the table `remembers`.
     """
 
     NO_SLOT = (1 << 64) - 1
 
-    def __init__(self, cells: Iterable[int]) -> None:
+    def __init__(self, cells: Iterable[int], *, remembers: bool = True) -> None:
+        self.remembers = remembers
         self._cells = array("Q", cells)
         self.values = zeroed(2 * (len(self._cells) + _SLOTS_FOR_WRITES))
         self._words = memoryview(self.values).cast("Q")
@@ -49,7 +51,8 @@ class RowCounters:
         self._uses[slot] -= 1
         if not self._uses[slot]:
             del self._uses[slot], self._slots[self._cells[slot]]
-            _add(self._of_freed_slots, self._cells[slot], *self._words[2 * slot : 2 * slot + 2])
+            if self.remembers:
+                _add(self._of_freed_slots, self._cells[slot], *self._words[2 * slot : 2 * slot + 2])
             self._words[2 * slot] = self._words[2 * slot + 1] = 0
             self._free.append(slot)
 
@@ -89,10 +92,10 @@ class DirectCounter:
         """`rows` may count for as long as `holder` exists."""
         kept = [(weakref.ref(holder), rows)]
         for earlier_holder, earlier_rows in self._shares:
-            if earlier_holder() is None:
-                earlier_rows.add_to(self._of_earlier_replicas)
-            else:
+            if earlier_holder() is not None:
                 kept.append((earlier_holder, earlier_rows))
+            elif earlier_rows.remembers:
+                earlier_rows.add_to(self._of_earlier_replicas)
         self._shares = kept
 
     def nonzero(self) -> Counts:

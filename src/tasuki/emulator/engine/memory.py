@@ -81,6 +81,11 @@ class Cells:
         return bool(self._head[_CHANGED])
 
     @property
+    def is_untouched(self) -> bool:
+        """Whether no cell has ever been given a value."""
+        return self.marks.find(_DIRTY, _HEAD_BYTES) < 0 and self.marks.find(_CLEAN, _HEAD_BYTES) < 0
+
+    @property
     def record_bytes(self) -> int:
         """Records may be cut into several messages at multiples of this."""
         return _INDEX_BYTES + self._value_bytes

@@ -40,12 +40,14 @@ class Bank:
     """One version of a segment's entries, which never changes. The first `used_words` are in use.
 
     `ranks` has each row's rank and order, by table. `cells` has each row's `row_id`, if it has a counter.
+    `presets` has the cells that each register starts with.
     """
 
     words: mmap
     used_words: int
     ranks: Mapping[str, bytes]
     cells: Mapping[str, Sequence[int]]
+    presets: Mapping[str, Mapping[int, bytes]]
 
 
 class _Runner(Protocol):
@@ -61,7 +63,10 @@ class Replica:
     ) -> None:
         self.bank = bank
         self.through = self.floor = 0
-        self.counters = {name: RowCounters(cells) for name, cells in bank.cells.items()}
+        forgetful = {each.name for each in formats if each.counts_only_hits}
+        self.counters = {
+            name: RowCounters(cells, remembers=name not in forgetful) for name, cells in bank.cells.items()
+        }
         self._formats = {each.name: (number, each) for number, each in enumerate(formats)}
         self._exclusive = exclusive
         self._call_lists = _CallLists(bank) if any(each.has_selector for each in formats) else None
@@ -150,10 +155,14 @@ class Replica:
         if change.value is None or not form.can_hold(calls):
             return _DELETE | head | match << _HEAD_WORDS * WORD_BITS
         data = self._data(form, calls, hit=True)
-        if form.has_counter:
+        if form.has_counter or form.has_row_id:
             pairs = zip(form.key.fields, numbers[::2], numbers[1::2], strict=True)
             parts = [Range(a, b) if field.is_range else Masked(b, a) for field, a, b in pairs]
-            data = self.counters[form.name].take(row_id(parts, priority)) | data << WORD_BITS
+            number = row_id(parts, priority)
+            if form.has_counter:
+                data = self.counters[form.name].take(number) | data << WORD_BITS
+            if form.has_row_id:
+                data = form.with_row_id(data, number)
         head |= _PUT | items.order_in(change.value) << 2 * WORD_BITS
         return head | (match | data << 2 * key_bits) << _HEAD_WORDS * WORD_BITS
 

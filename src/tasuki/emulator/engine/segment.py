@@ -12,14 +12,16 @@ from typing import NamedTuple
 from tasuki.emulator.engine._native import LANES, WORKSPACE_BYTES, Machine, MachineCode
 from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT
 from tasuki.emulator.engine.codegen.forks import FORKS
-from tasuki.emulator.engine.codegen.program import Compiled, compile_program
+from tasuki.emulator.engine.codegen.program import QUEUE_WORDS, QUEUES, Compiled, compile_program
 from tasuki.emulator.engine.codegen.statements import Region
+from tasuki.emulator.engine.digests import DigestRing
 from tasuki.emulator.engine.direct import DirectCounter
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Cells, Counters, Counts, wrapping, zeroed
 from tasuki.emulator.engine.replica import Bank, Exclusive, Replica
 from tasuki.emulator.engine.tables import RowFormat, lay_out, rows_of
 from tasuki.errors import InputError
-from tasuki.p4 import Array, Entries, Program, row_id
+from tasuki.forwarding.node import preset_of
+from tasuki.p4 import DROP_PORT, Array, Entries, Program, Queue, is_added, row_id
 
 
 class Result(NamedTuple):
@@ -32,11 +34,23 @@ class Result(NamedTuple):
 
 @dataclass(eq=False, slots=True, weakref_slot=True)
 class Runner:
-    """A segment with one replica and its registers. `stamp` is the revision for a packet that has none."""
+    """A segment with one replica and its registers. `stamp` is the revision for a packet that has none.
+
+    Only one whose segment reads a queue has `queue_words`.
+    """
 
     machine: Machine
     replica: Replica
     stamp: int = 0
+    queue_words: memoryview | None = None
+
+    @property
+    def reads_queues(self) -> bool:
+        return self.queue_words is not None
+
+    def set_queue(self, port: int, queue: Queue, /) -> None:
+        if self.queue_words is not None and port < DROP_PORT:
+            self.queue_words[port * QUEUE_WORDS : (port + 1) * QUEUE_WORDS] = array("Q", queue)
 
     def meet(self, revision: int, stamps: bool = True, /) -> int | None:
         return self.machine.meet(revision, stamps)
@@ -75,6 +89,7 @@ class BankImage:
     words: "array[int]"
     ranks: Mapping[str, bytes]
     cells: Mapping[str, "array[int]"]
+    presets: Mapping[str, Mapping[int, bytes]]
 
 
 class Compiler:
@@ -91,7 +106,8 @@ class Compiler:
         for name in self.image.direct:
             rows = rows_of(self._tables[name], entries)
             cells[name] = array("Q", [row_id(row.match, row.priority) for row in rows])
-        return BankImage(*lay_out(self.image.formats, self._tables, entries), cells)
+        presets = {name: preset_of(values) for name, values in entries.presets.items()}
+        return BankImage(*lay_out(self.image.formats, self._tables, entries), cells, presets)
 
 
 class RunningSegment:
@@ -107,6 +123,7 @@ class RunningSegment:
         self._counters = {a.name: Counters(a.size) for a in arrays if a.kind == "counter"}
         self._own_cells = self.new_cells()
         self._direct = {counter: DirectCounter() for counter in image.direct.values()}
+        self.digests = {name: DigestRing(widths) for name, widths in image.compiled.digest_widths.items()}
 
     def new_cells(self) -> dict[str, Cells]:
         """Returns empty cells for each of its register arrays."""
@@ -114,7 +131,7 @@ class RunningSegment:
 
     @staticmethod
     def add_bank(image: BankImage) -> Bank:
-        return Bank(wrapping(image.words), len(image.words), image.ranks, image.cells)
+        return Bank(wrapping(image.words), len(image.words), image.ranks, image.cells, image.presets)
 
     def replica(self, bank: Bank, exclusive: Exclusive = contextlib.nullcontext) -> Replica:
         """Returns a bank that can be written to, with no writes yet."""
@@ -124,12 +141,17 @@ class RunningSegment:
         return replica
 
     def bind(self, entries: Bank | Replica, registers: Mapping[str, Cells] | None = None) -> Runner:
-        """Register arrays that are not named use cells of the segment's own."""
+        """Register arrays that are not named use cells of the segment's own.
+
+        One that is still untouched gets the bank's presets. They count as writes, so they reach its standby.
+        """
         replica = self.replica(entries) if isinstance(entries, Bank) else entries
         compiled, cells = self.image.compiled, self._own_cells | dict(registers or {})
         for name, own in self._own_cells.items():
             if (cells[name].width_bits, cells[name].size) != (own.width_bits, own.size):
                 raise InputError(f"Register {name!r} needs {own.size} cells of {own.width_bits} bits.")
+            if name in replica.bank.presets and cells[name].is_untouched:
+                cells[name].preset(replica.bank.presets[name])
         workspace = zeroed(WORKSPACE_BYTES // WORD_BYTES)
         workspace.seek(FIRST_CONSTANT * LANES * WORD_BYTES)
         workspace.write(compiled.constants)
@@ -150,15 +172,19 @@ class RunningSegment:
         if FORKS in compiled.regions:
             machine.keep_copies_in(compiled.regions.index(FORKS))
         runner = Runner(machine, replica)
+        if QUEUES in compiled.regions:
+            machine.read_queues_from(compiled.regions.index(QUEUES))
+            runner.queue_words = memoryview(regions[compiled.regions.index(QUEUES)]).cast("Q")
         replica.attach(runner)
         return runner
 
     def counters(self) -> dict[str, Counts]:
         """The (packets, bytes) of every cell that has counted, by array.
 
-        A direct counter has a cell for each `row_id`, whichever banks hold it.
+        A direct counter has a cell for each `row_id`, whichever banks hold it. Those that the program
+        does not declare are left out.
         """
-        arrays = self._counters | self._direct
+        arrays = {name: held for name, held in (self._counters | self._direct).items() if not is_added(name)}
         return {name: counts for name, held in arrays.items() if (counts := held.nonzero())}
 
     def some_counters(self, wanted: Mapping[str, Iterable[int] | None]) -> dict[str, Counts]:
@@ -179,6 +205,10 @@ class RunningSegment:
                 return self._counters[region.name].values
             case "forks":
                 return zeroed(self.image.compiled.fork_words)
+            case "digests":
+                return self.digests[region.name].words
+            case "queues":
+                return zeroed(DROP_PORT * QUEUE_WORDS)
             case "direct":
                 return replica.counters[region.name].values
 

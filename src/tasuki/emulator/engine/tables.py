@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 from tasuki.emulator.engine.indexes import KeyLayout, Row, build_index, pad_to_cache_line
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, words_for
-from tasuki.p4 import Call, Entries, Entry, Masked, Table
+from tasuki.p4 import Call, Entries, Entry, Masked, Table, is_added, row_id
 
 _HALF_WORD_MASK = (1 << 32) - 1
 
@@ -44,7 +44,8 @@ class RowFormat:
 
     A row's data is its *call*: the number of the branch that its action takes, unless there is only one, and
     then the arguments. Behind a selector it is instead the bank address and the length of a list of calls.
-    With a direct counter, the number of the row's slot goes first.
+    With a direct counter, the number of the row's slot goes first. For a direct meter that has rates, the
+    row's id goes last.
 
     Keys and data are built as Python integers, whose lowest word comes first in the bank.
     """
@@ -59,6 +60,8 @@ class RowFormat:
     has_priorities: bool
     has_selector: bool
     has_counter: bool
+    has_row_id: bool
+    counts_only_hits: bool  # Its counter is not the program's, and only shows which rows are idle.
 
     @classmethod
     def of(
@@ -77,11 +80,13 @@ class RowFormat:
             has_priorities=table.has_priorities,
             has_selector=table.selector is not None,
             has_counter=table.direct_counter is not None,
+            counts_only_hits=is_added(table.direct_counter or ""),
+            has_row_id=table.direct_meter is not None and table.direct_meter.gives_row_id,
         )
 
     @property
     def shape(self) -> Shape:
-        data_words = (2 if self.has_selector else self.call_words) + self.has_counter
+        data_words = (2 if self.has_selector else self.call_words) + self.has_counter + self.has_row_id
         return Shape(self.key.masked_words, self.key.words - self.key.masked_words, data_words)
 
     def bounds(self, numbers: Sequence[int]) -> tuple[int, int] | None:
@@ -125,6 +130,9 @@ class RowFormat:
                 position += words_for(bits) * WORD_BITS
         return data
 
+    def with_row_id(self, data: int, number: int) -> int:
+        return data | number << (self.shape.data_words - 1) * WORD_BITS
+
     def call_list(self, calls: Sequence[Call | None], *, hit: bool) -> bytes:
         return b"".join(
             self.call(call, hit=hit).to_bytes(self.call_words * WORD_BYTES, "little") for call in calls
@@ -157,7 +165,10 @@ def _rows(form: RowFormat, entries: Sequence[Entry], words: "array[int]") -> tup
         for match in entry.match:
             numbers += (match.mask, match.value) if isinstance(match, Masked) else (match.low, match.high)
         if bounds := form.bounds(numbers):
-            rows.append(Row(*bounds, _data(form, number, entry.calls, words, hit=True)))
+            data = _data(form, number, entry.calls, words, hit=True)
+            if form.has_row_id:
+                data = form.with_row_id(data, row_id(entry.match, entry.priority))
+            rows.append(Row(*bounds, data))
             ranks.append((form.rank(entry.priority, bounds[0]) & _HALF_WORD_MASK) << 32 | number)
     return rows, ranks.tobytes()
 

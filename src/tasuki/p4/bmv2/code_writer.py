@@ -27,6 +27,7 @@ from tasuki.p4.statements import (
     Exit,
     Hash,
     If,
+    Learn,
     Meter,
     Random,
     ReadRegister,
@@ -112,17 +113,24 @@ def _jump_test(test: Expression) -> Expression:
 
 
 class CodeWriter:
-    """Collects the calculations that the code uses, and names them in order of first use."""
+    """Collects the calculations and the digests that the code uses, and names them in order of first use."""
 
     def __init__(self, program: Program) -> None:
         self._program = program
         self._calculations: dict[Calculation, str] = {}
+        self._learn_lists: dict[Learn, int] = {}
 
     def calculation_name(self, calculation: Calculation) -> str:
         return self._calculations.setdefault(calculation, f"calculation_{len(self._calculations)}")
 
     def calculations(self) -> list[Json]:
         return [{"name": name, **hash_of(calculation)} for calculation, name in self._calculations.items()]
+
+    def learn_lists(self) -> list[Json]:
+        return [
+            {"id": number, "name": learn.digest, "elements": [data(field) for field in learn.fields]}
+            for learn, number in self._learn_lists.items()
+        ]
 
     def body(self, statements: Iterable[Statement], start: int = 0) -> list[Json]:
         """`start` is the position of the first primitive in its action, from which jumps count."""
@@ -176,6 +184,9 @@ class CodeWriter:
                 return _primitive("drop")
             case Exit():
                 return _primitive("exit")
+            case Learn():
+                number = self._learn_lists.setdefault(statement, len(self._learn_lists) + 1)
+                return _primitive("generate_digest", Const(0), Const(number))
             case Truncate(length_bytes):
                 return _primitive("truncate", length_bytes)
             case ReadRegister() | WriteRegister() | Count() | Meter():
@@ -225,7 +236,11 @@ def hash_of(calculation: Calculation) -> Json:
         else typed("hexstr", padded(part.value, part.bits)) | {"bitwidth": part.bits}
         for part in calculation.inputs
     ]
-    return {
+    written: Json = {
         "algo": calculation.algorithm,
         "input": inputs + [typed("payload", None)] * calculation.with_payload,
     }
+    if crc := calculation.crc:
+        numbers = map(hex, (crc.polynomial, crc.initial_remainder, crc.final_xor_value))
+        written["crc"] = (*numbers, crc.data_reflected, crc.remainder_reflected)
+    return written

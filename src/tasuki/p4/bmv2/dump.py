@@ -49,6 +49,7 @@ class _Writer:
         states = _numbered(self._state(state) for _, state in sorted(program.parser.states.items()))
         pipelines = [self._pipeline("ingress", program.ingress), self._pipeline("egress", program.egress)]
         checksums = self._checksums()
+        learn_lists = self._code.learn_lists()
         return {
             "__meta__": {"version": _FORMAT_VERSION},
             **_declare_headers(program),
@@ -60,6 +61,7 @@ class _Writer:
             "deparsers": _numbered([{"name": "deparser", "order": program.deparser}]),
             **self._arrays(),
             "calculations": _numbered(self._code.calculations()),
+            **({"learn_lists": learn_lists} if learn_lists else {}),
             "checksums": checksums,
             "actions": _numbered(action for _, action in self._actions.values()),
             "pipelines": _numbered(pipelines),
@@ -139,6 +141,8 @@ class _Writer:
             "next_tables": next_tables,
             "base_default_next": table.next_after(table.default.action if table.default else None, hit=False),
         }
+        if table.has_idle_timeouts:
+            written["support_timeout"] = True
         if table.selector:
             written["action_profile"] = _profile_name(table)
         if table.default:

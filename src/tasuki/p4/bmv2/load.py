@@ -1,18 +1,22 @@
 """Reads p4c's JSON into a `Program`. Whatever this returns can be written and run without a fault."""
 
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Mapping
 
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4.bmv2 import schema
+from tasuki.p4.bmv2.externs import Externs
 from tasuki.p4.bmv2.operands import Scope
 from tasuki.p4.bmv2.parser import read_parser
 from tasuki.p4.bmv2.pipelines import PipelineReader
 from tasuki.p4.bmv2.primitives import writable
+from tasuki.p4.digests import LearnList, ask_for_digest, rewrite_digests
 from tasuki.p4.expressions import VALID, Const, op, valid
 from tasuki.p4.faults import Document, Place, by_name, decode, find
-from tasuki.p4.limits import MAX_FIELD_BITS, MAX_FIELDS, MAX_HEADER_BITS
+from tasuki.p4.limits import MAX_DIGESTS, MAX_FIELD_BITS, MAX_FIELDS, MAX_HEADER_BITS
 from tasuki.p4.metering.rewriting import rewrite_meters
 from tasuki.p4.program import (
+    ADDED_PREFIX,
+    DIGEST_PREFIX,
     EGRESS_PORT,
     EGRESS_SPEC,
     INGRESS_PORT,
@@ -25,10 +29,11 @@ from tasuki.p4.program import (
     FieldType,
     Header,
     Program,
+    is_added,
 )
-from tasuki.p4.replication.rewriting import FieldLists, rewrite_replication
-from tasuki.p4.settings import Member, read_settings
-from tasuki.p4.statements import Calculation, Literal
+from tasuki.p4.replication.rewriting import FieldLists, makes_copies, rewrite_replication
+from tasuki.p4.settings import Settings, read_settings
+from tasuki.p4.statements import Calculation, Learn, Literal
 
 
 def load_program(
@@ -36,52 +41,90 @@ def load_program(
 ) -> Program:
     """Raises `InputError` with the place at fault, or `UnsupportedError` with the feature's name.
 
-    `entries` says which meters can have rates, and fills the value sets.
+    `entries` gives the `Settings`, which say what is to be rewritten.
     `without` names tables of clone sessions to leave out, as if they would always be empty.
     """
-    program, field_lists = _read(document, entries)
+    settings = read_settings(entries)
     with Place("program"):
+        raw = decode(document, schema.Program)
+        externs = Externs.of(raw)
+        externs.check(settings)
+        program, field_lists, learn_lists = _read(raw, settings, externs)
+        units = {name: externs.meters[name].type for name in externs.rated_meters(settings)}
+        if units or settings.digests or makes_copies(program, field_lists):
+            _refuse_reserved_names(program)
+        program = rewrite_meters(program, units)
+        if settings.digests:
+            program = rewrite_digests(program, learn_lists, sorted(settings.digests))
         return rewrite_replication(program, field_lists, without)
 
 
 def load_segment(document: Document) -> Program:
     """Read what the compiler wrote, just as it is. Its tables must stay those that it was placed with."""
-    program, field_lists = _read(document, None)
+    with Place("program"):
+        program, field_lists, _ = _read(decode(document, schema.Program), Settings(), Externs())
     if field_lists:
         raise UnsupportedError("a segment cannot clone, resubmit or recirculate by itself")
     return program
 
 
-def _read(document: Document, entries: Document | None) -> tuple[Program, FieldLists]:
-    settings = read_settings(entries)
-    with Place("program"):
-        raw = decode(document, schema.Program)
-        _refuse_unsupported(raw)
-        headers = _headers(raw)
-        scope = Scope(headers, _stacks(raw, headers), _arrays(raw))
-        scope.raw_field_lists = {each.id: each for each in raw.field_lists}
-        for calculation in by_name(raw.calculations, "calculation").values():
-            with Place("calculation", calculation.name):
-                scope.calculations[calculation.name] = scope.calculation(calculation)
-        _check_value_sets(raw, settings.value_sets)
-        parser = find(by_name(raw.parsers, "parser"), "parser", "parser")
-        pipelines, reader = by_name(raw.pipelines, "pipeline"), PipelineReader(raw, scope)
-        program = Program(
-            headers=headers,
-            parser=read_parser(parser, scope, settings.value_sets),
-            ingress=reader.read(find(pipelines, "ingress", "pipeline")),
-            egress=reader.read(find(pipelines, "egress", "pipeline")),
-            deparser=_deparser(find(by_name(raw.deparsers, "deparser"), "deparser", "deparser"), headers),
-            stacks=scope.stacks,
-            arrays=scope.arrays,
-            checksums=tuple(_checksum(checksum, scope) for checksum in raw.checksums),
-            errors=_errors(raw),
-            aliases={name: writable(scope.field(target), scope) for name, target in raw.field_aliases},
+def _read(
+    raw: schema.Program, settings: Settings, externs: Externs
+) -> tuple[Program, FieldLists, list[LearnList]]:
+    _refuse_unsupported(raw)
+    headers = _headers(raw)
+    scope = Scope(headers, _stacks(raw, headers), _arrays(raw))
+    scope.raw_field_lists = {each.id: each for each in raw.field_lists}
+    scope.crcs = {name: externs.crc_for(entry) for name, entry in settings.crcs.items()}
+    for calculation in by_name(raw.calculations, "calculation").values():
+        with Place("calculation", calculation.name):
+            scope.calculations[calculation.name] = scope.calculation(calculation, calculation.name)
+    learn_lists = _learn_lists(raw, scope, settings)
+    parser = find(by_name(raw.parsers, "parser"), "parser", "parser")
+    pipelines, reader = by_name(raw.pipelines, "pipeline"), PipelineReader(raw, scope)
+    program = Program(
+        headers=headers,
+        parser=read_parser(parser, scope, settings.value_sets),
+        ingress=reader.read(find(pipelines, "ingress", "pipeline")),
+        egress=reader.read(find(pipelines, "egress", "pipeline")),
+        deparser=_deparser(find(by_name(raw.deparsers, "deparser"), "deparser", "deparser"), headers),
+        stacks=scope.stacks,
+        arrays=scope.arrays,
+        checksums=tuple(_checksum(checksum, scope) for checksum in raw.checksums),
+        errors=_errors(raw),
+        aliases={name: writable(scope.field(target), scope) for name, target in raw.field_aliases},
+    )
+    by_name(program.nodes(), "table or conditional")
+    _check_standard_metadata(program, scope)
+    scope.spend(0)
+    return program, list(scope.field_lists), learn_lists
+
+
+def _learn_lists(raw: schema.Program, scope: Scope, settings: Settings) -> list[LearnList]:
+    """Tell the scope what each call of `digest` becomes. One that the compiler wrote is a `Learn` already."""
+    lists = []
+    written = [each for each in raw.learn_lists if each.name.startswith(DIGEST_PREFIX)]
+    if len(written) > MAX_DIGESTS:
+        raise UnsupportedError(f"a program may send {MAX_DIGESTS} kinds of digest")
+    for each in written:
+        scope.digest_calls[each.id] = (Learn(each.name, scope.learned_fields(each)),)
+    for number, each in enumerate(raw.learn_lists if settings.digests else (), 1):
+        scope.digest_calls[each.id] = (ask_for_digest(number),)
+        lists.append(
+            LearnList(each.name, scope.learned_fields(each) if each.name in settings.digests else ())
         )
-        by_name(program.nodes(), "table or conditional")
-        _check_standard_metadata(program, scope)
-        scope.spend(0)
-        return rewrite_meters(program, _meter_units(raw, settings.rated_meters)), list(scope.field_lists)
+    return lists
+
+
+def _refuse_reserved_names(program: Program) -> None:
+    for name in (
+        *program.headers,
+        *program.arrays,
+        *program.parser.states,
+        *(n.name for n in program.nodes()),
+    ):
+        if is_added(name):
+            raise UnsupportedError(f"names that begin with {ADDED_PREFIX!r} are reserved, as {name!r} does")
 
 
 def _refuse_unsupported(raw: schema.Program) -> None:
@@ -166,24 +209,6 @@ def _arrays(raw: schema.Program) -> dict[str, Array]:
     arrays += [Array(a.name, "counter", a.size) for a in raw.counter_arrays if not a.is_direct]
     arrays += [Array(a.name, "meter", a.size) for a in raw.meter_arrays if not a.is_direct]
     return by_name(arrays, "array")
-
-
-def _meter_units(raw: schema.Program, names: Iterable[str]) -> dict[str, str]:
-    """Say what each of these meters counts."""
-    meters, units = {meter.name: meter for meter in raw.meter_arrays}, {}
-    for name in names:
-        if find(meters, name, "meter").is_direct:
-            raise UnsupportedError(f"rates for the direct meter {name!r} are not supported")
-        units[name] = meters[name].type
-    return units
-
-
-def _check_value_sets(raw: schema.Program, given: Mapping[str, list[Member]]) -> None:
-    declared = {value_set.name: value_set for value_set in raw.parse_vsets}
-    for name, members in given.items():
-        size = find(declared, name, "value set").max_size
-        if len(members) > size:
-            raise InputError(f"value set {name!r} is given {len(members)} members, and its size is {size}")
 
 
 def _errors(raw: schema.Program) -> dict[str, int]:

@@ -24,11 +24,18 @@ from tasuki.p4.expressions import (
     valid,
     walk,
 )
-from tasuki.p4.faults import find, hexadecimal, shown, unknown
-from tasuki.p4.hashes import HASHES
-from tasuki.p4.limits import MAX_EXPRESSION_DEPTH, MAX_FIELD_BITS, MAX_HEADER_BITS, MAX_PARTS, words
+from tasuki.p4.faults import find, hexadecimal, read_number, shown, unknown
+from tasuki.p4.hashes import CUSTOM_CRCS, HASHES, Crc
+from tasuki.p4.limits import (
+    MAX_DIGEST_WORDS,
+    MAX_EXPRESSION_DEPTH,
+    MAX_FIELD_BITS,
+    MAX_HEADER_BITS,
+    MAX_PARTS,
+    words,
+)
 from tasuki.p4.program import Array, FieldType, Header
-from tasuki.p4.statements import Calculation, Literal
+from tasuki.p4.statements import Calculation, Literal, Statement
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -73,6 +80,8 @@ class Scope:
         self.calculations: dict[str, Calculation] = {}
         self.raw_field_lists: Mapping[int, schema.FieldList] = {}
         self.field_lists: dict[tuple[Field, ...], int] = {}
+        self.crcs: Mapping[str, Crc] = {}  # The parameters that the entries give, by what they name.
+        self.digest_calls: dict[int, tuple[Statement, ...]] = {}  # What a call becomes, by its list's id.
         self.parameter_count = 0
         self.in_parser = False
         self.parts = 0
@@ -166,7 +175,8 @@ class Scope:
         self._require_parser()
         return LastField(stack, self.field((find(self.stacks, stack, "header stack")[0], name)).name)
 
-    def calculation(self, raw: schema.Calculation) -> Calculation:
+    def calculation(self, raw: schema.Calculation, name: str) -> Calculation:
+        """`name` is its own, or that of its action selector."""
         if raw.algo not in HASHES:
             raise UnsupportedError(str(unknown("supported hash algorithm", raw.algo, HASHES)))
         inputs: list[Field | Literal] = []
@@ -182,7 +192,23 @@ class Scope:
                 inputs.append(self.field(_of_type(part, "field").value))
         if sum((self.type_of(i) if isinstance(i, Field) else i).bits for i in inputs) > MAX_HEADER_BITS:
             raise InputError(f"a hash has more than {MAX_HEADER_BITS} bits of input")
-        return Calculation(raw.algo, tuple(inputs), any(part.type == "payload" for part in raw.input))
+        with_payload = any(part.type == "payload" for part in raw.input)
+        return Calculation(raw.algo, tuple(inputs), with_payload, self.crcs.get(name) or _written_crc(raw))
+
+    def digest_call(self, raw: Operand | int) -> tuple[Statement, ...]:
+        if not self.digest_calls:
+            return ()
+        list_id = self.expression(raw)
+        if self.in_parser or not isinstance(list_id, Const):
+            raise UnsupportedError("a digest needs a constant list of fields, and an action")
+        return find(self.digest_calls, list_id.value, "learn list with id")
+
+    def learned_fields(self, raw: schema.LearnList) -> tuple[Field, ...]:
+        self.spend(len(raw.elements))
+        fields = tuple(self.field(_of_type(each, "field").value) for each in raw.elements)
+        if sum(words(self.type_of(field).bits) for field in fields) > MAX_DIGEST_WORDS:
+            raise UnsupportedError(f"digest {raw.name!r} takes more than {MAX_DIGEST_WORDS} words of 64 bits")
+        return fields
 
     def _operation(self, raw: Operand, depth: int) -> Expression:
         name = raw.op
@@ -270,3 +296,11 @@ def _is_header(raw: Operand | None) -> bool:
 def _all(tests: list[Expression]) -> Expression:
     half = len(tests) // 2
     return op("and", _all(tests[:half]), _all(tests[half:])) if half else tests[0]
+
+
+def _written_crc(raw: schema.Calculation) -> Crc | None:
+    if raw.crc is None:
+        return None
+    bits = find(CUSTOM_CRCS, raw.algo, "custom CRC").bits
+    polynomial, initial_remainder, final_xor_value = (read_number(word, bits) for word in raw.crc[:3])
+    return Crc(bits, polynomial, initial_remainder, final_xor_value, *raw.crc[3:])

@@ -47,8 +47,8 @@ def _state(raw: schema.State, scope: Scope, value_sets: Mapping[str, list[Member
         raise UnsupportedError(
             "exit, truncate and writing a stack by a variable index are not supported here"
         )
-    keys = tuple(_key(key, scope) for key in raw.transition_key)
-    widths = [_key_bits(key, scope) for key in keys]
+    keys = tuple(read_key(key, scope) for key in raw.transition_key)
+    widths = [key_bits(key, scope) for key in keys]
     scope.spend(sum(map(words, widths)) * len(raw.transitions))
     cases, default = [], None
     for transition in raw.transitions:
@@ -102,14 +102,14 @@ def _extract(raw: Operand, scope: Scope) -> Extract | ExtractNext:
     return Extract(header.name, bits) if target.type == "regular" else ExtractNext(str(target.value), bits)
 
 
-def _key(raw: Operand, scope: Scope) -> SelectKey:
+def read_key(raw: Operand, scope: Scope) -> SelectKey:
     key = lookahead(raw) if raw.type == "lookahead" else scope.expression(raw)
     if not isinstance(key, Field | LastField | Lookahead):
         raise InputError("a select key must be a field or a lookahead")
     return key
 
 
-def _key_bits(key: SelectKey, scope: Scope) -> int:
+def key_bits(key: SelectKey, scope: Scope) -> int:
     if isinstance(key, Lookahead):
         return key.bits
     kind = scope.type_of(key if isinstance(key, Field) else Field(scope.stacks[key.stack][0], key.name))

@@ -14,6 +14,7 @@ from tasuki.p4.expressions import VALID
 from tasuki.p4.faults import Place, by_name, find, hexadecimal, shown
 from tasuki.p4.limits import MAX_ACTIONS, words
 from tasuki.p4.program import (
+    HITS_PREFIX,
     Action,
     ByAction,
     ByHit,
@@ -110,7 +111,8 @@ class PipelineReader:
             const_default=bool(raw.default_entry and raw.default_entry.action_const),
             source=source_line(raw.source_info),
             selector=self._selector(raw, profiles),
-            direct_counter=self._direct_counters.get(raw.name, raw.name if raw.with_counters else None),
+            direct_counter=self._direct_counter(raw),
+            has_idle_timeouts=raw.support_timeout,
             direct_meter=self._direct_meter(raw.direct_meters),
         )
         if table.selector and (raw.entries or table.const_default):
@@ -138,7 +140,12 @@ class PipelineReader:
         if selector is None:
             raise InputError(f"action profile {shown(raw.action_profile)} has no selector")
         self._scope.spend(len(selector.input))
-        return self._scope.calculation(selector)
+        return self._scope.calculation(selector, raw.action_profile or "")
+
+    def _direct_counter(self, raw: schema.Table) -> str | None:
+        if raw.name in self._direct_counters or raw.with_counters:
+            return self._direct_counters.get(raw.name, raw.name)
+        return f"{HITS_PREFIX}{raw.name}" if raw.support_timeout else None
 
     def _direct_meter(self, name: str | None) -> DirectMeter | None:
         if name is None:

@@ -35,7 +35,7 @@ T = TypeVar("T")
 Body = tuple[Statement, ...]
 Parameters = Sequence[Operand | int]
 
-_WITHOUT_EFFECT = frozenset({"no_op", "log_msg", "generate_digest", "assert", "assume"})
+_WITHOUT_EFFECT = frozenset({"no_op", "log_msg", "assert", "assume"})
 _ARITHMETIC: dict[str, Operator] = {
     "add": "+", "subtract": "-", "bit_and": "&", "bit_or": "|", "bit_xor": "^",
     "shift_left": "<<", "shift_right": ">>", "add_to_field": "+", "subtract_from_field": "-",
@@ -204,6 +204,7 @@ _READERS: dict[str, tuple[int, Callable[[str, Parameters, Scope], Body]]] = {
         2,
         lambda _, given, scope: (Count(scope.array(given[0], "counter"), scope.expression(given[1])),),
     ),
+    "generate_digest": (2, lambda _, given, scope: scope.digest_call(given[1])),
     "truncate": (1, lambda _, given, scope: (Truncate(scope.expression(given[0])),)),
     "drop": (0, lambda *_: (Drop(),)),
     "exit": (0, lambda *_: (Exit(),)),

@@ -73,6 +73,7 @@ class Parser(Struct):
 class ValueSet(Struct):
     name: Name
     max_size: Size = MAX_SIZE
+    compressed_bitwidth: Bits = 0
 
 
 class Deparser(Struct):
@@ -92,9 +93,12 @@ class Array(Struct):
 
 
 class Calculation(Struct):
+    """`crc` is only in what Tasuki writes. On simple_switch a controller sets those parameters."""
+
     algo: Name
     input: list[Operand]
     name: Name = ""
+    crc: tuple[str, str, str, bool, bool] | None = None
 
 
 class Checksum(Struct):
@@ -166,6 +170,7 @@ class Table(Struct):
     action_profile: Name | None = None
     selector: Calculation | None = None
     with_counters: bool = False
+    support_timeout: bool = False
     direct_meters: Name | None = None
     source_info: SourceInfo | None = None
 
@@ -202,6 +207,12 @@ class FieldList(Struct):
     elements: list[Operand] = []
 
 
+class LearnList(Struct):
+    id: int
+    name: Name
+    elements: list[Operand] = []
+
+
 class Declared(Struct):
     """Something that is only ever refused."""
 
@@ -225,6 +236,7 @@ class Program(Struct):
     errors: list[tuple[Name, Size]] = []
     field_aliases: list[tuple[Name, tuple[Name, Name]]] = []
     field_lists: list[FieldList] = []
+    learn_lists: list[LearnList] = []
     parse_vsets: list[ValueSet] = []
     header_unions: list[Declared] = []
     extern_instances: list[Declared] = []

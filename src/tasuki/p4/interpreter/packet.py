@@ -19,6 +19,7 @@ from tasuki.p4.statements import (
     Exit,
     Hash,
     If,
+    Learn,
     Literal,
     Meter,
     Random,
@@ -99,7 +100,8 @@ class Packet:
 
     def calculate(self, calculation: Calculation) -> int:
         present = (p for p in calculation.inputs if isinstance(p, Literal) or self.is_valid(p.header))
-        return HASHES[calculation.algorithm](self._pack(present) + self.payload() * calculation.with_payload)
+        algorithm = calculation.crc or HASHES[calculation.algorithm]
+        return algorithm(self._pack(present) + self.payload() * calculation.with_payload)
 
     def _pack(self, parts: Iterable[Field | Literal]) -> bytes:
         packed = total_bits = 0
@@ -166,6 +168,8 @@ class Packet:
                     self.most_bytes = (
                         length_bytes if self.most_bytes is None else min(self.most_bytes, length_bytes)
                     )
+                case Learn(digest, fields):
+                    self._state.learned.append((digest, tuple(map(self.unsigned, fields))))
                 case Hash() | Random():
                     self._draw(statement, arguments)
                 case ReadRegister() | WriteRegister() | Count() | Meter():

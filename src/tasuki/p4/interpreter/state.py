@@ -13,11 +13,13 @@ class State:
 
     Cells go by the array's name, so one state can serve every segment of a program, or its next version.
     `packets` and `octets` are what counters and meters have seen.
+    `learned` has each `Learn`'s digest and values.
     """
 
     registers: dict[str, dict[int, int]] = field(default_factory=dict)
     packets: Counter[Cell] = field(default_factory=Counter)
     octets: Counter[Cell] = field(default_factory=Counter)
+    learned: list[tuple[str, tuple[int, ...]]] = field(default_factory=list)
 
     def count(self, cell: Cell, size_bytes: int) -> None:
         self.packets[cell] += 1

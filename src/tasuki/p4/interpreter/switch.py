@@ -27,6 +27,7 @@ from tasuki.p4.program import (
     Conditional,
     Pipeline,
     Program,
+    Queue,
     Table,
 )
 
@@ -67,7 +68,10 @@ class Outcome:
 
 
 class Interpreter:
-    """One program with its entries. `state` is changed in place, and interpreters may share it."""
+    """One program with its entries. `state` is changed in place, and interpreters may share it.
+
+    `queues` has what a packet finds ahead of it at each port. A port that is not there has an empty queue.
+    """
 
     def __init__(
         self,
@@ -80,7 +84,10 @@ class Interpreter:
         self.program = program
         self.entries = entries or Entries()
         self.state = state or State()
+        self.queues: dict[int, Queue] = {}
         self._random = random or Random(0)
+        for name, cells in self.entries.presets.items():
+            self.state.registers.setdefault(name, dict(cells))
 
     def process(self, port: int, frame: bytes, *, now_us: int = 0, trace: bool = False) -> Outcome:
         """Run one pass, and return what becomes of the packet itself, or of its first copy."""
@@ -89,7 +96,7 @@ class Interpreter:
     def process_copies(
         self, port: int, frame: bytes, *, now_us: int = 0, trace: bool = False
     ) -> list[Outcome]:
-        """Run one pass. The switch takes no time and its queues are empty, so every timestamp is `now_us`."""
+        """Run one pass. The switch takes no time, so every timestamp is `now_us`."""
         outcomes = []
         ingress, egress = self.program.ingress, self.program.egress
         arrived = self._arrive(port, frame, now_us)
@@ -169,6 +176,9 @@ class Interpreter:
         packet.put_intrinsic(EGRESS_TIME, now_us)
         for position, field in enumerate(self.program.queue_fields()):
             packet.put(field, 0 if position else now_us)
+        for field, position in self.program.queue_readings().items():
+            reading = self.queues.get(port, Queue())[position]
+            packet.put(field, min(reading, (1 << self.program.bits(field)) - 1))
 
     def _run(
         self, pipeline: Pipeline, name: str | None, packet: Packet, steps: _Steps
@@ -213,7 +223,7 @@ class Interpreter:
                 self.state.count((table.direct_counter, cell), len(packet.frame))
             if table.direct_meter:
                 self.state.count((table.direct_meter.name, cell), len(packet.frame))
-                packet.put(table.direct_meter.target, GREEN)
+                packet.put(table.direct_meter.target, cell if table.direct_meter.gives_row_id else GREEN)
         if call:
             packet.run(table.action(call.action).body, call.arguments)
         if steps is not None:

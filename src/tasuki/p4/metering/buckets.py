@@ -3,9 +3,12 @@
 A cell holds the time of its last packet, and each bucket's *debt*: how far it is from full. A register starts
 at 0, which is thus a full bucket. Debts are in millionths of the meter's unit, so that microseconds times a
 rate pay them off exactly, with no division and no rounding.
+
+A direct meter's cells pass from one row to another as rows come and go. So each also says whose it is, and a
+row that finds another's debts starts with none.
 """
 
-from tasuki.p4.entries import Call
+from tasuki.p4.entries import ROW_ID_BITS, Call
 from tasuki.p4.expressions import Expression, Field, Param, op
 from tasuki.p4.metering.rates import (
     BURST_BITS,
@@ -24,6 +27,7 @@ _MILLION = 1_000_000
 _TIME_BITS = 48
 _DEBT_BITS = BURST_BITS + _MILLION.bit_length()
 _CELL_BITS = _TIME_BITS + 2 * _DEBT_BITS
+_OWNER_BITS = 3 * 64 - _CELL_BITS  # So much of a row's id fills the cell's last word.
 
 _MOST_LAG_US = _MILLION
 """A packet may be older than the last by this much. Beyond it the register has moved to another clock."""
@@ -37,14 +41,18 @@ _PARAMETERS = (
 
 
 class Buckets:
-    """One meter's register and metadata. The table reads `index`, and leaves its verdict in `colour`."""
+    """One meter's register and metadata. The table reads `index`, and leaves its verdict in `colour`.
 
-    def __init__(self, meter: Array) -> None:
-        self.meter = meter
-        self.register = Array(f"{METER_PREFIX}_buckets.{meter.name}", "register", meter.size, _CELL_BITS)
+    The index of a direct meter is the id of the row that was hit, and 0 after a miss.
+    """
+
+    def __init__(self, meter: Array, *, is_direct: bool) -> None:
+        self.meter, self.is_direct = meter, is_direct
+        cell_bits = _CELL_BITS + _OWNER_BITS * is_direct
+        self.register = Array(f"{METER_PREFIX}_buckets.{meter.name}", "register", meter.size, cell_bits)
         self.header = f"{METER_PREFIX}.{meter.name}"
         self.field_bits: dict[str, int] = {}
-        self.index = self.field("index", INDEX_BITS)
+        self.index = self.field("index", ROW_ID_BITS if is_direct else INDEX_BITS)
         self.colour = self.field("colour", _RED.bit_length())
 
     def field(self, name: str, bits: int) -> Field:
@@ -52,21 +60,38 @@ class Buckets:
         self.field_bits[name] = bits
         return Field(self.header, name)
 
-    def table(self, now_us: Field, units: Expression, following: str | None) -> Table:
+    def table(self, now_us: Field, units: Expression) -> Table:
         """`units` is what the packet takes from a bucket: its length, or 1."""
+        cell = (Parameter("cell", self.meter.size.bit_length()),) if self.is_direct else ()
+        measure = Action(MEASURE, (*_PARAMETERS, *cell), self._measure(now_us, units))
         return Table(
             name=f"{RATES_PREFIX}{self.meter.name}",
             keys=(Key("index", self.index, "exact"),),
-            actions=(Action(UNLIMITED), Action(MEASURE, _PARAMETERS, self._measure(now_us, units))),
+            actions=(Action(UNLIMITED), measure),
             default=Call(UNLIMITED),
-            next=following,
+            next=None,
             max_size=self.meter.size,
             const_default=True,
         )
 
+    def _load(self, cell: Field) -> list[Statement]:
+        if not self.is_direct:
+            return [ReadRegister(cell, self.register.name, self.index)]
+        is_its_own = op("==", op(">>", cell, _CELL_BITS), op("&", self.index, (1 << _OWNER_BITS) - 1))
+        return [
+            ReadRegister(cell, self.register.name, Param(len(_PARAMETERS))),
+            Assign(cell, op("?", is_its_own, cell, 0)),
+        ]
+
+    def _store(self, value: Expression) -> Statement:
+        if not self.is_direct:
+            return WriteRegister(self.register.name, self.index, value)
+        with_owner = op("|", op("<<", self.index, _CELL_BITS), value)
+        return WriteRegister(self.register.name, Param(len(_PARAMETERS)), with_owner)
+
     def _measure(self, now_us: Field, units: Expression) -> tuple[Statement, ...]:
         cir, cburst, pir, pburst = map(Param, range(len(_PARAMETERS)))
-        cell, last_us = self.field("cell", _CELL_BITS), self.field("last_us", _TIME_BITS)
+        cell, last_us = self.field("cell", self.register.bits), self.field("last_us", _TIME_BITS)
         elapsed_us = self.field("elapsed_us", _TIME_BITS)
         committed, peak = self.field("committed", _DEBT_BITS), self.field("peak", _DEBT_BITS)
         cost = op("*", units, _MILLION)
@@ -86,7 +111,7 @@ class Buckets:
         yellow_or_green = op("?", overdraws(committed, cburst), _YELLOW, _GREEN)
         debts = op("|", op("<<", committed, _DEBT_BITS), peak)
         return (
-            ReadRegister(cell, self.register.name, self.index),
+            *self._load(cell),
             Assign(peak, cell),
             Assign(committed, op(">>", cell, _DEBT_BITS)),
             Assign(last_us, op(">>", cell, 2 * _DEBT_BITS)),
@@ -97,5 +122,5 @@ class Buckets:
             Assign(self.colour, op("?", overdraws(peak, pburst), _RED, yellow_or_green)),
             Assign(peak, op("+", peak, op("?", op("==", self.colour, _RED), 0, cost))),
             Assign(committed, op("+", committed, op("?", op("==", self.colour, _GREEN), cost, 0))),
-            WriteRegister(self.register.name, self.index, op("|", op("<<", last_us, 2 * _DEBT_BITS), debts)),
+            self._store(op("|", op("<<", last_us, 2 * _DEBT_BITS), debts)),
         )

@@ -4,14 +4,15 @@ That is in the middle of an action, where no table can be. So the action is cut 
 
     the table, with the first halves -> note its successor -> rates -> the second half -> that successor
 
-A first half notes which action it is, the index, and the arguments that its second half needs.
+A first half notes which action it is, the index, and the arguments that its second half needs. A direct
+meter runs before the action, but it is cut as late as can be: where the colour first matters.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from tasuki.errors import UnsupportedError
-from tasuki.p4.access import arrays, statements_in
+from tasuki.p4.access import arrays, reads, statements_in, writes
 from tasuki.p4.expressions import Const, Expression, Field, Param, op
 from tasuki.p4.faults import Place
 from tasuki.p4.metering.buckets import Buckets
@@ -19,29 +20,28 @@ from tasuki.p4.program import (
     ARRIVAL_TIME,
     EGRESS_TIME,
     PACKET_LENGTH,
+    ROW_ID_PREFIX,
     Action,
+    Array,
+    DirectMeter,
     FieldType,
     Header,
     Pipeline,
     Program,
     Table,
-    is_added,
 )
 from tasuki.p4.replication.editing import PipelineEditor, redirected
 from tasuki.p4.statements import Assign, Exit, Meter, Statement, flatten, rewrite_statement
 
 MOST_RATED_CELLS = 1 << 16
-"""In all of a program's meters together. Each is a row."""
+"""In all of a program's indirect meters together. Each is a row."""
+
+_Halves = tuple[list[Statement], list[Statement]]
 
 
 def rewrite_meters(program: Program, units: Mapping[str, str]) -> Program:
     """Give rates to the meters in `units`, which says of each whether it counts "bytes" or "packets"."""
-    if not units:
-        return program
-    names = [*program.headers, *program.arrays, *(node.name for node in program.nodes())]
-    if taken := [name for name in names if is_added(name)]:
-        raise UnsupportedError(f"the name {taken[0]!r} is reserved")
-    cells = sum(program.arrays[name].size for name in units)
+    cells = sum(program.arrays[name].size for name in units if name in program.arrays)
     if cells > MOST_RATED_CELLS:
         raise UnsupportedError(f"the meters with rates have {cells} cells, and may have {MOST_RATED_CELLS}")
     for name, unit in units.items():
@@ -56,11 +56,18 @@ def _with_rates(program: Program, meter: str, units: Expression) -> Program:
     now_us = program.intrinsic(ARRIVAL_TIME if is_in_ingress else EGRESS_TIME)
     if now_us is None:
         raise UnsupportedError("rates need a clock, and standard_metadata has no timestamp")
-    buckets = Buckets(program.arrays[meter])
+    is_direct = meter not in program.arrays
+    buckets = Buckets(
+        Array(meter, "meter", table.max_size) if is_direct else program.arrays[meter], is_direct=is_direct
+    )
+    halves = _cut_actions(table, buckets, program)
+    if is_direct:
+        table = replace(table, direct_meter=DirectMeter(f"{ROW_ID_PREFIX}{meter}", buckets.index))
+    rates = buckets.table(now_us, units)
     if is_in_ingress:
-        program = replace(program, ingress=_around(table, program.ingress, buckets, now_us, units))
+        program = replace(program, ingress=_around(table, halves, rates, program.ingress, buckets))
     else:
-        program = replace(program, egress=_around(table, program.egress, buckets, now_us, units))
+        program = replace(program, egress=_around(table, halves, rates, program.egress, buckets))
     fields = {name: FieldType(bits) for name, bits in buckets.field_bits.items()}
     others = {name: array for name, array in program.arrays.items() if name != meter}
     return replace(
@@ -75,14 +82,19 @@ def _only_user(program: Program, meter: str) -> Table:
     for state in program.parser.states.values():
         if any(isinstance(step, Meter) and step.array == meter for step in state.steps):
             raise UnsupportedError(f"it cannot have rates, because parser state {state.name!r} runs it")
-    users = [table for table in program.tables().values() if meter in arrays(table)]
+    users = []
+    for table in program.tables().values():
+        if meter in arrays(table) or (table.direct_meter and table.direct_meter.name == meter):
+            users.append(table)
     if len(users) != 1:
         places = ", ".join(table.source or table.name for table in users[:8]) or "none"
         raise UnsupportedError(f"to have rates it must be run from one place, and it is run from {places}")
     return users[0]
 
 
-def _around(table: Table, pipeline: Pipeline, buckets: Buckets, now_us: Field, units: Expression) -> Pipeline:
+def _around(
+    table: Table, halves: Mapping[str, _Halves], rates: Table, pipeline: Pipeline, buckets: Buckets
+) -> Pipeline:
     """Return the pipeline with the table's actions cut, and the rest of them behind the table of rates."""
     editor = PipelineEditor(f"meter.{buckets.meter.name}")
     for node in pipeline.nodes.values():
@@ -93,20 +105,21 @@ def _around(table: Table, pipeline: Pipeline, buckets: Buckets, now_us: Field, u
     for number, other in enumerate(others, 1):
         following = editor.branch(op("==", successor, number), other, following)
 
-    caller = buckets.field("caller", len(table.actions).bit_length())
-    first_halves, second_halves = [], following
-    for number, action in enumerate(table.actions, 1):
-        if buckets.meter.name in arrays(action):
-            first, second = _halves(action, number, buckets)
-            first_halves.append(replace(action, body=(*first, Assign(caller, Const(number)))))
-            second_halves = editor.branch(
-                op("==", caller, number), editor.do(second, following), second_halves
-            )
+    endings = list(dict.fromkeys(tuple(second) for _, second in halves.values()))
+    caller, second_halves = buckets.field("caller", len(endings).bit_length()), following
+    for number, ending in enumerate(endings, 1):
+        second_halves = editor.branch(op("==", caller, number), editor.do(ending, following), second_halves)
+    first_halves = []
+    for action in table.actions:
+        if action.name in halves:
+            first, second = halves[action.name]
+            noting = Assign(caller, Const(endings.index(tuple(second)) + 1))
+            first_halves.append(replace(action, body=(*first, noting)))
         else:
             first_halves.append(action)
 
-    rates = editor.add(replace(buckets.table(now_us, units, second_halves), source=table.source))
-    start = editor.branch(op("!=", caller, 0), rates, following)
+    measuring = editor.add(replace(rates, next=second_halves, source=table.source))
+    start = editor.branch(op("!=", caller, 0), measuring, following)
     targets: dict[str | None, str | None] = {None: None, table.successors[0]: start}
     for number, other in enumerate(others, 1):
         targets[other] = editor.do([Assign(successor, Const(number))], start)
@@ -114,17 +127,57 @@ def _around(table: Table, pipeline: Pipeline, buckets: Buckets, now_us: Field, u
     return editor.finish(pipeline.start)
 
 
-def _halves(action: Action, number: int, buckets: Buckets) -> tuple[list[Statement], list[Statement]]:
-    """Return what an action does before the meter runs, and what it does afterwards."""
+def _cut_actions(table: Table, buckets: Buckets, program: Program) -> dict[str, _Halves]:
+    """Return what each action that runs the meter does before that, and what it does afterwards."""
+    halves = {}
+    for number, action in enumerate(table.actions, 1):
+        if buckets.is_direct and table.direct_meter:
+            cut = _cut_before_colour(action, table.direct_meter.target, buckets, program)
+        elif buckets.meter.name in arrays(action):
+            cut = _cut_at_meter(action, buckets)
+        else:
+            continue
+        halves[action.name] = _with_arguments_saved(cut, action, number, buckets)
+    return halves
+
+
+def _cut_at_meter(action: Action, buckets: Buckets) -> _Halves:
     uses = [s for s in statements_in(action) if isinstance(s, Meter) and s.array == buckets.meter.name]
     use = uses[0]
     if len(uses) > 1 or use not in action.body:
         raise UnsupportedError(f"to have rates, {action.name!r} must run it once, and under no condition")
     position = action.body.index(use)
-    first, second = list(action.body[:position]), action.body[position + 1 :]
-    if any(isinstance(statement, Exit) for statement in flatten(first)):
+    first, second = action.body[:position], action.body[position + 1 :]
+    if _may_exit(first):
         raise UnsupportedError(f"to have rates, {action.name!r} must not exit before it runs the meter")
 
+    # An index that is out of range has no row, and leaves the target alone.
+    size = buckets.meter.size
+    is_in_range = op("and", op(">=", use.index, 0), op("<", use.index, size))
+    noting = Assign(buckets.index, op("?", is_in_range, use.index, size))
+    colouring = Assign(use.target, op("?", op("<", buckets.index, size), buckets.colour, use.target))
+    return [*first, noting], [colouring, *second]
+
+
+def _cut_before_colour(action: Action, target: Field, buckets: Buckets, program: Program) -> _Halves:
+    """A miss leaves the target alone."""
+    position = 0
+    for statement in action.body:
+        written = writes(statement, program)
+        if (
+            target in written | reads(statement, program)
+            or PACKET_LENGTH in written
+            or _may_exit([statement])
+        ):
+            break
+        position += 1
+    colouring = Assign(target, op("?", op("!=", buckets.index, 0), buckets.colour, target))
+    return list(action.body[:position]), [colouring, *action.body[position:]]
+
+
+def _with_arguments_saved(halves: _Halves, action: Action, number: int, buckets: Buckets) -> _Halves:
+    """Have the first half put the arguments that the second needs in fields."""
+    first, second = halves
     saved: dict[Param, Field] = {}
 
     def without_arguments(part: Expression) -> Expression:
@@ -133,13 +186,9 @@ def _halves(action: Action, number: int, buckets: Buckets) -> tuple[list[Stateme
             return saved.setdefault(part, buckets.field(f"argument_{number}_{part.index}", bits))
         return part
 
-    # An index that is out of range has no row, and leaves the target alone.
-    size = buckets.meter.size
-    is_in_range = op("and", op(">=", use.index, 0), op("<", use.index, size))
-    rest: list[Statement] = [
-        Assign(use.target, op("?", op("<", buckets.index, size), buckets.colour, use.target))
-    ]
-    rest += [rewrite_statement(statement, without_arguments) for statement in second]
-    first.append(Assign(buckets.index, op("?", is_in_range, use.index, size)))
-    first += [Assign(field, argument) for argument, field in saved.items()]
-    return first, rest
+    second = [rewrite_statement(statement, without_arguments) for statement in second]
+    return [*first, *(Assign(field, argument) for argument, field in saved.items())], second
+
+
+def _may_exit(body: Iterable[Statement]) -> bool:
+    return any(isinstance(statement, Exit) for statement in flatten(body))

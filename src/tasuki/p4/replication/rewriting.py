@@ -16,7 +16,6 @@ from dataclasses import replace
 from tasuki.errors import UnsupportedError
 from tasuki.p4.expressions import VALID, Const, Expression, Field, Param, op, valid
 from tasuki.p4.faults import Place
-from tasuki.p4.metering.rates import METER_PREFIX
 from tasuki.p4.program import (
     ADDED_PREFIX,
     DROP_PORT,
@@ -34,7 +33,6 @@ from tasuki.p4.program import (
     Header,
     Pipeline,
     Program,
-    is_added,
 )
 from tasuki.p4.replication import groups, usage
 from tasuki.p4.replication.editing import PipelineEditor
@@ -75,12 +73,14 @@ SESSION_TRUNCATION = Truncate(_CLONE_BYTES)
 
 def rewrite_replication(program: Program, lists: FieldLists, without: Container[str]) -> Program:
     """Return a program that makes no requests and asks for no group, or the same one if it never did."""
-    if not lists and _group_field(program) is None:
+    if not makes_copies(program, lists):
         return program
-    names = [*program.headers, *program.parser.states, *(node.name for node in program.nodes())]
-    if taken := [name for name in names if is_added(name) and not name.startswith(METER_PREFIX)]:
-        raise UnsupportedError(f"names that begin with {ADDED_PREFIX!r} are reserved, as {taken[0]!r} does")
     return _Rewriter(_with_own_metadata(program, lists), lists, without).rewritten()
+
+
+def makes_copies(program: Program, lists: FieldLists) -> bool:
+    """Say whether a program can ask for a copy or for another pass."""
+    return bool(lists) or _group_field(program) is not None
 
 
 def _group_field(program: Program) -> Field | None:

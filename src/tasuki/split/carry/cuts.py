@@ -55,7 +55,7 @@ class _Cutter:
         return tuple(
             unit
             if self._first_segment[i] == k
-            else replace(unit, table=replace(unit.table, direct_counter=None))
+            else replace(unit, table=replace(unit.table, direct_counter=None, has_idle_timeouts=False))
             for i in sorted(self._segments[k])
             if isinstance(unit := self._abstraction.nodes[i], Unit)
         )

@@ -168,6 +168,8 @@ class ActionRun(Fields):
                     self._truncate(self.terms.mask(self._value(length), all_bits(64)))
                 case p4.WriteRegister() | p4.Count():
                     self.steps.append(Step(statement, self._operands(statement)))
+                case p4.Learn(fields=fields):
+                    self.steps.append(Step(statement, tuple(map(self._value, fields))))
                 case p4.Hash():
                     self._hash(statement)
                 case p4.Random() | p4.ReadRegister() | p4.Meter():

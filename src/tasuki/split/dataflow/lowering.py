@@ -16,7 +16,6 @@ from tasuki.split.parsing import (
     PARSED_BYTES,
     PREFIX,
     WireFormat,
-    checksum_fields,
     noting_lengths,
     parser_facts,
     wire_format,
@@ -27,7 +26,7 @@ from tasuki.split.parsing import (
 def lower(program: p4.Program) -> Dataflow:
     """Raises `UnsupportedError` for the few things that can run on one switch but not on several."""
     program = with_stable_names(program)
-    read_in_egress = _read_after_queueing(program)
+    read_in_egress = p4.read_after_queueing(program)
     measures = p4.PACKET_LENGTH in read_in_egress
     program = noting_lengths(without_stacks(program)) if measures else without_stacks(program)
     wire, terms = wire_format(program), Terms()
@@ -64,14 +63,6 @@ def _truncates(program: p4.Program) -> bool:
     """A clone that its session cuts short has grown all the same, like a packet that egress drops."""
     statements = (statement for node in program.nodes() for statement in p4.statements_in(node))
     return any(isinstance(each, p4.Truncate) and each != p4.SESSION_TRUNCATION for each in statements)
-
-
-def _read_after_queueing(program: p4.Program) -> set[p4.Field]:
-    egress = program.egress.nodes.values()
-    return set().union(
-        *(p4.reads(node, program) | p4.implicit_reads(node, program) for node in egress),
-        *(checksum_fields(checksum, program) for checksum in program.checksums if checksum.update),
-    )
 
 
 def _port(at: Fields) -> Term:

@@ -87,7 +87,8 @@ class Unit:
     def has_effects(self) -> bool:
         """Whether it changes anything but its results."""
         counts = self.table.direct_counter or self.table.direct_meter
-        return bool(counts or self.arrays or self.truncates or self.table.fans_out)
+        learns = any(isinstance(step.statement, p4.Learn) for step in self.steps())
+        return bool(counts or learns or self.arrays or self.truncates or self.table.fans_out)
 
     @property
     def is_repeatable(self) -> bool:

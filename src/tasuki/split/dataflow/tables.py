@@ -47,10 +47,10 @@ class _Applying:
         if table.direct_meter:
             target = table.direct_meter.target
             before = at.seen(target)
-            self._meter = (
-                results.get(target, 0, all_bits(at.program.bits(target)) & (before.ones | 3)),
-                before,
-            )
+            ones = all_bits(at.program.bits(target))
+            if not table.direct_meter.gives_row_id:
+                ones &= before.ones | 3
+            self._meter = (results.get(target, 0, ones), before)
         self._runs: dict[str | None, ActionRun] = {}
         for action in [*([] if table.default else [None]), *table.actions]:
             parameters = action.parameters if action else ()

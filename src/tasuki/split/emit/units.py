@@ -54,6 +54,12 @@ class UnitWriter:
                     yield p4.WriteRegister(array, *operands)
                 case p4.Count(array):
                     yield p4.Count(array, *operands)
+                case p4.Learn(digest, fields):
+                    copies = [
+                        self._scratch.field(each.name, self._flow.program.bits(each)) for each in fields
+                    ]
+                    yield from map(p4.Assign, copies, operands)
+                    yield p4.Learn(digest, tuple(copies))
                 case p4.Truncate():
                     yield p4.Truncate(*operands)
                 case _ if step.target:

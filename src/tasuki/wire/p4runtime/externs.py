@@ -131,6 +131,21 @@ class OwnerQuery(_Query, frozen=True):
     stop: int
 
 
+class DigestQuery(_Query, frozen=True):
+    """Answered with `Digests`, as soon as a segment has made any after a time on its switch's clock."""
+
+    segment: str
+    after_us: int
+    wait_s: float
+
+
+class Digests(msgspec.Struct, frozen=True):
+    """Each digest's distinct messages, by its table's name. Ask next for those after `through_us`."""
+
+    by_table: dict[str, list[tuple[bytes, ...]]]
+    through_us: int
+
+
 class Fill(NamedTuple):
     """Gives the cells from `start` up to `stop` a value, which is in hex."""
 
@@ -172,7 +187,7 @@ class PacketInOrder(_Query, frozen=True):
 Order = FillOrder | SampleOrder | PacketOutOrder | PacketInOrder
 """These change something, though nothing that is stored. Only a node's primary controller may give one."""
 
-Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | Order
+Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | DigestQuery | Order
 
 Counters = Mapping[str, Mapping[int, tuple[int, int]]]
 """The nonzero (packets, bytes) cells of a segment, by array and index."""

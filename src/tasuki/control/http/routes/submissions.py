@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import time
 from dataclasses import replace
+from functools import partial
 from typing import Annotated
 
 from fastapi import APIRouter, Header, Path, Query, Request, Response
@@ -13,11 +14,12 @@ from tasuki.control import views
 from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
 from tasuki.control.http.openapi import DEPLOYMENT_BODY
 from tasuki.control.leader import Document
+from tasuki.control.pipeline_configs import with_settings_kept
 from tasuki.control.request import check_deliveries
 from tasuki.control.submitting import submit
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
-from tasuki.rollout import Submission, intent, reconciler, version_key
+from tasuki.rollout import Deployment, Submission, intent, reconciler, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=SubmissionRoute)
 
@@ -104,6 +106,8 @@ async def _read(context: RequestContext, name: str, body: bytes) -> tuple[Submis
     """Parse a document, and check the addresses in it. All other checks are the reconciler's."""
     name, caller = context.full_name(name), context.caller
     document = await context.leader.read(name, body, caller.tenant)
+    if document.request.keep_entries and (known := context.state.named(name)):
+        document = await _with_settings_kept(context, known, body) or document
     service = document.request.service
     check_endpoints(service, context.situation.fabric)
     receivers = context.server.settings.deliver_to_networks
@@ -113,6 +117,17 @@ async def _read(context: RequestContext, name: str, body: bytes) -> tuple[Submis
     fresh_id = f"{name}@{secrets.token_hex(4)}"
     wanted = Submission(name, service, document.request.digest, caller, fresh_id, arrived_s=context.arrived_s)
     return wanted, document
+
+
+async def _with_settings_kept(context: RequestContext, known: Deployment, body: bytes) -> Document | None:
+    """Read a document again with the settings that its kept entries need, if it lacks any."""
+    leader, tenant = context.leader, context.tenant
+    latest = context.state.versions.get(version_key(known.id, known.version))
+    if latest is None or tenant not in (None, known.tenant):
+        return None
+    earlier = await leader.blobs.get(latest.document)
+    extended = await leader.workers.run(partial(with_settings_kept, earlier, body), tenant)
+    return await leader.read(known.name, extended, tenant) if extended else None
 
 
 def _own_key(context: RequestContext, key: str | None) -> str | None:

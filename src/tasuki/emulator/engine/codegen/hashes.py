@@ -9,16 +9,8 @@ from tasuki.emulator.engine.codegen.arithmetic import Arithmetic
 from tasuki.emulator.engine.codegen.storage import Storage
 from tasuki.emulator.engine.codegen.values import Number, Piece, Value, apply, in_words
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_MASK
-from tasuki.p4 import HASHES, Calculation, Field, Literal
-
-# Each reflected CRC's first state, which also inverts its result.
-_CRC_STATES = {
-    "crc16": 0,
-    "crc16_custom": 0,
-    "crc32": 0xFFFFFFFF,
-    "crc32_custom": 0xFFFFFFFF,
-    "crc64_custom": 0,
-}
+from tasuki.p4 import CRCS, HASHES, Calculation, Crc, Field, Literal
+from tasuki.p4.hashes import reflected, remainders
 
 
 class Hashes:
@@ -35,7 +27,8 @@ class Hashes:
             self._code.place(absent)
         if calculation.with_payload:
             self._code.emit(Opcode.PUT_PAYLOAD, b=LIMIT)
-        return self._digest(calculation.algorithm)
+        crc = calculation.crc or CRCS.get(calculation.algorithm)
+        return self._crc(crc) if crc else self._digest(calculation.algorithm)
 
     def _put_all(self, parts: Iterable[Field | Literal]) -> None:
         pieces: list[Piece] = []
@@ -62,12 +55,23 @@ class Hashes:
         for piece in joined:
             self._arithmetic.put(piece)
 
+    def _crc(self, crc: Crc) -> Value:
+        """The instruction divides from the low end, so it holds the remainder turned round: see `_turned`."""
+        code, result = self._code, in_words(self._result)
+        state = code.constant(_turned(crc.initial_remainder, crc))
+        code.emit(Opcode.CRC, self._result, state, code.table(_crc_table(crc)))
+        # To swap all neighbouring runs of 1, 2 and 4 bits reverses each byte, and longer ones the bytes.
+        runs = [1, 2, 4] if crc.data_reflected != crc.remainder_reflected else []
+        runs += [] if crc.remainder_reflected else [bits for bits in (8, 16, 32) if bits < crc.bits]
+        for bits in runs:
+            lower_runs = WORD_MASK // ((1 << bits) + 1)
+            raised = apply("<<", apply("&", result, lower_runs), bits)
+            lowered = apply("&", apply(">>", result, bits), lower_runs)
+            self._arithmetic.assign(result, apply("|", raised, lowered))
+        return apply("^", result, crc.final_xor_value)
+
     def _digest(self, algorithm: str) -> Value:
         code, result = self._code, in_words(self._result)
-        if algorithm in _CRC_STATES:
-            state = _CRC_STATES[algorithm]
-            code.emit(Opcode.CRC, self._result, code.constant(state), code.table(_crc_table(algorithm)))
-            return apply("^", result, state)
         match algorithm:
             case "csum16" | "cksum16":
                 code.emit(Opcode.SUM16, self._result)
@@ -97,8 +101,14 @@ def _hash_in_python(algorithm: str, data: bytes) -> int:
     return HASHES[algorithm](data)
 
 
-@functools.cache
-def _crc_table(algorithm: str) -> tuple[int, ...]:
-    """A CRC is linear, so its table is what each single byte adds to the CRC of a zero byte."""
-    crc = HASHES[algorithm]
-    return tuple(crc(bytes([byte])) ^ crc(bytes(1)) for byte in range(256))
+def _turned(remainder: int, crc: Crc) -> int:
+    """Reverse a remainder's bits if the data's are reflected, and otherwise only its bytes."""
+    if crc.data_reflected:
+        return reflected(remainder, crc.bits)
+    return int.from_bytes(remainder.to_bytes(crc.bits // 8), "little")
+
+
+@functools.lru_cache(maxsize=64)
+def _crc_table(crc: Crc) -> tuple[int, ...]:
+    table = remainders(crc.bits, crc.polynomial)
+    return tuple(_turned(table[reflected(b, 8) if crc.data_reflected else b], crc) for b in range(256))

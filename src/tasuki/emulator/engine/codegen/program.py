@@ -1,7 +1,8 @@
 """Code for a whole program, in the steps that `tasuki.p4.program` lists."""
 
+import dataclasses
 from array import array
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from tasuki import p4
@@ -14,6 +15,10 @@ from tasuki.emulator.engine.indexes import KeyLayout
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
 from tasuki.emulator.engine.tables import RowFormat, Shape
 from tasuki.fabric import CARRIED_HEADER_PREFIX
+
+QUEUES = Region("queues", "")
+"""The words of a `p4.Queue` for each port. Whoever runs a packet fills in those of the ports that it has."""
+QUEUE_WORDS = len(p4.Queue._fields)
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,6 +34,7 @@ class Compiled:
     regions: tuple[Region, ...]
     escapes: tuple[Escape, ...]
     fork_words: int = 0
+    digest_widths: Mapping[str, tuple[int, ...]] = dataclasses.field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,6 +83,7 @@ class _ProgramCode:
             tuple(self._out.regions),
             tuple(code.escapes),
             self._forks.words,
+            self._out.digest_widths,
         )
         return compiled, tuple(self._tables)
 
@@ -115,6 +122,19 @@ class _ProgramCode:
         out.put_intrinsic(p4.EGRESS_TIME, in_words(NOW))
         for position, field in enumerate(self._program.queue_fields()):
             out.put(field, Number(0) if position else in_words(NOW))
+        self._read_queue()
+
+    def _read_queue(self) -> None:
+        """A program that reads no queue gets no code for it, and no region that would have to be filled."""
+        program, code, out = self._program, self._code, self._out
+        readings, read = program.queue_readings(), p4.read_after_queueing(program)
+        for target in sorted(readings.keys() & read):
+            address = apply("+", apply("*", in_words(PORT), QUEUE_WORDS), readings[target])
+            with out.only_if(apply("<", in_words(PORT), p4.DROP_PORT)):
+                slot = code.emit(
+                    Opcode.LOAD, code.variables(), self._arithmetic.window(address), out.region(QUEUES)
+                )
+                out.put(target, apply("usat_cast", in_words(slot), program.bits(target)))
 
     def _leave(self) -> None:
         out, carried = self._out, in_words(CARRIED)
@@ -164,6 +184,10 @@ class _ProgramCode:
             self._code.emit(Opcode.LOOKUP, data.start, 0, len(self._tables))
             self._tables.append(form)
         self._arithmetic.forget()
+        if table.direct_meter and form.has_row_id:
+            row_id = in_words(data[form.shape.data_words - 1])
+            with self._out.only_if(row_id):
+                self._out.put(table.direct_meter.target, row_id)
         if table.fans_out:
             self._fetch_call(self._forks.choose_call(call[0], call[1], call_words), call, call_words)
         elif table.selector:
@@ -207,7 +231,7 @@ class _ProgramCode:
     def _count_hit(self, table: p4.Table, row: Value) -> None:
         if table.direct_counter is not None:
             self._out.count(Region("direct", table.name), row)
-        if table.direct_meter:
+        if table.direct_meter and not table.direct_meter.gives_row_id:
             self._out.put(table.direct_meter.target, GREEN)
 
     def _action(self, sequel: _Sequel, first_argument: int) -> None:

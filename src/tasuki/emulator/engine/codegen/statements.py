@@ -6,12 +6,14 @@ from dataclasses import dataclass
 from typing import Literal
 
 from tasuki import p4
-from tasuki.emulator.engine.bytecode import LENGTH, LIMIT, ZERO, Assembler, Label, Opcode
+from tasuki.emulator.engine import digests
+from tasuki.emulator.engine.bytecode import LENGTH, LIMIT, NOW, ZERO, Assembler, Label, Opcode
 from tasuki.emulator.engine.codegen.arithmetic import Arithmetic
 from tasuki.emulator.engine.codegen.hashes import Hashes
 from tasuki.emulator.engine.codegen.storage import Storage
 from tasuki.emulator.engine.codegen.values import Number, Value, apply, in_words
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_MASK, words_for
+from tasuki.errors import UnsupportedError
 
 GREEN = Number(0)
 
@@ -23,7 +25,7 @@ _HeaderEdit = p4.SetValid | p4.SetInvalid | p4.CopyHeader | p4.CopyStack | p4.Sh
 class Region:
     """A buffer that the code wants bound. A direct counter goes by its table's name."""
 
-    kind: Literal["values", "marks", "counter", "direct", "forks"]
+    kind: Literal["values", "marks", "counter", "direct", "forks", "digests", "queues"]
     name: str
 
 
@@ -37,6 +39,7 @@ class Statements:
         self.arithmetic = Arithmetic(self.code)
         self.hashes = Hashes(self.code, self.storage, self.arithmetic)
         self.regions: dict[Region, int] = {}
+        self.digest_widths: dict[str, tuple[int, ...]] = {}
         self.arguments: Sequence[Value] = ()
         self.exited = self.storage.variable(1)
         self.growth_bytes = self.storage.variable(WORD_BITS)
@@ -94,6 +97,8 @@ class Statements:
                 case p4.Truncate(length_bytes):
                     limit, length = in_words(LIMIT), self._word(length_bytes)
                     self.arithmetic.assign(limit, apply("?", apply("<", length, limit), length, limit))
+                case p4.Learn():
+                    self._learn(statement)
                 case p4.Hash():
                     self._hash(statement)
                 case p4.Random():
@@ -133,6 +138,29 @@ class Statements:
             choices = apply("&", apply("+", apply("-", high, low), 1), WORD_MASK)  # 0 for all 2**64
             offset = apply("?", choices, apply("%", drawn, choices), drawn)
             self.put(statement.target, apply("&", apply("+", low, offset), WORD_MASK))
+
+    def _learn(self, statement: p4.Learn) -> None:
+        """Append a record to the digest's ring."""
+        code, region = self.code, self.region(Region("digests", statement.digest))
+        values = [self.storage.stored(field) for field in statement.fields]
+        widths = tuple(value.bits for value in values)
+        if self.digest_widths.setdefault(statement.digest, widths) != widths:
+            raise UnsupportedError(
+                f"The calls of digest {statement.digest!r} send fields of different widths."
+            )
+        count, address, one = code.variables(), code.variables(), code.constant(1)
+        code.emit(Opcode.LOAD, count, code.constant(digests.COUNT_WORD), region)
+        code.emit(Opcode.MODULO, address, count, code.constant(digests.record_count(widths)))
+        code.emit(Opcode.MULTIPLY, address, address, code.constant(digests.record_words(widths)))
+        code.emit(Opcode.ADD, address, address, code.constant(digests.FIRST_RECORD_WORD))
+        code.emit(Opcode.STORE, NOW, address, region)
+        for value in values:
+            for low in range(0, max(1, value.bits), WORD_BITS):
+                word = self.arithmetic.window(value, low, WORD_BITS)
+                code.emit(Opcode.STORE, word, code.emit(Opcode.ADD, address, address, one), region)
+        code.emit(Opcode.ADD, count, count, one)
+        code.emit(Opcode.STORE, count, code.constant(digests.COUNT_WORD), region)
+        self.arithmetic.forget()
 
     def _use_array(self, statement: _ArrayUse) -> None:
         array, index = self.program.arrays[statement.array], self.value(statement.index)

@@ -12,9 +12,12 @@ def compile_function(ir: str) -> bytes:
     """Returns the code of the one function in `ir`, for this machine's processor. It starts at byte 0."""
     llvm.initialize_native_target()
     llvm.initialize_native_asmprinter()
+    features = llvm.get_host_cpu_features()
+    if "gfni" in features:  # With these it reverses bits in a vector, by a constant that would be data.
+        features["gfni"] = False
     target = llvm.Target.from_default_triple().create_target_machine(
         cpu=llvm.get_host_cpu_name(),
-        features=llvm.get_host_cpu_features().flatten(),
+        features=features.flatten(),
         opt=1,
         reloc="pic",
         codemodel="small",

@@ -184,6 +184,8 @@ static PyObject *datapath_new(PyTypeObject *type, PyObject *arguments, PyObject 
     if (!self)
         return NULL;
     self->loop = (Loop *)Py_NewRef(loop);
+    loop->queue_between = queue_between;
+    loop->datapath = self;
     self->fence_s = fence_s;
     self->timer_at = self->watch_at = self->silence_at = INFINITY;
     pthread_mutex_init(&self->gate, NULL);
@@ -252,6 +254,7 @@ static void datapath_dealloc(Datapath *self) {
     close(self->timer);
     close(self->doorbell);
     self->loop->in_thread = false;
+    self->loop->queue_between = NULL;
     Py_DECREF(self->loop);
     Py_TYPE(self)->tp_free(self);
 }
@@ -310,7 +313,7 @@ static PyObject *add_link(Datapath *self, PyObject *arguments) {
     while (!find_link(self, number))
         append(&self->links, &(Link){.socket = -1}, sizeof(Link));
     Link *link = find_link(self, number);
-    link->credit = (Bucket){credit.per_s, credit.depth, credit.depth, self->now};
+    link->credit = link->inflow = (Bucket){credit.per_s, credit.depth, credit.depth, self->now};
     link->reserve_bytes = reserve_bytes;
     Py_RETURN_NONE;
 }

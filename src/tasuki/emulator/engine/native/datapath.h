@@ -40,6 +40,8 @@ typedef struct {
     double heard_at, spoke_at, probed_at, behind_since; /* The last two are 0 for never. */
     double queued_bytes, reserve_bytes;
     Bucket credit;
+    Bucket inflow; /* The neighbour's credit, as far as what arrives shows it. */
+    double sent_packet_bytes, received_packet_bytes, backlog_in_bytes;
     Buffer unread, unsent;
 } Link;
 
@@ -100,6 +102,7 @@ void watch_links(Datapath *);
 void set_watched(Datapath *, Link *, bool watched);
 bool write_link(Datapath *, Link *, Frame head, Frame body);
 bool send_packets(Datapath *, Link *, Outlet *);
+Queue queue_between(void *datapath, i64 in_link, i64 out_link);
 double usable_credit(Datapath *, Link *);
 void probe(Datapath *, Link *);
 

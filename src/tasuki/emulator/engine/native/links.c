@@ -10,6 +10,7 @@ enum { MOST_WAITING_BYTES = 4 << 20, MOST_UPCALL_BYTES = 8 << 20 };
 
 /* As shares of the fence time. */
 static const double VOLUNTEER = 0.11, PROBE = 0.15, TRUST = 0.19, SILENCE = 1.0 / 6, WATCH = 0.5;
+static const double SIZE_WEIGHT = 0.125;
 
 #define LITTLE_ENDIAN_32(word) (word), (word) >> 8, (word) >> 16, (word) >> 24
 
@@ -50,7 +51,7 @@ void close_session(Datapath *self, Link *link) {
     release(&link->unread);
     release(&link->unsent);
     *link = (Link){.socket = -1, .session = link->session + 1, .watched = link->watched, .tapped = link->tapped,
-                   .reserve_bytes = link->reserve_bytes, .credit = link->credit};
+                   .reserve_bytes = link->reserve_bytes, .credit = link->credit, .inflow = link->inflow};
 }
 
 /* Its packets take their backups at once, unless they would overtake any that Python holds. */
@@ -59,6 +60,38 @@ static void end_session(Datapath *self, Link *link) {
         append(&self->dead_links, &(i64){INDEX_IN(self->links, link)}, sizeof(i64));
     close_session(self, link);
     tell(self, link, ENDED, (Frame){0});
+}
+
+/* Queues */
+
+/* Keeps a running mean of the packets' sizes, from the first of each batch. */
+static void note_size(double *mean_bytes, Frame records) {
+    Frame packet;
+    u16 tag;
+    if (next_record(&records, &tag, &packet) && tag != MARKER)
+        *mean_bytes += (packet.length + TAG_BYTES - *mean_bytes) * (*mean_bytes ? SIZE_WEIGHT : 1);
+}
+
+static double spent_bytes(Bucket bucket, double now) {
+    refill(&bucket, now, bucket.depth);
+    return bucket.depth - bucket.level;
+}
+
+static Queue queue_of(double backlog_bytes, double packet_bytes, double bytes_per_s) {
+    return packet_bytes ? (Queue){backlog_bytes / packet_bytes, backlog_bytes / bytes_per_s * 1e6} : (Queue){0};
+}
+
+Queue queue_between(void *datapath, i64 in_link, i64 out_link) {
+    Datapath *self = datapath;
+    Link *in = find_link(self, in_link), *out = find_link(self, out_link);
+    Queue behind = {0}, ahead = {0};
+    if (in)
+        behind = queue_of(in->backlog_in_bytes, in->received_packet_bytes, in->inflow.per_s);
+    if (out) {
+        double backlog_bytes = spent_bytes(out->credit, self->now) + out->queued_bytes;
+        ahead = queue_of(backlog_bytes, out->sent_packet_bytes, out->credit.per_s);
+    }
+    return behind.delay_us > ahead.delay_us ? behind : ahead;
 }
 
 /* Writing */
@@ -150,6 +183,7 @@ bool send_packets(Datapath *self, Link *link, Outlet *outlet) {
     Frame records = contents(outlet->records);
     if (!records.length)
         return true;
+    note_size(&link->sent_packet_bytes, records);
     double charged_bytes = records.length - outlet->origins.used / sizeof(u64) * LENGTH_BYTES;
     bool needs_python = link->socket < 0 || link->queued || link->credit.level < charged_bytes;
     link->waiting = needs_python || !is_trusted(self, link) || link->unsent.used;
@@ -186,6 +220,8 @@ static bool relay_writes(Datapath *self, Link *link, Frame body) {
 
 static void take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
     if (kind == PACKETS_FRAME) {
+        note_size(&link->received_packet_bytes, body);
+        link->inflow.level = Py_MAX(link->inflow.level - body.length, 0);
         loop_process(self->loop, INDEX_IN(self->links, link), body);
         self->activity |= MOVED;
         if (link->tapped)
@@ -241,6 +277,8 @@ static void read_link(Datapath *self, Link *link) {
     if (size <= 0)
         return;
     link->unread.used += size;
+    refill(&link->inflow, self->now, link->inflow.depth);
+    link->backlog_in_bytes = link->inflow.depth - link->inflow.level;
     note_backlog(self, &link->behind_since, size == READ_BYTES);
     if (link->silent)
         tell(self, link, HEARD, (Frame){0});

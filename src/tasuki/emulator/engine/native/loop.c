@@ -233,6 +233,15 @@ static void forget_markers(Markers *markers) {
     *markers = (Markers){0};
 }
 
+static void show_queues(Loop *self, Rule *rule, i64 link) {
+    Region queues = rule->machine->queues;
+    for (size_t i = rule->exit_count; i--;) { /* A group's first exit comes before its backups, and must win. */
+        Exit *exit = &rule->exits[i];
+        if ((u64)exit->group < queues.length / sizeof(Queue))
+            ((Queue *)queues.bytes)[exit->group] = self->queue_between(self->datapath, link, exit->outlet);
+    }
+}
+
 void loop_process(Loop *self, i64 link, Frame records) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
@@ -240,6 +249,7 @@ void loop_process(Loop *self, i64 link, Frame records) {
     Gathered gathered;
     gathered.count = gathered.excess_count = 0;
     Markers *markers = markers_of(self, link);
+    Rule *shown = NULL; /* the one whose queues a machine was last given */
     Frame frame;
     for (u16 tag; next_record(&records, &tag, &frame);) {
         if (tag == MARKER && frame.length == MARKER_BYTES) {
@@ -270,6 +280,11 @@ void loop_process(Loop *self, i64 link, Frame records) {
         }
         if (rule->is_sampled)
             sample(self, rule, SAMPLE_ARRIVAL, frame);
+        if (rule->machine->queues.length && self->queue_between && rule != shown) {
+            if (gathered.count)
+                run(self, &gathered, now_us);
+            show_queues(self, shown = rule, link);
+        }
         if (rule->machine->waiting_copies) {
             run_with_copies(self, rule, frame, tag & EXCESS, revision, now_us);
             continue;

@@ -43,6 +43,9 @@ typedef struct {
     double excess_s; /* The time that segments have spent on excess since the outlets were emptied. */
     bool ran;       /* Set when a segment runs. */
     bool in_thread; /* Set while a datapath's thread may use the loop, and Python therefore may not. */
+    /* Says what a packet finds between two links. It is NULL, and queues are empty, without a datapath. */
+    Queue (*queue_between)(void *datapath, i64 in_link, i64 out_link);
+    void *datapath;
     Rule *counted, untagged, *buckets[BUCKET_COUNT];
     /* The first `outlet_count` have packets. The others keep their buffers for the next to be used. */
     Outlet *outlets;

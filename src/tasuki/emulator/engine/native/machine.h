@@ -90,6 +90,11 @@ typedef struct {
     u64 refilled_us;
 } Allowance;
 
+/* The twin of tasuki.p4.Queue. */
+typedef struct {
+    u64 depth, delay_us;
+} Queue;
+
 typedef struct {
     PyObject_HEAD
     Py_buffer code, zones, workspace, bank, *region_buffers;
@@ -102,6 +107,7 @@ typedef struct {
     u64 random;
     u64 revision, floor, through, stamp; /* See tasuki.forwarding.feeds. */
     u64 *waiting_copies;                 /* NULL unless it has a table that fans out. */
+    Region queues;                       /* A `Queue` for each port, or empty if it reads none. */
     Allowance allowance;
 } Machine;
 

@@ -146,6 +146,14 @@ static PyObject *machine_keep_copies_in(Machine *self, PyObject *number) {
     Py_RETURN_NONE;
 }
 
+static PyObject *machine_read_queues_from(Machine *self, PyObject *number) {
+    size_t region = PyLong_AsSize_t(number);
+    if (region >= self->region_count)
+        return PyErr_Format(PyExc_ValueError, "the machine has no such region");
+    self->queues = self->regions[region];
+    Py_RETURN_NONE;
+}
+
 static PyObject *machine_waiting_copies(Machine *self, void *Py_UNUSED(closure)) {
     return PyLong_FromUnsignedLongLong(self->waiting_copies ? *self->waiting_copies : 0);
 }
@@ -194,6 +202,7 @@ PyTypeObject MachineType = {
     .tp_getset = (PyGetSetDef[]){{"waiting_copies", (getter)machine_waiting_copies, NULL, NULL, NULL}, {0}},
     .tp_methods = (PyMethodDef[]){
         {"keep_copies_in", (PyCFunction)machine_keep_copies_in, METH_O, NULL},
+        {"read_queues_from", (PyCFunction)machine_read_queues_from, METH_O, NULL},
         {"next_copy", (PyCFunction)machine_next_copy, METH_VARARGS, NULL},
         {"set_allowance", (PyCFunction)machine_set_allowance, METH_VARARGS, NULL},
         {"meet", (PyCFunction)machine_meet, METH_VARARGS, NULL},

@@ -1,0 +1,216 @@
+"""Brings a deployment's digests and idle time-outs from the switches that run it to its controllers.
+
+The leader asks for both, and only while some controller would get them. So switches send nothing by
+themselves, the leader sets the pace, and no tenant's traffic can take more than its share of it.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import math
+import time
+from collections import Counter
+from collections.abc import Callable, Container, Hashable, Mapping, Sequence
+from functools import partial
+from typing import NamedTuple
+
+from finsy.proto import p4r
+
+from tasuki.control.p4runtime.switch import Switch
+from tasuki.entries import Kind, Space, TableEntry, View, items
+from tasuki.errors import ConflictError, NotFoundError, UnavailableError
+from tasuki.p4runtime import tables
+from tasuki.p4runtime.digests import Digest, DigestLists, Values
+from tasuki.p4runtime.idle import IdleWatch, WatchedRow, note_counts
+from tasuki.p4runtime.pipeline import Table
+
+MOST_DIGESTS_PER_S = 2000
+MOST_ROWS_READ_PER_S = 20_000
+_DIGESTS_FOR_A_FETCH = 10
+"""What each fetch that finds any is charged besides."""
+_ROWS_IN_A_READ = 1000
+_SCAN_PAUSE_S = 5e-6
+"""After a sweep, for each row that it passed over. So a large table is swept less often."""
+_LOOK_AGAIN_S = 0.1
+_PASSING_ERRORS = (ConflictError, NotFoundError, UnavailableError)
+
+Offer = Callable[[Sequence[p4r.StreamMessageResponse]], None]
+
+
+class _Host(NamedTuple):
+    switch: str
+    segment: str
+
+
+async def watch(switch: Switch, offer: Offer) -> None:
+    """Run until cancelled."""
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(_DigestPump(switch, offer, tasks).run())
+        tasks.create_task(_watch_idle_rows(switch, offer))
+
+
+def _hosts_of(switch: Switch, table_names: Container[str | None]) -> set[_Host]:
+    """Find the copies that packets may meet now, of the segments that have any of some tables."""
+    state, hosts = switch.leader.state, set[_Host]()
+    for generation in state.generations.by_deployment.get(switch.found.id, ()):
+        release = state.release(generation.release)
+        for segment, copies in zip(release.chain.segments if release else (), generation.hosts, strict=False):
+            if any(table.name in table_names for table in segment.needs.tables):
+                hosts.update(_Host(copy, segment.id) for copy in copies if copy in generation.routing.lasting)
+    return hosts
+
+
+# Digests
+
+
+class _DigestPump:
+    """Keeps a fetch waiting at each host of a digest's table, and sends the lists as they fall due."""
+
+    def __init__(self, switch: Switch, offer: Offer, tasks: asyncio.TaskGroup) -> None:
+        self._switch, self._offer, self._tasks = switch, offer, tasks
+        self._lists = switch.controllers.digest_lists
+        self._list_ids = itertools.count(time.time_ns())  # An earlier leader's are not used again.
+        self._receivers: list[Hashable] = []
+        self._fetches: dict[_Host, asyncio.Task[None]] = {}
+        self._fetched: dict[str, list[Values]] = {}  # by the digest's table
+        self._has_fetched = asyncio.Event()
+        self._next_fetch_s = 0.0
+
+    async def run(self) -> None:
+        while True:
+            self._has_fetched.clear()
+            wake_s = time.monotonic() + _LOOK_AGAIN_S
+            digests = await self._wanted_digests()
+            self._fetch_from(
+                _hosts_of(self._switch, {digest.table for digest in digests}) if digests else set()
+            )
+            fetched, self._fetched = self._fetched, {}
+            for digest in digests:
+                with contextlib.suppress(*_PASSING_ERRORS):
+                    wake_s = min(wake_s, await self._send(digest, fetched.get(digest.table or "", [])))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(wake_s - time.monotonic()):
+                    await self._has_fetched.wait()
+
+    async def _wanted_digests(self) -> list[Digest]:
+        receivers = self._switch.controllers.arbiter.receivers()
+        if receivers != self._receivers:  # A new primary has not seen what the last one left unacknowledged.
+            self._receivers = receivers
+            self._lists.clear()
+        if not receivers:
+            return []
+        return [digest for digest in (await self._switch.config()).pipeline.digests.values() if digest.table]
+
+    async def _send(self, digest: Digest, fetched: list[Values]) -> float:
+        """Send the lists that are due, and say when the next one is."""
+        lists = self._lists.setdefault(digest.id, DigestLists(self._list_ids))
+        if not (fetched or lists.is_gathering):
+            return math.inf
+        config = (await self._switch.leader.entries.read(self._switch.found.name, digest.config_in)).found
+        if config is None:
+            self._lists.pop(digest.id, None)
+            return math.inf
+        now_s, responses = time.monotonic(), []
+        for values in fetched:
+            lists.add(values, config, now_s)
+        for list_id, messages in lists.take_due(config, now_s):
+            data = map(digest.write_data, messages)
+            message = p4r.DigestList(
+                digest_id=digest.id, list_id=list_id, data=data, timestamp=time.time_ns()
+            )
+            responses.append(p4r.StreamMessageResponse(digest=message))
+        self._offer(responses)
+        return lists.due_s(config)
+
+    def _fetch_from(self, hosts: set[_Host]) -> None:
+        for host in self._fetches.keys() - hosts:
+            self._fetches.pop(host).cancel()
+        for host in hosts - self._fetches.keys():
+            self._fetches[host] = self._tasks.create_task(self._keep_fetching(host))
+
+    async def _keep_fetching(self, host: _Host) -> None:
+        after_us = 0
+        while True:
+            try:
+                fetched = await self._switch.leader.fleet.fetch_digests(host.switch, host.segment, after_us)
+            except _PASSING_ERRORS:
+                await asyncio.sleep(_LOOK_AGAIN_S)
+                continue
+            after_us, count = fetched.through_us, sum(map(len, fetched.by_table.values()))
+            if count:
+                for table, messages in fetched.by_table.items():
+                    self._fetched.setdefault(table, []).extend(messages)
+                self._has_fetched.set()
+                cost_s = (_DIGESTS_FOR_A_FETCH + count) / MOST_DIGESTS_PER_S
+                self._next_fetch_s = max(self._next_fetch_s, time.monotonic()) + cost_s
+                await asyncio.sleep(self._next_fetch_s - time.monotonic())
+
+
+# Idle time-outs
+
+
+async def _watch_idle_rows(switch: Switch, offer: Offer) -> None:
+    watches = switch.controllers.idle_watches
+    while True:
+        await asyncio.sleep(_LOOK_AGAIN_S)
+        if not switch.controllers.arbiter.receivers():
+            continue
+        timed = {
+            table.name: table for table in (await switch.config()).pipeline.tables.values() if table.hits
+        }
+        for name in watches.keys() - timed.keys():
+            del watches[name]
+        for name, table in timed.items():
+            if name not in watches or watches[name].table.keys != table.signature.keys:
+                watches[name] = IdleWatch(table.signature)
+            with contextlib.suppress(*_PASSING_ERRORS):
+                await _sweep(switch, table, watches[name], offer)
+
+
+async def _sweep(switch: Switch, table: Table, watch: IdleWatch, offer: Offer) -> None:
+    """Read the counts of all of a table's rows that have time-outs. A host that does not answer ends this."""
+    present, row_count = (
+        await switch.leader.entries.read(switch.found.name, partial(_timed_rows, table))
+    ).found
+    watch.keep_only(present)
+    remaining = iter(present.items())
+    while rows := [watch.row(key, value) for key, value in itertools.islice(remaining, _ROWS_IN_A_READ)]:
+        asked_s = time.monotonic()
+        packets = await _count_hits(switch, table, tuple(row.cell for row in rows))
+        if idle := note_counts(rows, packets, asked_s, time.monotonic()):
+            reading = await switch.leader.entries.read(switch.found.name, partial(_notification, table, idle))
+            offer([reading.found] if reading.found.idle_timeout_notification.table_entry else [])
+        await asyncio.sleep(len(rows) / MOST_ROWS_READ_PER_S)
+    await asyncio.sleep(row_count * _SCAN_PAUSE_S)
+
+
+def _timed_rows(table: Table, view: View) -> tuple[Mapping[bytes, bytes], int]:
+    """Return a table's items that have time-outs, and how many had to be looked at."""
+    if table.name not in view.schema.tables or view.schema.tables[table.name].keys != table.signature.keys:
+        raise UnavailableError("The program has just been replaced.")
+    return view.rows_that_time_out(table.name), view.count(Space(Kind.ROW, table.name))
+
+
+async def _count_hits(switch: Switch, table: Table, cells: tuple[int, ...]) -> Counter[int]:
+    counter, fleet = table.hits or "", switch.leader.fleet
+    reads = (fleet.read_counters(*host, {counter: cells}) for host in _hosts_of(switch, {table.name}))
+    packets: Counter[int] = Counter()
+    for counts in await asyncio.gather(*reads):
+        packets.update({cell: count for cell, (count, _) in counts.get(counter, {}).items()})
+    return packets
+
+
+def _notification(table: Table, idle: Sequence[WatchedRow], view: View) -> p4r.StreamMessageResponse:
+    """Name those of some idle rows that have not been written or deleted while their counts were read."""
+    notification = p4r.IdleTimeoutNotification(timestamp=time.time_ns())
+    for watched in idle:
+        if view.value_of(Space(Kind.ROW, table.name), watched.key) == watched.value:
+            row = items.unpack(
+                Space(Kind.ROW, table.name),
+                watched.key,
+                items.body_in(watched.value),
+                {table.name: table.signature},
+            )
+            if isinstance(row, TableEntry):
+                notification.table_entry.append(tables.write_without_action(table, row))
+    return p4r.StreamMessageResponse(idle_timeout_notification=notification)

@@ -1,0 +1,139 @@
+"""Reads what p4c's JSON declares of meters, digests, value sets and CRCs, and checks settings against that.
+
+A `Program` has only those that its settings name, and has them rewritten. A controller must be told of all.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+
+from msgspec import Struct
+
+from tasuki.errors import InputError, UnsupportedError
+from tasuki.p4.bmv2 import schema
+from tasuki.p4.bmv2.operands import Scope
+from tasuki.p4.bmv2.parser import key_bits, read_key
+from tasuki.p4.expressions import Field
+from tasuki.p4.faults import Document, Place, decode, find, read_number
+from tasuki.p4.hashes import CUSTOM_CRCS, Crc
+from tasuki.p4.limits import MAX_DIGESTS
+from tasuki.p4.program import Program
+from tasuki.p4.settings import CrcEntry, Member, Settings
+
+
+class _Pipeline(Struct):
+    action_profiles: list[schema.Profile] = []
+
+
+class _Declarations(Struct):
+    """The part of a `schema.Program` that is needed here, which is far quicker to read."""
+
+    parsers: list[schema.Parser] = []
+    pipelines: list[_Pipeline] = []
+    meter_arrays: list[schema.Array] = []
+    calculations: list[schema.Calculation] = []
+    learn_lists: list[schema.LearnList] = []
+    parse_vsets: list[schema.ValueSet] = []
+
+
+@dataclass(frozen=True, slots=True)
+class Externs:
+    """Each is by its name. `algorithms` are those of the calculations and of the action selectors.
+
+    `selects` has the keys of the select that uses each value set.
+    """
+
+    meters: Mapping[str, schema.Array] = field(default_factory=dict)
+    digests: Mapping[str, schema.LearnList] = field(default_factory=dict)
+    value_sets: Mapping[str, schema.ValueSet] = field(default_factory=dict)
+    algorithms: Mapping[str, str] = field(default_factory=dict)
+    selects: Mapping[str, list[schema.Operand]] = field(default_factory=dict)
+
+    @classmethod
+    def of(cls, raw: schema.Program | _Declarations) -> "Externs":
+        algorithms = {calculation.name: calculation.algo for calculation in raw.calculations}
+        for pipeline in raw.pipelines:
+            algorithms |= {
+                each.name: each.selector.algo for each in pipeline.action_profiles if each.selector
+            }
+        selects = {}
+        for state in (
+            state for parser in raw.parsers if parser.name == "parser" for state in parser.parse_states
+        ):
+            for transition in state.transitions:
+                if transition.type == "parse_vset":
+                    selects[transition.value or ""] = state.transition_key
+        return cls(
+            {meter.name: meter for meter in raw.meter_arrays},
+            {learn_list.name: learn_list for learn_list in raw.learn_lists},
+            {value_set.name: value_set for value_set in raw.parse_vsets},
+            algorithms,
+            selects,
+        )
+
+    def key_widths(self, value_set: str, program: Program) -> tuple[int, ...]:
+        """Return the width of each value in a member of a set. One that no select uses has a single value."""
+        if value_set not in self.selects:
+            return (self.value_sets[value_set].compressed_bitwidth,)
+        scope = Scope(program.headers, program.stacks, program.arrays)
+        scope.in_parser = True
+        return tuple(key_bits(read_key(key, scope), scope) for key in self.selects[value_set])
+
+    def digest_fields(self, digest: str, program: Program) -> tuple[Field, ...]:
+        return Scope(program.headers, program.stacks, program.arrays).learned_fields(self.digests[digest])
+
+    def rated_meters(self, settings: Settings) -> list[str]:
+        """Name the meters that can have rates, whether the settings name them or their tables."""
+        names = set(settings.rated_meters)
+        for meter in self.meters.values():
+            if meter.is_direct and meter.binding in settings.rated_tables:
+                names.add(meter.name)
+        return sorted(names)
+
+    def check(self, settings: Settings) -> None:
+        """Raise `InputError` if the settings name anything that is not here, or do not fit it."""
+        for name in sorted(settings.rated_meters):
+            find(self.meters, name, "meter")
+        for name in sorted(settings.digests):
+            find(self.digests, name, "digest")
+        if len(settings.digests) > MAX_DIGESTS:
+            raise UnsupportedError(f"a program may send {MAX_DIGESTS} kinds of digest")
+        for name, members in settings.value_sets.items():
+            size = find(self.value_sets, name, "value set").max_size
+            if len(members) > size:
+                raise InputError(
+                    f"value set {name!r} is given {len(members)} members, and its size is {size}"
+                )
+
+    def those_that_apply(self, settings: Settings) -> Settings:
+        """Return the settings, of another program perhaps, that name something here."""
+        value_sets: dict[str, list[Member]] = {}
+        for name in settings.value_sets.keys() & self.value_sets.keys():
+            value_sets[name] = settings.value_sets[name]
+        return Settings(
+            rated_meters=frozenset(self.meters.keys() & self.rated_meters(settings)),
+            digests=settings.digests.intersection(self.digests),
+            value_sets=value_sets,
+            crcs={
+                name: crc for name, crc in settings.crcs.items() if self.algorithms.get(name) in CUSTOM_CRCS
+            },
+        )
+
+    def crc_for(self, entry: CrcEntry) -> Crc:
+        algorithm = find(self.algorithms, entry.calculation, "calculation or action selector")
+        if algorithm not in CUSTOM_CRCS:
+            raise InputError(f"{entry.calculation!r} is {algorithm}, and only a custom CRC takes parameters")
+        crc = CUSTOM_CRCS[algorithm]
+        with Place("the parameters of", entry.calculation):
+            return replace(
+                crc,
+                polynomial=read_number(entry.polynomial, crc.bits),
+                initial_remainder=read_number(entry.initial_remainder, crc.bits),
+                final_xor_value=read_number(entry.final_xor_value, crc.bits),
+                data_reflected=entry.data_reflected,
+                remainder_reflected=entry.remainder_reflected,
+            )
+
+
+def load_externs(document: Document) -> Externs:
+    with Place("program"):
+        return Externs.of(decode(document, _Declarations))

@@ -1,0 +1,55 @@
+"""The cells that registers start with, as an entries file gives them."""
+
+from collections.abc import Iterable, Mapping
+from typing import Annotated
+
+import msgspec
+
+from tasuki.errors import InputError
+from tasuki.p4.faults import Place, Value, find, read_number
+from tasuki.p4.limits import MAX_PRESET_CELLS, words
+from tasuki.p4.program import Program, is_added
+
+
+class RegisterEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """With no `index` it is for every cell that has no entry of its own."""
+
+    register: str
+    value: Value
+    index: Annotated[int, msgspec.Meta(ge=0)] | None = None
+
+
+def read_presets(given: Iterable[RegisterEntry], program: Program) -> dict[str, dict[int, int]]:
+    """Return each register's cells that are not 0. A negative value is stored in two's complement."""
+    registers = {name: a for name, a in program.arrays.items() if a.kind == "register" and not is_added(name)}
+    values: dict[str, dict[int | None, int]] = {}
+    for entry in given:
+        register = find(registers, entry.register, "register")
+        with Place("register", register.name):
+            if entry.index is not None and entry.index >= register.size:
+                raise InputError(f"it has {register.size} cells, and none with index {entry.index}")
+            values.setdefault(register.name, {})[entry.index] = _read_cell(entry.value, register.bits)
+
+    presets, total_words = {}, 0
+    for name, by_index in sorted(values.items()):
+        for_all = by_index.get(None, 0)
+        indexes = range(registers[name].size) if for_all else sorted(i for i in by_index if i is not None)
+        total_words += len(indexes) * words(registers[name].bits)
+        if total_words > MAX_PRESET_CELLS:
+            raise InputError(f"registers may be preset with {MAX_PRESET_CELLS} cells of 64 bits in all")
+        if cells := {index: value for index in indexes if (value := by_index.get(index, for_all))}:
+            presets[name] = cells
+    return presets
+
+
+def write_presets(presets: Mapping[str, Mapping[int, int]]) -> list[RegisterEntry]:
+    entries = []
+    for name, cells in sorted(presets.items()):
+        entries += [RegisterEntry(name, hex(value), index) for index, value in sorted(cells.items())]
+    return entries
+
+
+def _read_cell(value: Value, bits: int) -> int:
+    if isinstance(value, int) and -(1 << bits) <= 2 * value < 0:
+        return value + (1 << bits)
+    return read_number(value, bits)

@@ -1,0 +1,67 @@
+"""A value set's members, to and from their messages.
+
+The P4Info may divide a member into other fields than the select has keys, so it goes by way of one number.
+"""
+
+from collections.abc import Collection, Iterable
+
+from finsy.proto import p4r
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki.p4.faults import read_number
+from tasuki.p4.settings import Member
+from tasuki.p4runtime.pipeline import ValueSet
+from tasuki.p4runtime.values import invalid, to_bytes, to_number
+
+
+def read_members(value_set: ValueSet, message: p4r.ValueSetEntry) -> list[Member]:
+    """Return the members as an entries file would have them."""
+    if len(message.members) > value_set.size:
+        raise GRPCError(
+            Status.RESOURCE_EXHAUSTED, f"{value_set.name!r} has room for {value_set.size} members."
+        )
+    numbers = [_read_member(value_set, member) for member in message.members]
+    if len(set(numbers)) < len(numbers):
+        raise invalid("The value set has a member twice.")
+    return [[hex(value) for value in _divided(number, value_set.key_bits)] for number in numbers]
+
+
+def write_members(value_set: ValueSet) -> p4r.ValueSetEntry:
+    message = p4r.ValueSetEntry(value_set_id=value_set.id)
+    for member in value_set.members:
+        given = member if isinstance(member, list) else [member]
+        number = _joined(map(read_number, given, value_set.key_bits), value_set.key_bits)
+        match = message.members.add().match
+        for field_id, value in zip(
+            value_set.field_bits, _divided(number, value_set.field_bits.values()), strict=True
+        ):
+            match.add(field_id=field_id).exact.value = to_bytes(value)
+    return message
+
+
+def _read_member(value_set: ValueSet, member: p4r.ValueSetMember) -> int:
+    given = {field.field_id: field for field in member.match}
+    if any(not field.HasField("exact") for field in member.match):
+        raise GRPCError(Status.UNIMPLEMENTED, "A value set's members are matched exactly.")
+    if len(given) < len(member.match) or given.keys() != value_set.field_bits.keys():
+        raise invalid(
+            f"A member of {value_set.name!r} needs each of fields {list(value_set.field_bits)} once."
+        )
+    values = [to_number(given[n].exact.value, bits, f"Field {n}") for n, bits in value_set.field_bits.items()]
+    return _joined(values, value_set.field_bits.values())
+
+
+def _joined(values: Iterable[int], widths: Iterable[int]) -> int:
+    number = 0
+    for value, bits in zip(values, widths, strict=True):
+        number = number << bits | value
+    return number
+
+
+def _divided(number: int, widths: Collection[int]) -> list[int]:
+    values, bits_left = [], sum(widths)
+    for bits in widths:
+        bits_left -= bits
+        values.append((number >> bits_left) % (1 << bits))
+    return values

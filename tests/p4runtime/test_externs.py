@@ -1,0 +1,238 @@
+"""Digests, idle time-outs, direct meters, value sets and presets, in a split program on a running cluster."""
+
+import time
+
+import pytest
+from finsy.proto import p4i, p4r
+
+from tasuki import api
+from tasuki.errors import InputError
+from tests.support import externs
+from tests.support.externs import ALARM_KIND, FIXED_KIND, GREEN, IDS, RED, YELLOW, bursts, frame, host
+from tests.support.p4runtime import DELETE, INSERT, MODIFY, number
+from tests.support.waiting import eventually
+
+SECOND_NS = 10**9
+
+
+def findings(switch, *frames: bytes) -> list[externs.Findings]:
+    found = []
+    for each in frames:
+        switch.send(each)
+        found.append(externs.findings_in(switch.delivered()))
+    return found
+
+
+def row_colours(switch, address: int, count: int) -> list[int]:
+    return [each.row_colour for each in findings(switch, *[frame(address)] * count)]
+
+
+def key_of(address: int, **fields) -> p4r.TableEntry:
+    match = {"field_id": 1, "lpm": {"value": number(address), "prefix_len": 48}}
+    return p4r.TableEntry(table_id=IDS["hosts"], match=[match], **fields)
+
+
+def row(address: int, **fields) -> p4r.TableEntry:
+    known = {"action_id": IDS["known"], "params": [{"param_id": 1, "value": b"\0"}]}
+    return key_of(address, action={"action": known}, **fields)
+
+
+def turning_on(digest: str, **config) -> p4r.DigestEntry:
+    return p4r.DigestEntry(digest_id=IDS[digest], config=p4r.DigestEntry.Config(**config))
+
+
+def members_of(digests: p4r.DigestList) -> list[list[bytes]]:
+    return [[member.bitstring for member in data.struct.members] for data in digests.data]
+
+
+def version_of(switch) -> int:
+    return switch.rig.client.deployment(switch.name).version
+
+
+def test_a_controller_turns_a_digest_on_and_hears_of_each_stranger_until_it_acknowledges(new_switch):
+    switch = new_switch(entries={"table_entries": [host(1)]}, **externs.KEYS)
+    controller, entry = switch.primary(), turning_on("stranger_t", ack_timeout_ns=1000 * SECOND_NS)
+    assert controller.write((MODIFY, entry), (DELETE, entry)) == ["NOT_FOUND"] * 2
+    assert controller.write((INSERT, entry), (INSERT, entry), (INSERT, row(2))) == [
+        "OK",
+        "ALREADY_EXISTS",
+        "OK",
+    ]
+    assert controller.read(p4r.DigestEntry()) == [entry]
+
+    findings(switch, frame(1), frame(2), frame(5), frame(5))
+    first = controller.receive().digest
+    assert (first.digest_id, members_of(first)) == (IDS["stranger_t"], [[b"\5", b"\1"]])
+    findings(switch, frame(5), frame(6))
+    assert members_of(controller.receive().digest) == [[b"\6", b"\1"]]
+    controller.send(digest_ack={"digest_id": first.digest_id, "list_id": first.list_id})
+    controller.bid(10)  # Its answer shows that the acknowledgement has been heard.
+    findings(switch, frame(5))
+    assert members_of(controller.receive().digest) == [[b"\5", b"\1"]]
+
+    # An edit that keeps the entries need not know what the controller has turned on.
+    switch.deploy(keep_entries=True, **externs.KEYS)
+    assert controller.read(p4r.DigestEntry()) == [entry]
+    assert controller.write((DELETE, entry)) == ["OK"] and not controller.read(p4r.DigestEntry())
+
+
+def test_digests_that_the_file_turns_on_are_gathered_and_typed(new_switch):
+    config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": 2}
+    switch = new_switch(entries={"digest_entries": [{"digest": "alarm_t", "config": config}]}, **externs.KEYS)
+    controller = switch.primary()
+    findings(switch, frame(1, kind=ALARM_KIND), frame(5), frame(2, kind=0xFF00))
+    assert members_of(controller.receive().digest) == [
+        [b"\x85", bytes.fromhex("01ff85ff85")],
+        [b"\xff\0", bytes.fromhex("02ff00ff00")],
+    ]
+    assert version_of(switch) == 1
+
+
+def test_a_row_times_out_only_once_packets_have_stopped_hitting_it(new_switch):
+    switch = new_switch(entries={"table_entries": [host(1, idle_timeout_ns=SECOND_NS // 2)]}, **externs.KEYS)
+    controller = switch.primary()
+    assert list(controller.receive().idle_timeout_notification.table_entry) == [
+        key_of(1, idle_timeout_ns=SECOND_NS // 2)
+    ]
+    (found,) = controller.read(key_of(1, time_since_last_hit={}))
+    assert found.idle_timeout_ns == SECOND_NS // 2 <= found.time_since_last_hit.elapsed_ns
+
+    busy = row(2, idle_timeout_ns=2 * SECOND_NS, metadata=b"busy")
+    assert controller.write((DELETE, key_of(1)), (INSERT, busy), (INSERT, row(3))) == ["OK"] * 3
+    assert controller.read(key_of(2)) == [busy]
+    hits_ns, until_ns = [time.time_ns()], time.time_ns() + 2 * SECOND_NS
+    while hits_ns[-1] < until_ns:
+        hits_ns.append(time.time_ns())
+        findings(switch, frame(2))
+        time.sleep(0.05)
+    expected = [key_of(2, idle_timeout_ns=2 * SECOND_NS, metadata=b"busy")]
+    while list((notification := controller.receive().idle_timeout_notification).table_entry) != expected:
+        assert [each.match for each in notification.table_entry] == [key_of(1).match]
+    last_hit_ns = max(hit_ns for hit_ns in hits_ns if hit_ns < notification.timestamp - SECOND_NS)
+    assert notification.timestamp - last_hit_ns >= 2 * SECOND_NS
+    assert not switch.rig.client.counters(switch.name).arrays
+
+
+def test_a_controller_gives_rows_and_cells_rates_that_no_file_has_named(new_switch):
+    switch = new_switch(entries={"table_entries": [host(1)]}, **externs.KEYS)
+    controller = switch.primary()
+    cell = p4r.MeterEntry(meter_id=IDS["cell_rates"], index={"index": 3}, config=bursts(1, 2))
+    (fixed,) = controller.read(p4r.DirectMeterEntry(table_entry={"table_id": IDS["fixed"]}))
+    fixed.config.CopyFrom(p4r.MeterConfig(**bursts(externs.FRAME_BYTES, externs.FRAME_BYTES)))
+    rates = p4r.DirectMeterEntry(table_entry=key_of(1), config=bursts(2, 3))
+    missing = p4r.DirectMeterEntry(table_entry=key_of(9), config=bursts(2, 3))
+    updates = (
+        (MODIFY, cell),
+        (MODIFY, fixed),
+        (MODIFY, rates),
+        (MODIFY, missing),
+        (INSERT, row(2, meter_config=bursts(1, 1))),
+    )
+    assert controller.write(*updates) == ["OK", "OK", "OK", "NOT_FOUND", "OK"]
+    assert version_of(switch) == 2 and switch.rig.client.deployment(switch.name).segments > 1
+
+    assert row_colours(switch, 1, 4) == [GREEN, GREEN, YELLOW, RED] and row_colours(switch, 2, 2) == [
+        GREEN,
+        RED,
+    ]
+    found = findings(switch, *[frame(5, kind=FIXED_KIND, cell=3)] * 3)
+    assert [(each.fixed_colour, each.cell_colour) for each in found] == [
+        (GREEN, GREEN),
+        (RED, YELLOW),
+        (RED, RED),
+    ]
+    assert controller.read(p4r.DirectMeterEntry(table_entry=key_of(1))) == [rates]
+    assert controller.read(key_of(2, meter_config={})) == [row(2, meter_config=bursts(1, 1))]
+    assert controller.write((MODIFY, row(2))) == ["OK"] and row_colours(switch, 2, 1) == [GREEN]
+    assert version_of(switch) == 2
+
+
+def test_rows_that_come_and_go_start_with_full_buckets_and_never_run_out_of_them(new_switch):
+    switch = new_switch(
+        entries={"table_entries": [host(n, meter_config=bursts(1, 2)) for n in range(8)]}, **externs.KEYS
+    )
+    client = switch.rig.client
+    for address in range(8, 20):
+        assert row_colours(switch, address - 1, 3) == [GREEN, YELLOW, RED]
+        client.write(
+            switch.name, delete=[host(address - 2)], insert=[host(address, meter_config=bursts(1, 2))]
+        )
+        assert row_colours(switch, address - 1, 1) == [RED]
+    assert host(19, meter_config=bursts(1, 2)) in client.entries(switch.name).table_entries
+    assert len(client.entries(switch.name).table_entries) == 8
+
+
+def test_a_peak_rate_below_the_committed_one_is_refused_however_it_is_written(new_switch):
+    named = [{"meter": "ingress.cell_rates"}, {"meter": "ingress.host_rates"}]
+    switch, rates = new_switch(entries={"meter_entries": named}, **externs.KEYS), bursts(1, 1) | {"cir": 5}
+    cell = {"table": "tasuki.meter_rates.ingress.cell_rates", "match": {"index": 0}}
+    for write in (
+        {"modify": [cell | {"action_name": "measure", "action_params": rates}]},
+        {"insert": [host(1, meter_config=rates)]},
+    ):
+        with pytest.raises(InputError, match="pir cannot be less than cir"):
+            switch.rig.client.write(switch.name, **write)
+    assert switch.primary().write((INSERT, row(1, meter_config=rates))) == ["INVALID_ARGUMENT"]
+
+
+def test_a_controller_sets_a_value_set_and_keeps_its_entries(new_switch):
+    switch = new_switch(**externs.KEYS)
+    controller = switch.primary()
+
+    def value_set(*kinds: int) -> p4r.ValueSetEntry:
+        members = [{"match": [{"field_id": 1, "exact": {"value": number(kind)}}]} for kind in kinds]
+        return p4r.ValueSetEntry(value_set_id=IDS["special_kinds"], members=members)
+
+    def special_kinds() -> list[int]:
+        return [kind for kind in (3, 4, 0x500) if findings(switch, frame(kind=kind))[0].is_special]
+
+    assert controller.write((INSERT, row(1)), (MODIFY, value_set())) == ["OK"] * 2 and version_of(switch) == 1
+    assert controller.write((MODIFY, value_set(3, 0x500))) == ["OK"] and special_kinds() == [3, 0x500]
+    assert controller.read(p4r.ValueSetEntry(), p4r.TableEntry(table_id=IDS["hosts"])) == [
+        value_set(3, 0x500),
+        row(1),
+    ]
+    faulty = (MODIFY, value_set(*range(5))), (MODIFY, value_set(1, 1)), (INSERT, value_set(1))
+    assert controller.write(*faulty) == ["RESOURCE_EXHAUSTED", "INVALID_ARGUMENT", "INVALID_ARGUMENT"]
+
+    switch.rig.client.pause(switch.name)
+    assert controller.write((MODIFY, value_set(4)), (INSERT, row(2))) == ["FAILED_PRECONDITION", "OK"]
+    switch.rig.client.resume(switch.name)
+    assert controller.write((MODIFY, value_set(4))) == ["OK"] and special_kinds() == [4]
+
+
+def test_presets_are_where_a_register_starts_and_only_other_presets_start_it_again(new_switch):
+    def presets(value: int) -> dict:
+        return {"register_entries": [{"register": "ingress.presets", "value": value}]}
+
+    def cells() -> list[int]:
+        return [each.preset for each in findings(switch, frame(cell=0), frame(cell=1))]
+
+    switch = new_switch(entries=presets(7), **externs.KEYS)
+    assert cells() == [7, 7]
+    cell = p4r.RegisterEntry(register_id=IDS["presets"], index={"index": 1}, data={"bitstring": b"\0"})
+    assert switch.primary().write((MODIFY, cell)) == ["OK"]
+    switch.deploy(entries=presets(7) | {"meter_entries": [{"meter": "ingress.cell_rates"}]}, **externs.KEYS)
+    assert cells() == [7, 0]
+
+    (register,) = (
+        each for each in switch.rig.client.registers(switch.name) if each.name == "ingress.presets"
+    )
+    switch.rig.client.drain("owner", api.MaintenanceRequest(switches=[register.owner]))
+    eventually(lambda: switch.rig.client.maintenance("owner").state == "ready")
+    assert cells() == [7, 0]
+    switch.rig.client.undrain("owner")
+    switch.deploy(entries=presets(8), **externs.KEYS)
+    assert cells() == [8, 8]
+
+
+def test_a_derived_p4info_describes_them_as_p4c_does(new_switch):
+    derived = new_switch(**externs.KEYS | {"p4info": None}).primary().get_pipeline().p4info
+    for kind in ("meters", "direct_meters", "digests", "value_sets", "direct_counters"):
+        ours, p4cs = (
+            {each.preamble.id: each for each in getattr(info, kind)} for info in (derived, externs.P4INFO)
+        )
+        assert ours == p4cs, kind
+    assert [
+        t.preamble.alias for t in derived.tables if t.idle_timeout_behavior == p4i.Table.NOTIFY_CONTROL
+    ] == ["hosts"]

@@ -1,0 +1,40 @@
+"""When digests are gathered, sent and held back, and when a row counts as idle."""
+
+import itertools
+
+from tasuki import p4
+from tasuki.p4runtime.digests import DigestLists
+from tasuki.p4runtime.idle import WatchedRow, note_counts
+
+SECOND_NS = 10**9
+A, B, C = (b"a",), (b"b",), (b"c",)
+
+
+def sent(lists: DigestLists, config: p4.DigestConfig, now_s: float, *added) -> dict:
+    for values in added:
+        lists.add(values, config, now_s)
+    return dict(lists.take_due(config, now_s))
+
+
+def test_a_list_is_sent_when_it_is_full_or_its_first_message_has_waited():
+    lists, config = DigestLists(itertools.count(1)), p4.DigestConfig(SECOND_NS, max_list_size=2)
+    assert not sent(lists, config, 0, A, A)
+    assert sent(lists, config, 0.5, B, C) == {1: [A, B]}
+    assert lists.due_s(config) == 1.5 and not sent(lists, config, 1.4)
+    assert sent(lists, config, 1.5) == {2: [C]}
+
+
+def test_a_message_is_held_back_until_its_list_is_acknowledged_or_too_old():
+    lists, config = DigestLists(itertools.count(1)), p4.DigestConfig(ack_timeout_ns=2 * SECOND_NS)
+    assert sent(lists, config, 0, A, B) == {1: [A], 2: [B]}
+    lists.acknowledge(2)
+    lists.acknowledge(99)
+    assert sent(lists, config, 1, A, B) == {3: [B]}
+    assert sent(lists, config, 2, A, B) == {4: [A]}
+
+
+def test_a_row_is_idle_once_its_count_has_stood_for_its_time_out_and_again_after_each_further_one():
+    row = WatchedRow(b"", b"", cell=7, timeout_s=3)
+    counts = {10: 0, 12: 5, 14: 5, 15: 5, 16: 5, 17: 5, 19: 5, 20: 2, 22: 2}
+    idle_at = [now_s for now_s, count in counts.items() if note_counts([row], {7: count}, now_s, now_s + 0.5)]
+    assert idle_at == [16, 19]
