@@ -18,7 +18,7 @@ from tasuki import p4
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal, needs_of
 from tasuki.split import search
-from tasuki.split.carry import Abstraction, Part, abstract, parts_of
+from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
 from tasuki.split.dataflow import lower
 from tasuki.split.packaging import compiled_split, plain_split, segment_of
 from tasuki.split.parsing import PREFIX
@@ -196,7 +196,8 @@ class _Compiler:
         at_first_s = left_s()
         self._abstraction = abstraction = abstract(lower(program), passes)
         self._parts: Callable[[_Segments], list[Part]] = cache(partial(parts_of, abstraction))
-        self._solve = partial(solve, abstraction.problem, measure=self._measure)
+        self._solve = partial(solve, abstraction.problem, measure=self._measure, reprice=self._reprice)
+        self._witnesses: list[Witness] = []
         self._left_s, self.improves = left_s, improves
         is_small = len(program.tables()) <= _MOST_TABLES_SEARCHED_TWICE
         self.is_worth_two_searches = is_small and bool(abstraction.flow.departure.valid)
@@ -229,7 +230,16 @@ class _Compiler:
         )
 
     def _measure(self, solution: search.Solution) -> int:
-        return max(part.incoming.bytes for part in self._parts(solution.segments))
+        """Lay the cuts out, and note the worst packet of each that is dearer than any was thought to be."""
+        layouts = [part.incoming for part in self._parts(solution.segments)]
+        for layout in layouts:
+            if layout.worst_packet and layout.bytes > solution.worst_bytes + 1:
+                self._witnesses.append(witness_of(layout))
+        return max(layout.bytes for layout in layouts)
+
+    def _reprice(self) -> search.Problem | None:
+        witnesses, self._witnesses = self._witnesses, []
+        return self._abstraction.repriced(witnesses) if witnesses else None
 
 
 def _propose_plainly(

@@ -75,15 +75,14 @@ def fits(problem, units, model):
 
 
 def cut_bits(problem, segments):
-    """A reader takes a value from its own segment if the writer runs there."""
+    """A reader takes a value from the last segment, up to its own, in which the writer runs."""
     costs = []
     for cut in range(1, len(segments)):
         done = {unit for segment in segments[:cut] for unit in segment}
         live = [
             value
             for value in problem.values
-            if (not value.writers or done & set(value.writers))
-            and any(_imports(segment, value) for segment in segments[cut:])
+            if (not value.writers or done & set(value.writers)) and _is_imported(value, segments[cut:])
         ]
         by_class = [
             overhead + sum(value.bits for value in live if value.classes >> number & 1)
@@ -93,8 +92,13 @@ def cut_bits(problem, segments):
     return tuple(costs)
 
 
-def _imports(segment, value):
-    return set(segment) & set(value.readers) and not set(segment) & set(value.writers)
+def _is_imported(value, segments):
+    for segment in segments:
+        if set(segment) & set(value.writers):
+            return False
+        if set(segment) & set(value.readers):
+            return True
+    return False
 
 
 def keeps_order(problem, segments):

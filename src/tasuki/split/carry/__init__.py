@@ -5,6 +5,7 @@ from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, gates_of
 from tasuki.split.carry.cuts import Part, parts_of
 from tasuki.split.carry.layout import Layout
+from tasuki.split.carry.witness import Witness, witness_of
 
 __all__ = [
     "ALWAYS",
@@ -14,7 +15,9 @@ __all__ = [
     "Condition",
     "Layout",
     "Part",
+    "Witness",
     "abstract",
     "gates_of",
     "parts_of",
+    "witness_of",
 ]

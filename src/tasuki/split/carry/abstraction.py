@@ -1,7 +1,7 @@
 """States a program's data flow as the search's problem, in which a cut costs what the passes leave."""
 
 from collections import Counter
-from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from tasuki import p4
@@ -10,6 +10,7 @@ from tasuki.fabric.cost import members
 from tasuki.split import search
 from tasuki.split.carry.points import Points, choose_points
 from tasuki.split.carry.pricing import Pricing
+from tasuki.split.carry.witness import Witness
 from tasuki.split.dataflow import REMEMBERED, Dataflow, Demand, Term, Unit, Use, in_order, operand_uses
 from tasuki.split.result import Pass
 
@@ -33,14 +34,26 @@ class Abstraction:
     nodes: list[Node]
     writer: dict[Term, int]
     reads: list[dict[Term, Use]]
+    pricing: Pricing
     problem: search.Problem
+
+    def repriced(self, witnesses: Sequence[Witness]) -> search.Problem:
+        """Return the problem as it is priced once these packets, and all given before, are samples too."""
+        self.pricing.learn(witnesses)
+        return _priced(self.problem.units, self.pricing)
 
 
 def abstract(flow: Dataflow, passes: Collection[Pass]) -> Abstraction:
     builder = _Builder(flow, passes)
+    units, pricing = builder.units_and_pricing()
+    problem = _priced(units, pricing)
     return Abstraction(
-        flow, passes, builder.points, builder.nodes, builder.writer, builder.reads, builder.problem()
+        flow, passes, builder.points, builder.nodes, builder.writer, builder.reads, pricing, problem
     )
+
+
+def _priced(units: tuple[search.Unit, ...], pricing: Pricing) -> search.Problem:
+    return search.Problem(units, tuple(pricing.values()), tuple(pricing.overhead_bits()))
 
 
 def _position(node: Unit | Term) -> tuple[int, int]:
@@ -68,7 +81,7 @@ class _Builder:
             self.reads.append({})
         self._names = list(self._node_names())
 
-    def problem(self) -> search.Problem:
+    def units_and_pricing(self) -> tuple[tuple[search.Unit, ...], Pricing]:
         leaving = self._frontier([*self._flow.departure.uses(), *self.points.frame.kept()])
         reads = [*self.reads[:-1], _merged(self.reads[-1], leaving)]
         pricing = Pricing(self._flow, self._passes, self.points, self.writer, reads)
@@ -76,7 +89,7 @@ class _Builder:
         waited_for = {earlier for unit in units for earlier, _ in unit.after}
         outputs = {self.writer[point] for point in leaving if point in self.writer}
         last = replace(last, follows=tuple(sorted(outputs | (set(range(len(units))) - waited_for))))
-        return search.Problem((*units, last), tuple(pricing.values()), tuple(pricing.overhead_bits()))
+        return (*units, last), pricing
 
     def _add_unit(self, unit: Unit) -> None:
         self.writer |= dict.fromkeys(unit.results, len(self.nodes))

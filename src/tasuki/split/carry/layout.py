@@ -6,6 +6,7 @@ have grown when it leaves. The receiver does the reverse, and takes 0 for a valu
 value can use any room, and the carried header need only be as long as the worst packet's excess.
 """
 
+import dataclasses
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -15,7 +16,7 @@ from tasuki.p4.limits import MAX_FIELD_BITS
 from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, Conditions, subjects_of
 from tasuki.split.carry.slots import Frame, Matched, Slot, free_bits
-from tasuki.split.carry.worst_case import most_excess_bits
+from tasuki.split.carry.worst_case import Packet, most_excess
 from tasuki.split.dataflow import Dataflow, Demand, Growth, Term, Use, all_bits, in_order, validity_facts
 from tasuki.split.result import Pass
 
@@ -45,7 +46,7 @@ class Layout:
     """The carried header has the `restored` fields, the `deciders`, the flags, and then the string's head.
 
     One flag says that the `matched` bits are in use, and one for each of the `overflow_headers`, of 1, 2, 4
-    and more bytes, says that it follows. `excess_bits` is the head that the worst packet needs.
+    and more bytes, says that it follows. `excess_bits` is the head that the `worst_packet` needs.
     """
 
     restored: tuple[tuple[p4.Field, int], ...] = ()
@@ -55,6 +56,7 @@ class Layout:
     matched: Room | None = None
     overflow_headers: int = 0
     excess_bits: int = 0
+    worst_packet: Packet = dataclasses.field(default_factory=dict, compare=False)
 
     @property
     def values(self) -> list[Coding]:
@@ -85,8 +87,8 @@ class Layout:
         """What the layout would come to if these values did not have to cross."""
         groups = (Group(g.when, tuple(v for v in g.values if v.term not in terms)) for g in self.groups)
         layout = replace(self, groups=tuple(groups))
-        excess_bits = most_excess_bits(_weights(layout), growth if self.overflow_headers else ())
-        return replace(layout, excess_bits=excess_bits)
+        excess_bits, packet = most_excess(_weights(layout), growth if self.overflow_headers else ())
+        return replace(layout, excess_bits=excess_bits, worst_packet=packet)
 
     def uses(self) -> list[Use]:
         """All that the sender must know."""
@@ -174,13 +176,16 @@ class Planner:
         return free
 
     def _measured(self, layout: Layout) -> Layout:
-        return replace(layout, excess_bits=most_excess_bits(_weights(layout)))
+        excess_bits, packet = most_excess(_weights(layout))
+        return replace(layout, excess_bits=excess_bits, worst_packet=packet)
 
     def _with_overflow(self, layout: Layout) -> Layout:
         """What the head has no room for follows it, in packets that will leave at least that much longer."""
-        excess_bits = most_excess_bits(_weights(layout), self._flow.departure.growth)
+        excess_bits, packet = most_excess(_weights(layout), self._flow.departure.growth)
         overflow_bytes = -(-(layout.excess_bits - excess_bits) // 8)
-        return replace(layout, overflow_headers=overflow_bytes.bit_length(), excess_bits=excess_bits)
+        return replace(
+            layout, overflow_headers=overflow_bytes.bit_length(), excess_bits=excess_bits, worst_packet=packet
+        )
 
 
 def _shorter(preferred: Layout, other: Layout) -> Layout:

@@ -14,6 +14,7 @@ from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.points import Points
 from tasuki.split.carry.samples import Samples
 from tasuki.split.carry.slots import best_matched, free_bits
+from tasuki.split.carry.witness import Witness
 from tasuki.split.dataflow import Dataflow, Demand, Term, Use
 from tasuki.split.result import Pass
 
@@ -41,6 +42,22 @@ class Pricing:
                     self._wanted[term][reader] = use
         self._samples = Samples(flow)
         self._where = cache(self._samples.where)
+        self._witnesses: list[Witness] = []
+        self._always_sent: dict[Term, int] = defaultdict(int)
+        self._never_free: dict[p4.Field, int] = defaultdict(int)
+
+    def learn(self, witnesses: Sequence[Witness]) -> None:
+        """Add these packets to the samples, with all that a link sent in them, needed or not."""
+        self._samples.add([witness.packet for witness in witnesses])
+        self._where.cache_clear()
+        self._witnesses += witnesses
+        frame = self._points.frame
+        for witness, samples in zip(self._witnesses, self._samples.added, strict=True):
+            for point in witness.sent:
+                self._always_sent[point] |= samples
+            for field in frame.overwritable:
+                if frame.on_the_wire(field) not in witness.free:
+                    self._never_free[field] |= samples
 
     def values(self) -> list[search.Value]:
         """Those that differ only in name and width are one, since the search pays for each in time."""
@@ -68,7 +85,7 @@ class Pricing:
         """A link cannot go by what tables decide after the value has been made."""
         last_unit = use.term.origins.bit_length()
         decided = frozenset(fact for fact in use.care if fact.origins.bit_length() <= last_unit)
-        return self._where(decided) & self._where(use.term.support)
+        return self._where(decided) & self._where(use.term.support) | self._always_sent[use.term]
 
     def _point_values(self, coding: Coding) -> Iterator[search.Value]:
         point, wanted = coding.term, self._wanted[coding.term]
@@ -103,7 +120,7 @@ class Pricing:
                             needed &= (holds := self._where(frozenset({fact})))
                             for decider in (decider for decider in deciders if decider >= 0):
                                 samples[decider] |= present & ~holds
-                    samples[reader] |= needed
+                    samples[reader] |= needed | present & self._never_free[field]
                 for some, in_samples in _partition(dict(sorted(samples.items()))).items():
                     last = some[-1:] if self._output in some else some
                     yield search.Value(str(field), bits.bit_count(), (), last, in_samples)

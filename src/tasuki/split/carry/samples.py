@@ -3,6 +3,7 @@
 The search must price a cut in a microsecond, so it cannot ask for the worst packet as a layout does. It asks
 of these samples instead, which are its classes of packet. A sample settles the facts about headers:
 which it came with, and which tables added or removed one. Any other fact is taken to hold.
+Drawing misses rare packets, so the worst packets of real layouts are added as the search finds them.
 """
 
 from collections import defaultdict
@@ -13,7 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tasuki import p4
-from tasuki.split.dataflow import EXITED, Dataflow, Facts, Term, in_order, validity_facts
+from tasuki.split.carry.worst_case import Packet
+from tasuki.split.dataflow import EXITED, Dataflow, Facts, Term, all_bits, in_order, validity_facts
 
 _SHAPES = 128
 _SAMPLES_OF_EACH = 16
@@ -21,13 +23,16 @@ _SHARES_THAT_DO_NOTHING = (0.1, 0.3, 0.6, 0.9)
 """In some samples nearly every table does something, and in others few do, so that they get far."""
 _GENERATIONS = 4
 _MUTATION = 0.12
+_SAMPLES_OF_A_PACKET = 8
+_VARIATION = 0.05
 _LOW_BITS = 0xFFFFFFFF
+_OPEN = -1
 
 _Column = NDArray[np.int64]
 
 
 class Samples:
-    """No two are alike. A set of samples is an integer with a bit for each."""
+    """A set of samples is an integer with a bit for each. `added` has the set for each packet of `add`."""
 
     def __init__(self, flow: Dataflow) -> None:
         self._flow, self._random = flow, np.random.default_rng(0)
@@ -36,15 +41,55 @@ class Samples:
         self._shapes, self._size = shapes, len(shapes) * repeats
         self._idleness = self._random.choice(_SHARES_THAT_DO_NOTHING, self._size)
 
-        facts = facts_about_headers(flow)
+        self._facts = facts = facts_about_headers(flow)
         self._columns: dict[Term, _Column] = {}
         self._draws: dict[Term, _Column] = {}
         cone, tested = _cone_of(facts)
+        self._cone, self._drawn_size = cone, self._size
         self._evaluate(cone, tested, parents=None)
         for _ in range(_GENERATIONS if flow.validities else 0):
             self._evaluate(cone, tested, parents=self._rarest(facts))
+        self._settle_facts()
+
+    def add(self, packets: Sequence[Packet]) -> None:
+        """Add a few samples for each packet: the packet itself, and variants that differ in some draws.
+
+        What a packet leaves open is taken from earlier samples with the same headers.
+        """
+        parents = np.concatenate([self._most_like(packet) for packet in packets])
+        is_variant = np.arange(len(parents)) % _SAMPLES_OF_A_PACKET > 0
+        earlier, self._columns = self._columns, {}
+        for term in self._cone:
+            values = [packet[term] & _LOW_BITS if term in packet else _OPEN for packet in packets]
+            given = np.repeat(np.array(values, np.int64), _SAMPLES_OF_A_PACKET)
+            if _is_followed(term):
+                self._columns[term] = np.where(is_variant | (given == _OPEN), self._computed(term), given)
+            elif term in self._draws:
+                varies = is_variant & (self._random.random(len(parents)) < _VARIATION)
+                drawn = np.where(varies | (given == _OPEN), earlier[term][parents], given)
+                self._columns[term] = np.where(self._possible(term), drawn, 0)
+            else:
+                self._columns[term] = np.where(given == _OPEN, earlier[term][parents], given)
+        self._columns = {term: np.append(earlier[term], self._columns[term]) for term in self._cone}
+        self._size += len(parents)
+        self._settle_facts()
+
+    def _most_like(self, packet: Packet) -> _Column:
+        """Choose some samples whose headers on arrival are nearest to the packet's."""
+        distance = self._random.random(self._size)
+        for term, value in packet.items():
+            if _header_of(term) and term in self._columns:
+                distance += self._columns[term] != value
+        return np.resize(np.argsort(distance), _SAMPLES_OF_A_PACKET)
+
+    def _settle_facts(self) -> None:
+        facts = self._facts
         truth = np.array([self._columns[fact] != 0 for fact in facts], bool).reshape(len(facts), self._size)
-        distinct = sorted({row.tobytes(): number for number, row in enumerate(truth.T)}.values())
+        drawn = truth.T[: self._drawn_size]
+        distinct = sorted({row.tobytes(): number for number, row in enumerate(drawn)}.values())
+        firsts = range(len(distinct), len(distinct) + self._size - self._drawn_size, _SAMPLES_OF_A_PACKET)
+        self.added = [all_bits(_SAMPLES_OF_A_PACKET) << first for first in firsts]
+        distinct += range(self._drawn_size, self._size)
         self.count, self.every = len(distinct), (1 << len(distinct)) - 1
         self._truth = {fact: self._columns[fact][distinct] != 0 for fact in facts}
         self._holds = {fact: _as_set(truth) for fact, truth in self._truth.items()}
@@ -121,11 +166,11 @@ class Samples:
         column *= self._random.random(self._size) >= (self._idleness if term.kind == "result" else 0.3)
         return column
 
-    def _possible(self, term: Term) -> _Column:
+    def _possible(self, term: Term) -> _Column | int:
         """Where the packet has the headers without which the term is 0."""
-        possible = np.ones(self._size, np.int64)
+        possible: _Column | int = 1
         for valid in validity_facts(term.support - {term}):
-            possible &= self._columns.get(valid, 1)
+            possible = possible & self._columns.get(valid, 1)
         return possible
 
 

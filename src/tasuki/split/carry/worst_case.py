@@ -8,28 +8,39 @@ that is cut short still has a bound. So the answer can be too high, and never to
 import math
 from collections import defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 from tasuki.split.carry.conditions import Condition, gates_of
 from tasuki.split.dataflow import Growth, Term, in_order
 
 if TYPE_CHECKING:
-    from ortools.sat.python.cp_model import LinearExpr, LiteralT
+    from ortools.sat.python.cp_model import CpSolver, IntVar, LinearExpr, LiteralT
 
 _MOST_FACTS = 3000
-_WORK_LIMIT = 0.4
+_WORK_LIMIT = 0.2
 """In CP-SAT's own measure, about a second for each unit. Unlike a clock, it gives one answer each time."""
 
 
-def most_excess_bits(weights: Mapping[Condition, int], growth: Sequence[Growth] = ()) -> int:
+Packet = Mapping[Term, int]
+"""What some terms come to in one packet."""
+
+
+class Excess(NamedTuple):
+    """No packet's excess is over `bits`. `packet` is the worst that was found, and may be empty."""
+
+    bits: int
+    packet: Packet
+
+
+def most_excess(weights: Mapping[Condition, int], growth: Sequence[Growth] = ()) -> Excess:
     """The largest sum of the weights of conditions that hold together, less the packet's growth, or 0.
 
     A packet grows as one of `growth` says, or by nothing if that comes to less.
     """
     ceiling = sum(weight for weight in weights.values() if weight > 0)
     if not ceiling or (len(weights) == 1 and not growth):
-        return ceiling
-    return min(ceiling, _Model(weights, growth).maximum(ceiling))
+        return Excess(ceiling, {})
+    return _Model(weights, growth).maximum(ceiling)
 
 
 class _Model:
@@ -39,7 +50,7 @@ class _Model:
 
         self._cp_model, self._model = cp_model, cp_model.CpModel()
         self._true = self._model.new_constant(1)
-        self._equalities: dict[Term, dict[int, LiteralT]] = defaultdict(dict)
+        self._equalities: dict[Term, dict[int, IntVar]] = defaultdict(dict)
         self._undefined: deque[tuple[Term, int]] = deque()
 
         holds: dict[Condition, LiteralT] = {}
@@ -49,18 +60,43 @@ class _Model:
         self._model.maximize(excess - self._grown_bits(growth) if growth else excess)
         self._define_facts()
 
-    def maximum(self, ceiling: int) -> int:
+    def maximum(self, ceiling: int) -> Excess:
+        """Plain search settles most models at once. Where it proves no bound, unsatisfiable cores may."""
+        bound, best_bits = ceiling, -math.inf
+        packet: Packet = {}
+        for by_cores in (False, True):
+            solver = self._solver(by_cores=by_cores)
+            if solver.solve(self._model) not in (self._cp_model.OPTIMAL, self._cp_model.FEASIBLE):
+                continue
+            bound = min(bound, max(0, math.floor(solver.best_objective_bound + 0.01)))
+            if solver.objective_value > best_bits:
+                best_bits, packet = solver.objective_value, self._packet(list(solver.response_proto.solution))
+            if bound <= max(0, best_bits):
+                break
+        return Excess(bound, packet)
+
+    def _solver(self, *, by_cores: bool) -> "CpSolver":
         solver = self._cp_model.CpSolver()
         solver.parameters.num_workers = 1
+        solver.parameters.optimize_with_core = by_cores
+        solver.parameters.cover_optimization = False
         # The model is small and all clauses, so whatever comes before the plain search only takes time.
-        solver.parameters.cp_model_presolve = False
+        solver.parameters.cp_model_presolve = by_cores
+        solver.parameters.max_presolve_iterations = 1
         solver.parameters.linearization_level = 0
         solver.parameters.cp_model_probing_level = 0
         solver.parameters.symmetry_level = 0
         solver.parameters.max_deterministic_time = _WORK_LIMIT
-        if solver.solve(self._model) not in (self._cp_model.OPTIMAL, self._cp_model.FEASIBLE):
-            return ceiling
-        return max(0, math.floor(solver.best_objective_bound + 0.01))
+        return solver
+
+    def _packet(self, solution: Sequence[int]) -> Packet:
+        """A term that equals none of the values that it is tested for is given another that it can take."""
+        packet = {}
+        for term, equalities in self._equalities.items():
+            equal = [value for value, variable in equalities.items() if solution[variable.index]]
+            possible = sorted(term.choices or range(len(equalities) + 1))
+            packet[term] = (equal or [value for value in possible if value not in equalities] or [0])[0]
+        return packet
 
     def _sum(self, addends: Iterable[tuple["LiteralT", int]]) -> "LinearExpr":
         return self._cp_model.LinearExpr.sum([weight * literal for literal, weight in addends])

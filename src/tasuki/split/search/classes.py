@@ -17,13 +17,14 @@ MOST_WATCHED = 32
 _FEW = 8
 
 Integers = NDArray[np.int64]
+Floats = NDArray[np.float64]
 
 
 class Classes:
     def __init__(self, problem: Problem) -> None:
         values = problem.values
         self.overhead_bits = np.array(problem.overhead_bits)
-        self._bits = np.array([value.bits for value in values], np.int64)
+        self.whole_bits = np.array([value.bits for value in values], np.int64)
         rows = {classes: row for row, classes in enumerate(dict.fromkeys(value.classes for value in values))}
         self._row_of = np.array([rows[value.classes] for value in values], np.int64)
         self._counts_in = _as_matrix(list(rows), len(self.overhead_bits))
@@ -31,29 +32,31 @@ class Classes:
         self._writers = _Lists([value.writers or (len(problem.units),) for value in values])
         self._readers = _Lists([value.readers or (len(problem.units),) for value in values])
 
-    def lives(self, runs: Sequence[int], repeated: Sequence[int]) -> tuple[Integers, Integers]:
-        """For each value, the first cut that it crosses and the first that it no longer does."""
-        first_segments = np.array([(where & -where).bit_length() - 1 for where in runs] + [0])
-        last_segments = np.array([where.bit_length() - 1 for where in runs] + [0])
-        first_segments[repeated] = last_segments.max()
-        first = self._writers.reduced(np.minimum, first_segments)
-        return first, self._readers.reduced(np.maximum, last_segments)
-
-    def cut_bits(self, first: Integers, stop: Integers, cuts: int) -> Integers:
-        """A row for each cut, with a column for each class."""
+    def cut_bits(self, last_runs: Integers, cuts: int) -> Integers:
+        """A row for each cut, with a column for each class. `last_runs` has each unit's last segment."""
+        last_runs = np.append(last_runs, 0)
+        first = self._writers.reduced(np.minimum, last_runs)
+        stop = self._readers.reduced(np.maximum, last_runs)
         live_bits = np.zeros((cuts, len(self._counts_in)), np.float32)
         for cut in range(cuts):
-            crossing = self._bits * ((first <= cut) & (cut < stop))
+            crossing = self.whole_bits * ((first <= cut) & (cut < stop))
             live_bits[cut] = np.bincount(self._row_of, crossing, len(self._counts_in))
+        live_rows = np.flatnonzero(live_bits.any(axis=0))
         # einsum stays on one thread, where a product of matrices would take them all.
-        by_class: Integers = np.einsum("cr,rk->ck", live_bits, self._counts_in).astype(np.int64)
-        by_class += self.overhead_bits
+        sums = np.einsum("cr,rk->ck", live_bits[:, live_rows], self._counts_in[live_rows])
+        by_class: Integers = sums.astype(np.int64) + self.overhead_bits
         by_class[by_class < 0] = 0
         return by_class
 
+    def mean_bits(self, shares: Floats) -> Floats:
+        """For each value, its mean bits in traffic that has each class in these shares."""
+        present = np.flatnonzero(shares)
+        by_row: Floats = np.einsum("rk,k->r", self._counts_in[:, present], shares[present])
+        return by_row[self._row_of] * self.whole_bits
+
     def value_bits(self, classes: Sequence[int]) -> Integers:
         """A row for each value, with its bits in each of these classes."""
-        return self._counts_in[:, classes].astype(np.int64)[self._row_of] * self._bits[:, None]
+        return self._counts_in[:, classes].astype(np.int64)[self._row_of] * self.whole_bits[:, None]
 
 
 class Watchlist:

@@ -13,7 +13,7 @@ from ortools.sat.python import cp_model
 
 from tasuki.fabric import pack
 from tasuki.fabric.exact_packing import cannot_pack
-from tasuki.fabric.packing import free_room, least_stages
+from tasuki.fabric.packing import free_room
 from tasuki.split.search.classes import Watchlist
 from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.problem import Solution, Value
@@ -113,9 +113,9 @@ class _Model:
             self.cp.add_bool_or(~self._runs[unit][k] for unit in units)
 
     def assignment(self, solver: cp_model.CpSolver) -> Assignment:
-        return Assignment(
-            tuple([solver.value(bit) for bit in done].index(1) for done in self._done),
-            frozenset(unit for unit, bit in enumerate(self._repeated) if solver.value(bit)),
+        return Assignment.of(
+            [[solver.value(bit) for bit in done].index(1) for done in self._done],
+            {unit for unit, bit in enumerate(self._repeated) if solver.value(bit)},
         )
 
     def _bits(self, count: int) -> list[_Bit]:
@@ -136,7 +136,6 @@ class _Model:
     def _constrain_totals(self) -> None:
         model, units = self._graph.model, self._graph.units
         array_users = {array: index for index, unit in enumerate(units) for array in unit.arrays}
-        spans = [least_stages(u.sram_blocks, u.tcam_blocks, model) * u.staged for u in units]
         for k in self._segments:
             here = [runs[k] for runs in self._runs]
             array_sram = sum(array.sram_blocks * here[user] for array, user in array_users.items())
@@ -146,7 +145,7 @@ class _Model:
                     model.sram_blocks_per_stage,
                 ),
                 (_weighted(here, [unit.tcam_blocks for unit in units]), model.tcam_blocks_per_stage),
-                (_weighted(here, spans), model.tables_per_stage),
+                (_weighted(here, self._graph.spans), model.tables_per_stage),
                 (sum(here[user] for user in array_users.values()), model.registers_per_stage),
             ):
                 self.cp.add(needed <= per_stage * model.stages)
@@ -157,7 +156,7 @@ class _Model:
         stride = model.stages + 1
         lasts: list[cp_model.LinearExpr] = []
         for index, unit in enumerate(units):
-            span = least_stages(unit.sram_blocks, unit.tcam_blocks, model) * unit.staged
+            span = self._graph.spans[index]
             first = stride * sum(1 - bit for bit in self._done[index]) + self.cp.new_int_var(
                 0, model.stages - span, ""
             )

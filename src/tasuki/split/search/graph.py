@@ -1,26 +1,41 @@
 """The problem's dependency graph, and what any assignment of its units costs and needs."""
 
-from collections.abc import Iterable, Sequence, Set
-from dataclasses import dataclass
-from functools import cached_property
+from collections.abc import Container, Iterable, Sequence
+from copy import copy
+from dataclasses import dataclass, replace
+from functools import cached_property, reduce
 from itertools import pairwise
+from operator import or_
 
 import numpy as np
 import rustworkx
 
 from tasuki.fabric import Needs, SwitchModel, TableNeed, pack
-from tasuki.fabric.cost import without_implied_gaps
-from tasuki.fabric.packing import chain_stages
+from tasuki.fabric.cost import members, without_implied_gaps
+from tasuki.fabric.packing import chain_stages, least_stages
 from tasuki.split.search.classes import Classes, Integers
 from tasuki.split.search.problem import Problem, Solution, Start, Value
+
+ANYWHERE = 63
+"""The home of a unit that runs in every segment that reads it, so that its results never cross a cut."""
 
 
 @dataclass(frozen=True, slots=True)
 class Assignment:
-    """Each unit's segment, and the units that run wherever they are read instead."""
+    """Each unit's segment, and its *home*, which is the last segment that may run it.
+
+    For most units the two are the same. One with a later home is *repeated*: up to there it runs in each
+    segment that reads it, and from there on its results are carried. Its segment only upholds the order.
+    """
 
     segment_of: tuple[int, ...]
-    repeated: frozenset[int] = frozenset()
+    homes: tuple[int, ...]
+
+    @staticmethod
+    def of(segment_of: Sequence[int], repeated: Container[int] = ()) -> "Assignment":
+        """Return the assignment in which the `repeated` units run anywhere, and all others once."""
+        homes = [ANYWHERE if unit in repeated else segment for unit, segment in enumerate(segment_of)]
+        return Assignment(tuple(segment_of), tuple(homes))
 
 
 class Graph:
@@ -32,9 +47,21 @@ class Graph:
         self.units = problem.units
         self._fits: dict[tuple[int, ...], bool] = {}
 
+    def repriced(self, problem: Problem) -> "Graph":
+        """Return the same graph with the values and classes of another problem, which has the same units."""
+        other = copy(self)
+        other.problem = replace(problem, units=self.units)
+        other.classes = Classes(problem)
+        return other
+
     @cached_property
     def classes(self) -> Classes:
         return Classes(self.problem)
+
+    @cached_property
+    def spans(self) -> list[int]:
+        """For each unit, the fewest stages that it takes."""
+        return [least_stages(u.sram_blocks, u.tcam_blocks, self.model) * u.staged for u in self.units]
 
     @cached_property
     def predecessors(self) -> list[set[int]]:
@@ -113,8 +140,16 @@ class Graph:
     def fits(self, units: Iterable[int]) -> bool:
         key = tuple(sorted(units))
         if key not in self._fits:
-            self._fits[key] = pack(self.needs(key), self.model) is not None
+            self._fits[key] = self._is_within_totals(key) and pack(self.needs(key), self.model) is not None
         return self._fits[key]
+
+    def _is_within_totals(self, units: Sequence[int]) -> bool:
+        """Say whether a switch has the blocks for these tables, which is far quicker than to pack them."""
+        model, tables = self.model, [self.units[unit] for unit in units if self.spans[unit]]
+        return (
+            sum(table.sram_blocks for table in tables) <= model.stages * model.sram_blocks_per_stage
+            and sum(table.tcam_blocks for table in tables) <= model.stages * model.tcam_blocks_per_stage
+        )
 
     def least_segments(self) -> int:
         needs, model = self.needs(range(len(self.units))), self.model
@@ -130,48 +165,51 @@ class Graph:
 
     def runs(self, assignment: Assignment) -> list[int]:
         """For each unit, the set of segments in which it runs."""
+        homes, consumers = assignment.homes, self.consumers
         runs = [1 << segment for segment in assignment.segment_of]
-        for unit in sorted(assignment.repeated, reverse=True):
-            runs[unit] = union_of(runs, self.consumers[unit])
+        for unit in reversed(range(len(runs))):
+            if homes[unit] > assignment.segment_of[unit]:
+                home, read_in = 1 << homes[unit], union_of(runs, consumers[unit])
+                runs[unit] = read_in if read_in < home else read_in % home | home
         return runs
 
-    def live_cuts(self, runs: Sequence[int], repeated: Set[int]) -> list[range]:
+    def live_cuts(self, runs: Sequence[int]) -> list[range]:
         """For each value, the cuts that it crosses."""
-        return [
-            _live_cuts(value, runs) if repeated.isdisjoint(value.writers) else range(0)
-            for value in self.problem.values
-        ]
-
-    def occupied(self, assignment: Assignment) -> list[int]:
-        """The segments in which something runs."""
-        homes = {
-            segment for unit, segment in enumerate(assignment.segment_of) if unit not in assignment.repeated
-        }
-        return sorted(homes) or [0]
+        return [_live_cuts(value, runs) for value in self.problem.values]
 
     def bits_by_class(self, assignment: Assignment) -> Integers:
         """A row for the cut after each occupied segment but the last, with a column for each class."""
-        occupied = self.occupied(assignment)
-        first, stop = self.classes.lives(self.runs(assignment), sorted(assignment.repeated))
-        return self.classes.cut_bits(
-            np.searchsorted(occupied, first), np.searchsorted(occupied, stop), len(occupied) - 1
-        )
+        runs = self.runs(assignment)
+        occupied = occupied_segments(runs)
+        return self.classes.cut_bits(np.searchsorted(occupied, last_runs(runs)), len(occupied) - 1)
 
     def solution(self, assignment: Assignment) -> Solution:
         """Segments in which nothing runs are left out. Its bytes are the estimate, until it is measured."""
-        runs, occupied = self.runs(assignment), self.occupied(assignment)
+        runs = self.runs(assignment)
+        occupied = occupied_segments(runs)
         segments = tuple(tuple(u for u, where in enumerate(runs) if where >> s & 1) for s in occupied)
-        live_cuts = self.live_cuts(runs, assignment.repeated)
+        live_cuts = self.live_cuts(runs)
         cut_bits = tuple(self.bits_by_class(assignment).max(axis=1).tolist())
         carried = tuple(values_on(cut, live_cuts) for cut in occupied[:-1])
         worst_bits = max(cut_bits, default=0)
+        repeated = [unit for unit, home in enumerate(assignment.homes) if home == ANYWHERE]
         restart = Start(
             segments=tuple(tuple(self.units[unit].name for unit in segment) for segment in segments),
             carried=tuple(frozenset(self.problem.values[v].name for v in values) for values in carried),
-            repeated=frozenset(self.units[unit].name for unit in assignment.repeated),
+            repeated=frozenset(self.units[unit].name for unit in repeated),
             usual_bits=worst_bits,
         )
         return Solution(segments, carried, cut_bits, -(-worst_bits // 8), restart)
+
+
+def occupied_segments(runs: Iterable[int]) -> list[int]:
+    """List the segments in which something runs."""
+    return sorted(members(reduce(or_, runs, 0))) or [0]
+
+
+def last_runs(runs: Iterable[int]) -> Integers:
+    """For each unit, the last segment in which it runs."""
+    return np.array([where.bit_length() - 1 for where in runs])
 
 
 def values_on(cut: int, live_cuts: Sequence[range]) -> tuple[int, ...]:
@@ -193,7 +231,6 @@ def _digraph(nodes: int, edges: list[tuple[int, int]]) -> "rustworkx.PyDiGraph[i
 
 
 def _live_cuts(value: Value, runs: Sequence[int]) -> range:
-    written = union_of(runs, value.writers)
-    first = (written & -written).bit_length() - 1 if value.writers else 0
+    first = min((runs[writer].bit_length() - 1 for writer in value.writers), default=0)
     last = union_of(runs, value.readers).bit_length() - 1
     return range(first, last)

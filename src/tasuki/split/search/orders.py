@@ -40,7 +40,7 @@ def fill_deferring(graph: Graph) -> Assignment | None:
             segment_of[unit] = segment
     for unit in sorted(repeated, reverse=True):
         segment_of[unit] = min(segment_of[reader] for reader in graph.consumers[unit])
-    return Assignment(tuple(segment_of), frozenset(repeated))
+    return Assignment.of(segment_of, repeated)
 
 
 def with_repeats(graph: Graph, units: Iterable[int], repeated: set[int]) -> set[int]:
@@ -152,4 +152,4 @@ class _Order:
         for number, block in enumerate(self._graph.blocks):
             for unit in block:
                 segment_of[unit] = bisect_left(cuts, number + 1)
-        return Assignment(tuple(segment_of))
+        return Assignment.of(segment_of)

@@ -22,8 +22,9 @@ class Unit:
     a segment.
 
     The search may *repeat* a `repeatable` unit: run it anew in each segment that reads what it writes,
-    so that its inputs are carried instead of its results. Such a unit has no side effects, is its
-    values' only writer, and is waited for only by their readers. What it reads is never overwritten.
+    up to some last one, so that till then its inputs are carried instead of its results. Such a unit has no
+    side effects, is its values' only writer, and is waited for only by their readers. What it reads is never
+    overwritten.
     """
 
     name: str

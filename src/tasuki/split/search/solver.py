@@ -29,25 +29,27 @@ def solve(
     start: Start | None = None,
     solver: Solver = "default",
     measure: Callable[[Solution], int] = attrgetter("worst_bytes"),
+    reprice: Callable[[], Problem | None] = lambda: None,
 ) -> Solution | Refusal:
     """The best split found whose segments each pack into a switch, even if it is over the budget.
 
-    `measure` says what a solution really carries. The default solver returns early when it stops gaining.
-    Only it makes use of `start`.
+    `measure` says what a solution really carries. `reprice` returns the problem with truer values, if the
+    solutions measured so far have shown some. Only the default solver uses that, or `start`. It returns early
+    when it stops gaining.
     """
     deadline_s = clock() + time_limit_s
     if limits.largest:
         problem = scaled_down(problem, limits.model, limits.largest)
     graph = Graph(problem, limits.model)
     if graph.fits(range(len(graph.units))):
-        return graph.solution(Assignment((0,) * len(graph.units)))
+        return graph.solution(Assignment.of([0] * len(graph.units)))
     reasons = unsplittable_parts(graph)
     if limits.max_segments and not reasons:
         reasons = too_many_segments(graph, limits.max_segments)
     if reasons:
         return Refusal(tuple(reasons))
 
-    effort = Effort(clock, deadline_s, seed, measure, graph.least_segments())
+    effort = Effort(clock, deadline_s, seed, measure, reprice, graph.least_segments())
     solution = _search(graph, limits, effort, start, solver)
     if limits.max_segments and len(solution.segments) > limits.max_segments:
         return Refusal(tuple(too_many_segments(graph, limits.max_segments, len(solution.segments))))

@@ -5,7 +5,7 @@
 #include <stdint.h>
 #include <string.h>
 
-enum { MAX_SLOTS = 63, MAX_CLASSES = 32, MAX_STAGES = 64, MEMO_SIZE = 1 << 12, NO_CUT = -1 };
+enum { MAX_SLOTS = 63, MAX_CLASSES = 32, MAX_STAGES = 64, MEMO_SIZE = 1 << 12, NO_CUT = -1, ANYWHERE = 63 };
 enum { RELUCTANCE = 32, RELUCTANCE_LEVELS = 6, SIZE_LEVELS = 4, SMALLEST_GROUP = 16, GROUP_LEVELS = 4, EJECTIONS = 2, TOTAL_RANK_BITS = 20 };
 typedef uint64_t Slots;
 /* Row i of a ragged table t is t[t[i]] up to t[t[i + 1]]. */
@@ -20,7 +20,7 @@ typedef const int32_t *Ragged;
 typedef struct { int32_t stages, tables, sram, tcam, arrays; } Model;
 typedef struct { int32_t sram, tcam, span, total_sram, repeatable; } Unit;
 typedef struct { int32_t sram, tcam, units; uint64_t signature; } Load;
-typedef struct { int32_t slot, repeated; Slots runs; } Place;
+typedef struct { int32_t slot, home; Slots runs; } Place;
 typedef struct { int32_t first, last; } Life;
 typedef struct { int64_t cost, rank, worst_bits; } Score;
 typedef struct { int64_t cost, rank; } Kept;
@@ -29,10 +29,11 @@ typedef struct { uint64_t units, values_in, values_out; } Signatures;
 typedef struct { const int64_t *at; Py_ssize_t bytes; } Scale;
 
 typedef struct {
-    int units, values, classes, slots;
+    int units, values, classes, slots, seeds;
     /* Adjacency */
     const Model *model;
     const Unit *unit;
+    const int32_t *seed;
     /* A row of `classes` numbers for each value, and one for the overheads. */
     const int32_t *bits, *overhead;
     Ragged predecessors, successors, after, arrays, consumers, links, touches, writers, readers;
@@ -75,6 +76,8 @@ static int scale_length(Scale scale) { return scale.bytes / sizeof(int64_t); }
 static int64_t read_scale(Scale scale, int index) { return scale.at[MIN(index, scale_length(scale) - 1)]; }
 static int row_length(Ragged table, int row) { return table[row + 1] - table[row]; }
 
+static int is_repeated(const Walk *w, int u) { return w->place[u].home > w->place[u].slot; }
+
 static Slots runs_of(const Walk *w, Ragged table, int row) {
     Slots runs = 0;
     EACH(unit, table, row, 1) runs |= w->place[*unit].runs;
@@ -108,9 +111,9 @@ static void add_life(Walk *w, int v, Life life, int sign) {
 }
 
 static Life life_of(const Walk *w, int v) {
-    if (row_length(w->writers, v) && w->place[w->writers[w->writers[v]]].repeated) return (Life){0, 0};
-    Slots written = runs_of(w, w->writers, v);
-    int first = written ? __builtin_ctzll(written) : 0;
+    int first = row_length(w->writers, v) ? ANYWHERE : 0;
+    EACH(writer, w->writers, v, 1) first = MIN(first, w->place[*writer].home);
+    if (first == ANYWHERE) return (Life){0, 0};
     int last = 63 - __builtin_clzll(runs_of(w, w->readers, v) | 1);
     return (Life){first, last};
 }
@@ -131,13 +134,14 @@ static void refresh_runs(Walk *w) {
         int u = 64 * word + 63 - __builtin_clzll(w->stale[word]);
         w->stale[word] ^= BIT(u % 64);
         Place *place = &w->place[u];
-        Slots runs = place->repeated ? runs_of(w, w->consumers, u) : BIT(place->slot);
+        Slots home = BIT(place->home), runs = is_repeated(w, u) ? runs_of(w, w->consumers, u) : home;
+        if (runs >= home) runs = (runs & (home - 1)) | home;
         if (runs == place->runs) continue;
         remember(w, u);
         add_load(w, u, place->runs & ~runs, -1);
         add_load(w, u, runs & ~place->runs, 1);
         place->runs = runs;
-        EACH(earlier, w->predecessors, u, 1) if (w->place[*earlier].repeated) mark_stale(w, *earlier);
+        EACH(earlier, w->predecessors, u, 1) if (is_repeated(w, *earlier)) mark_stale(w, *earlier);
     }
 }
 
@@ -266,6 +270,7 @@ static int overfull(const Walk *w, int slot) {
 
 static void join(Walk *w, int u, int target, int *queued) {
     remember(w, u);
+    w->place[u].home = is_repeated(w, u) ? MAX(w->place[u].home, target) : target;
     w->place[u].slot = target;
     w->queue[(*queued)++] = u;
 }
@@ -288,10 +293,10 @@ static int shift(Walk *w, int seed, int target) {
         if ((sram -= w->unit[u].total_sram) < 0 || queued > most_units) return 0;
         EACH(other, direction > 0 ? w->successors : w->predecessors, u, 1)
             if ((target - w->place[*other].slot) * direction > 0) join(w, *other, target, &queued);
-        if (!w->place[u].repeated) EACH(link, w->links, u, 2) {
+        if (!is_repeated(w, u)) EACH(link, w->links, u, 2) {
             const Place *other = &w->place[link[0]];
             int on_the_way = (target - other->slot) * direction > 0 && (other->slot - source) * direction >= 0;
-            if (on_the_way && !other->repeated && draw(w, reluctance) < link[1]) join(w, link[0], target, &queued);
+            if (on_the_way && !is_repeated(w, link[0]) && draw(w, reluctance) < link[1]) join(w, link[0], target, &queued);
         }
     }
     if (direction < 0 && draw(w, 2)) for (int i = 0; i < queued; i++) EACH(later, w->successors, w->queue[i], 1)
@@ -314,22 +319,22 @@ static int choose_target(Walk *w, int u) {
 static void toggle(Walk *w, int u) {
     remember(w, u);
     Place *place = &w->place[u];
-    if (place->repeated) {
+    if (is_repeated(w, u)) {
         place->slot = w->slots;
         EACH(later, w->successors, u, 1) place->slot = MIN(place->slot, w->place[*later].slot);
-    }
-    place->repeated ^= 1;
+        place->home = place->slot;
+    } else place->home = ANYWHERE;
     mark_stale(w, u);
     refresh_runs(w);
 }
 
 static int propose(Walk *w) {
-    int u = draw(w, w->units), source = w->place[u].slot;
-    if (w->place[u].repeated || (w->unit[u].repeatable && !draw(w, 8))) {
+    int u = w->seed[draw(w, w->seeds)], source = w->place[u].slot;
+    if (is_repeated(w, u) || (w->unit[u].repeatable && !draw(w, 8))) {
         toggle(w, u);
-        while (w->place[u].repeated && row_length(w->predecessors, u) && draw(w, 2)) {
+        while (is_repeated(w, u) && row_length(w->predecessors, u) && draw(w, 2)) {
             u = w->predecessors[w->predecessors[u] + draw(w, row_length(w->predecessors, u))];
-            if (w->unit[u].repeatable && !w->place[u].repeated) toggle(w, u);
+            if (w->unit[u].repeatable && !is_repeated(w, u)) toggle(w, u);
         }
         return 1;
     }
@@ -375,11 +380,11 @@ static int try_move(Walk *w, Score *current) {
 }
 
 static void save(const Walk *w, int32_t *state) {
-    for (int u = 0; u < w->units; u++) state[u] = 2 * w->place[u].slot + w->place[u].repeated;
+    for (int u = 0; u < w->units; u++) state[u] = w->place[u].slot, state[w->units + u] = w->place[u].home;
 }
 
 static Score walk(Walk *w, const int32_t *start, long moves, int32_t *last, int32_t *best, Score *best_score) {
-    for (int u = 0; u < w->units; u++) w->place[u] = (Place){start[u] / 2, start[u] % 2, 0};
+    for (int u = 0; u < w->units; u++) w->place[u] = (Place){start[u], start[w->units + u], 0};
     for (int slot = 0; slot < w->slots; slot++)
         w->was[slot] = (Signatures){
             signature_of(w->kept_units, slot), signature_of(w->kept_in, slot), signature_of(w->kept_out, slot)};
@@ -405,12 +410,12 @@ static Score walk(Walk *w, const int32_t *start, long moves, int32_t *last, int3
 static PyObject *run(PyObject *Py_UNUSED(module), PyObject *args) {
     Walk w = {0};
     const int32_t *start;
-    Py_ssize_t unit_bytes, value_bytes, overhead_bytes, kept_bytes, ignored;
+    Py_ssize_t unit_bytes, seed_bytes, value_bytes, overhead_bytes, kept_bytes, ignored;
     long moves;
 #define ROWS(name) &w.name, &ignored
 #define SCALE(name) &w.name.at, &w.name.bytes
-    if (!PyArg_ParseTuple(args, "(y#y#" "y#y#y#y#y#" "y#y#y#y#)" "(y#y#)" "(y#y#y#y#y#y#y#y#y#y#)" "y#lK",
-            ROWS(model), &w.unit, &unit_bytes,
+    if (!PyArg_ParseTuple(args, "(y#y#y#" "y#y#y#y#y#" "y#y#y#y#)" "(y#y#)" "(y#y#y#y#y#y#y#y#y#y#)" "y#lK",
+            ROWS(model), &w.unit, &unit_bytes, &w.seed, &seed_bytes,
             ROWS(predecessors), ROWS(successors), ROWS(after), ROWS(arrays), ROWS(consumers),
             ROWS(links), ROWS(touches), ROWS(writers), ROWS(readers),
             &w.bits, &value_bytes, &w.overhead, &overhead_bytes,
@@ -419,8 +424,8 @@ static PyObject *run(PyObject *Py_UNUSED(module), PyObject *args) {
             &start, &ignored, &moves, &w.random))
         return NULL;
     w.units = unit_bytes / sizeof(Unit), w.values = value_bytes / MAX(1, overhead_bytes);
-    w.classes = overhead_bytes / sizeof(int32_t), w.slots = kept_bytes / sizeof(Kept);
-    if (!w.units || !w.classes || w.slots > MAX_SLOTS || w.classes > MAX_CLASSES || w.model->stages > MAX_STAGES)
+    w.classes = overhead_bytes / sizeof(int32_t), w.slots = kept_bytes / sizeof(Kept), w.seeds = seed_bytes / sizeof(int32_t);
+    if (!w.units || !w.seeds || !w.classes || w.slots > MAX_SLOTS || w.classes > MAX_CLASSES || w.model->stages > MAX_STAGES)
         return PyErr_Format(PyExc_ValueError, "no units or classes, or too many slots, classes or stages");
 
     /* One allocation, with a column wide enough for the largest element for each array. */
@@ -437,7 +442,7 @@ static PyObject *run(PyObject *Py_UNUSED(module), PyObject *args) {
     Py_BEGIN_ALLOW_THREADS
     at_last = walk(&w, start, moves, last, best, &at_best);
     Py_END_ALLOW_THREADS
-    Py_ssize_t size = w.units * sizeof(int32_t);
+    Py_ssize_t size = 2 * w.units * sizeof(int32_t);
     PyObject *result = Py_BuildValue("y#Ly#LL", last, size, (long long)at_last.worst_bits,
         best, size, (long long)at_best.worst_bits, (long long)at_best.rank);
     free(column);

@@ -4,19 +4,19 @@ from collections import Counter
 from dataclasses import dataclass
 
 from tasuki.fabric.cost import without_implied_gaps
-from tasuki.fabric.packing import least_stages
 from tasuki.split.search.graph import Graph
 
 MAX_SLOTS = 63
 MAX_STAGES = 64
 
+_SEEDS_PER_TABLE = 3
 _LINK_WEIGHT_PER_BIT = 16
 _MOST_LINKS_PER_VALUE = 256
 
 
 @dataclass(frozen=True, slots=True)
 class Adjacency:
-    """Each list has an item for each unit.
+    """`seeds` has each unit as often as moves should start from it. The other lists have an item for each.
 
     `span` is the fewest stages that it takes. `arrays` are the blocks of the arrays of which it is the
     first user, and `total_sram` includes them. `links` holds (unit, weight) for those with which it
@@ -24,6 +24,7 @@ class Adjacency:
     """
 
     graph: Graph
+    seeds: list[int]
     span: list[int]
     arrays: list[list[int]]
     total_sram: list[int]
@@ -44,7 +45,8 @@ def adjacency_of(graph: Graph) -> Adjacency:
             successors[earlier].append(index)
     return Adjacency(
         graph,
-        span=[least_stages(u.sram_blocks, u.tcam_blocks, graph.model) if u.staged else 0 for u in units],
+        seeds=[i for i, unit in enumerate(units) for _ in range(_SEEDS_PER_TABLE if unit.staged else 1)],
+        span=graph.spans,
         arrays=arrays,
         total_sram=[unit.sram_blocks + sum(own) for unit, own in zip(units, arrays, strict=True)],
         after=_few_gaps(graph),

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from tasuki.split.search.annealing.prices import CHANGE_RANK, NO_CUT, STATEFUL_CHANGE_RANK, Kept
-from tasuki.split.search.graph import Assignment, Graph, union_of, values_on
+from tasuki.split.search.graph import ANYWHERE, Assignment, Graph, union_of, values_on
 from tasuki.split.search.orders import parts_that_fit, with_repeats
 from tasuki.split.search.problem import Start
 
@@ -36,7 +36,10 @@ def mend(graph: Graph, start: Start) -> Mended:
     was = _old_segments(graph, start, old_runs, repeated)
     slot_of = [0] * len(graph.units)
     kept: list[Kept] = []
+    old_slots = []
     for place in range(2 * len(was) + 1):
+        if place % 2:
+            old_slots.append(len(kept))
         blocks = [b for b in graph.blocks if place_of[b[0]] == place and b[0] not in repeated]
         for number, part in enumerate(parts_that_fit(graph, blocks, repeated)):
             for unit in part:
@@ -45,7 +48,14 @@ def mend(graph: Graph, start: Start) -> Mended:
     for unit in sorted(repeated, reverse=True):
         slot_of[unit] = min(slot_of[reader] for reader in graph.consumers[unit])
 
-    assignment = Assignment(tuple(slot_of), frozenset(repeated))
+    homes = list(slot_of)
+    for unit in repeated:
+        read_in = union_of(old_runs, graph.consumers[unit])
+        was_carried = graph.units[unit].name not in start.repeated and old_runs[unit] != read_in
+        old_home = old_slots[old_runs[unit].bit_length() - 1]
+        homes[unit] = max(slot_of[unit], old_home) if was_carried else ANYWHERE
+
+    assignment = Assignment(tuple(slot_of), tuple(homes))
     runs = graph.runs(assignment)
     occupied = [slot for slot in range(len(kept)) if any(where >> slot & 1 for where in runs)]
     intact = len(occupied) == len(was) and all(
@@ -67,7 +77,7 @@ def _where_units_ran(graph: Graph, start: Start) -> tuple[list[int], set[int]]:
         if graph.repeatable[index] and not runs[index] and unit.name not in start.edited:
             runs[index] = union_of(runs, graph.consumers[index])
             repeated.add(index)
-        elif graph.repeatable[index] and unit.name in start.repeated:
+        elif graph.repeatable[index] and (unit.name in start.repeated or runs[index].bit_count() > 1):
             repeated.add(index)
     return runs, repeated
 
@@ -112,7 +122,7 @@ def _old_live_cuts(graph: Graph, start: Start, old_runs: Sequence[int], repeated
 
     If it is there from the start and was on no cut, it rode all the way in its header.
     """
-    live_cuts = graph.live_cuts(old_runs, repeated)
+    live_cuts = graph.live_cuts(old_runs)
     for number, (value, live) in enumerate(zip(graph.problem.values, live_cuts, strict=True)):
         if value.writers and not union_of(old_runs, value.writers):
             live_cuts[number] = range(0)

@@ -19,7 +19,7 @@ class NativeWalk:
         self._encoded = lru_cache(maxsize=1)(self._encode_classes)
 
     def __call__(self, prices: Prices, start: Assignment, moves: int, seed: int) -> Walked:
-        state = _flat([2 * slot + (unit in start.repeated) for unit, slot in enumerate(start.segment_of)])
+        state = _flat(start.segment_of, start.homes)
         last, last_worst_bits, best, best_worst_bits, best_rank = _walk.run(
             self._adjacency,
             self._encoded(tuple(sorted(prices.classes))),
@@ -36,8 +36,9 @@ class NativeWalk:
 
 
 def _assignment(state: bytes) -> Assignment:
-    codes = array("i", state)
-    return Assignment(tuple([c >> 1 for c in codes]), frozenset([u for u, c in enumerate(codes) if c & 1]))
+    numbers = array("i", state)
+    units = len(numbers) // 2
+    return Assignment(tuple(numbers[:units]), tuple(numbers[units:]))
 
 
 def _encode_adjacency(adjacency: Adjacency) -> tuple[bytes, ...]:
@@ -55,6 +56,7 @@ def _encode_adjacency(adjacency: Adjacency) -> tuple[bytes, ...]:
     return (
         _flat([model.stages, *per_stage, model.registers_per_stage]),
         _flat(*units),
+        _flat(adjacency.seeds),
         _ragged(adjacency.predecessors),
         _ragged(adjacency.successors),
         _ragged([list(chain(*edges)) for edges in adjacency.after]),

@@ -1,62 +1,57 @@
-"""How the search spends its time: in *runs*, each of which cools from hot to cold.
+"""How the search spends its time: in *rounds*, each of two runs of the walk and a recutting after each.
 
 Runs start short and grow, so there is a fair answer soon, and they stop when several in a row gain nothing.
-A walk goes by the problem's prices, which only estimate a cut. So after each round of runs the best split is
-measured as it would really be laid out, and the answer is the best that has been measured.
+They go by the problem's prices, which only estimate a cut. So after each round the best split is measured as
+it would really be laid out, and the answer is the best that has been measured. Where a cut turns out dearer
+than its estimate, its worst packet is priced from then on.
 
 The length of a run is a number of moves, and the clock decides only how many rounds there are. So for a given
 seed, more time never gives a worse answer.
 """
 
-import random
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import count
-from operator import attrgetter, itemgetter
-from typing import NamedTuple
+from operator import itemgetter
+from random import Random
 
 from tasuki.split.result import Limits
-from tasuki.split.search.annealing.adjacency import MAX_SLOTS, MAX_STAGES, adjacency_of
+from tasuki.split.search.annealing.adjacency import MAX_SLOTS, MAX_STAGES
 from tasuki.split.search.annealing.edits import Mended, mend
-from tasuki.split.search.annealing.native import NativeWalk
-from tasuki.split.search.annealing.prices import TOTAL_RANK_BITS, CostModel, Kept, Weights, closed
-from tasuki.split.search.classes import Watchlist
-from tasuki.split.search.graph import Assignment, Graph
+from tasuki.split.search.annealing.prices import TOTAL_RANK_BITS, Kept, closed
+from tasuki.split.search.annealing.runs import Found, Run, Runner, Slots
+from tasuki.split.search.graph import Assignment, Graph, occupied_segments
 from tasuki.split.search.orders import cut_source_order, fill_deferring, fill_in_order
-from tasuki.split.search.problem import Solution, Start
+from tasuki.split.search.problem import Problem, Solution, Start
 
-_HOT, _WARM, _COLD = 18.0, 6.0, 1.0
+_HOT, _WARM = 18.0, 6.0
 _FIRST_MOVES_PER_TABLE = 150
 _MOST_MOVES_PER_TABLE = 2400
 _GROWTH = 1.6
 _MOVES_PER_TABLE_IN_A_WINDOW = 100
-_GLUE_PER_TABLE = 4
 _WINDOW_WIDTHS = (0, 1, 2, 3, 5)
 _FEW_CHANGES = 2
-_MOVES_PER_STRETCH = 6000
-_LEAST_STRETCHES = 6
 _PATIENCE_ROUNDS = 4
 _ROUNDS_BEFORE_A_REFUSAL = 2
 _FAR_OFF_BYTES = 3
 _SEGMENT_WEIGHTS = (1.0, 0.3, 0.5, 1.0, 2.0, 0.3)
 _WEIGHT_IF_TOO_LONG = 16
 _WEIGHT_IF_OVER_BUDGET = 1 / 8
-_BIT_WEIGHT, _MOST_BIT_WEIGHT = 0.1, 1.5
-_ORDINARY_CUT_BITS = 100
-"""The temperatures suit cuts of up to about so many bits. Wider ones have higher walls to climb."""
-_MILD_POWERS, _FIERCE_POWERS = (0.5, 0.0), (1.35, 1.5)
-"""How a run's first and last temperature grow with the cuts' width beyond that."""
 
 
 @dataclass(frozen=True, slots=True)
 class Effort:
-    """`measure` gives a solution's real bytes. The search ends by `deadline_s`, or at a perfect split."""
+    """The search ends by `deadline_s`, or at a perfect split.
+
+    `measure` gives a solution's real bytes, and `reprice` a truer problem if those have taught it anything.
+    """
 
     clock: Callable[[], float]
     deadline_s: float
     seed: int
     measure: Callable[[Solution], int]
+    reprice: Callable[[], Problem | None]
     least_segments: int = 1
 
     def measured(self, solution: Solution) -> Solution:
@@ -100,7 +95,9 @@ def _with_few_changes(graph: Graph, limits: Limits, effort: Effort, start: Start
     search = _Search(graph, limits, effort, mended.assignment, start)
     for width in _WINDOW_WIDTHS:
         for kept in _windows(mended.kept, width):
-            search.run(mended.assignment, _Run(_MOVES_PER_TABLE_IN_A_WINDOW * max(1, width), _WARM), kept)
+            search.runner.run(
+                mended.assignment, Run(_MOVES_PER_TABLE_IN_A_WINDOW * max(1, width), _WARM), kept
+            )
         solution = search.measure_best()
         is_as_short = width or len(solution.segments) <= len(start.segments)
         is_small = width >= _FEW_CHANGES or _changes(start, solution.restart) <= _FEW_CHANGES
@@ -133,47 +130,30 @@ def _windows(kept: tuple[Kept, ...], width: int) -> Iterator[tuple[Kept, ...]]:
         yield tuple(closed(was) if slot in shut else was for slot, was in enumerate(kept))
 
 
-class _Run(NamedTuple):
-    moves_per_table: float
-    heat: float
-    segment_weight: float = 1.0
-    is_fierce: bool = False
-
-
-class _Found(NamedTuple):
-    """A split with its rank, and the estimate of its worst cut that the rank was given for."""
-
-    assignment: Assignment
-    rank: int = 1 << 63
-    worst_bits: int = 0
-
-
 class _Search:
-    """Holds the best split so far by the problem's prices, and all that have been measured."""
+    """Holds all the splits that have been measured, and a runner with the latest prices."""
 
     def __init__(
         self, graph: Graph, limits: Limits, effort: Effort, origin: Assignment, start: Start | None = None
     ) -> None:
         self._graph, self._limits, self._effort, self._origin = graph, limits, effort, origin
-        self._random = random.Random(effort.seed)
-        self._walk = NativeWalk(adjacency_of(graph))
-        self._watchlist = Watchlist(graph.classes)
-        self._cost_model = CostModel(graph, limits, len(set(origin.segment_of)), start)
-        staged = sum(unit.staged for unit in graph.units)
-        self._tables = staged + (len(graph.units) - staged) // _GLUE_PER_TABLE
-        self._best = _Found(origin)
-        self._measured: dict[Assignment, tuple[int, Solution]] = {}
+        self._random = Random(effort.seed)
+        self.runner = Runner(graph, limits, origin, self._random, start)
+        self._measured: dict[tuple[tuple[int, ...], ...], tuple[int, Solution]] = {}
 
-    def run_until_stale(self, kept: tuple[Kept, ...] | None) -> Solution:
+    def run_until_stale(self, kept: Slots | None) -> Solution:
         clock, stale_rounds = self._effort.clock, 0
         for number in count():
-            began_s, rank = clock(), self._best.rank >> TOTAL_RANK_BITS
+            began_s = clock()
+            if not kept:
+                self._reprice()
+            rank = self.runner.best.rank >> TOTAL_RANK_BITS
             newcomer = self._round(number, kept)
             walked_s, solution = clock() - began_s, self.measure_best()
             # Where the prices are far off, a split that they rank second may well be the better.
             if number and abs(solution.carried_bytes - solution.worst_bytes) >= _FAR_OFF_BYTES:
                 solution = self._measure(newcomer)
-            stale_rounds = 0 if self._best.rank >> TOTAL_RANK_BITS < rank else stale_rounds + 1
+            stale_rounds = 0 if self.runner.best.rank >> TOTAL_RANK_BITS < rank else stale_rounds + 1
             if number + 1 < _ROUNDS_BEFORE_A_REFUSAL and not within(self._limits, solution):
                 continue
             next_ends_s = 2 * clock() - began_s + (_GROWTH - 1) * walked_s
@@ -182,14 +162,22 @@ class _Search:
                 break
         return solution
 
-    def _round(self, number: int, kept: tuple[Kept, ...] | None) -> _Found:
+    def _reprice(self) -> None:
+        """Go on under new prices, if a measured split has shown a packet that the old ones overlooked."""
+        if problem := self._effort.reprice():
+            best = self.runner.best.assignment
+            self.runner = Runner(self._graph.repriced(problem), self._limits, self._origin, self._random)
+            self.runner.recut(best, None)
+
+    def _round(self, number: int, kept: Slots | None) -> Found:
         """A hot run from an origin looks for a new order, which it returns. A warm one polishes the best."""
+        runner = self.runner
         moves_per_table = min(_MOST_MOVES_PER_TABLE, _FIRST_MOVES_PER_TABLE * _GROWTH**number)
         origin = self._deferring if number % 2 and not kept else self._origin
-        hot = _Run(moves_per_table, _HOT, self._segment_weight(2 * number), is_fierce=number % 3 != 0)
-        newcomer = self.run(origin, hot, kept)
-        polishing = _Run(moves_per_table / 2, _WARM, self._segment_weight(2 * number + 1))
-        self.run(self._best.assignment, polishing, kept)
+        hot = Run(moves_per_table, _HOT, self._segment_weight(2 * number), is_fierce=number % 3 != 0)
+        newcomer = runner.recut(runner.run(origin, hot, kept).assignment, kept)
+        polishing = Run(moves_per_table / 2, _WARM, self._segment_weight(2 * number + 1))
+        runner.recut(runner.run(runner.best.assignment, polishing, kept).assignment, kept)
         return newcomer
 
     @cached_property
@@ -199,64 +187,26 @@ class _Search:
         return deferring if deferring and max(deferring.segment_of) < MAX_SLOTS else self._origin
 
     def measure_best(self) -> Solution:
-        return self._measure(self._best)
+        return self._measure(self.runner.best)
 
-    def _measure(self, found: _Found) -> Solution:
+    def _measure(self, found: Found) -> Solution:
         """The best by its real bytes, of this split and all that were measured before."""
-        if found.assignment not in self._measured:
-            solution = self._effort.measured(self._graph.solution(found.assignment))
-            rank = self._cost_model.really_ranked(found.rank, found.worst_bits, solution.carried_bytes)
-            self._measured[found.assignment] = rank, solution
+        solution = self.runner.graph.solution(found.assignment)
+        if solution.segments not in self._measured:
+            solution = self._effort.measured(solution)
+            rank = self.runner.cost_model.really_ranked(found.rank, found.worst_bits, solution.carried_bytes)
+            self._measured[solution.segments] = rank, solution
         return min(self._measured.values(), key=itemgetter(0))[1]
-
-    def run(self, state: Assignment, run: _Run, kept: tuple[Kept, ...] | None) -> _Found:
-        """Returns the best of its coldest stretch.
-
-        Without `kept`, the segments are spaced out again and again, so that new ones can form between.
-        """
-        moves = int(run.moves_per_table * self._tables)
-        stretches = max(_LEAST_STRETCHES, moves // _MOVES_PER_STRETCH)
-        worst_bits = self._checked(state)
-        scale = max(1.0, (self._best.worst_bits or worst_bits) / _ORDINARY_CUT_BITS)
-        hot_power, cold_power = _FIERCE_POWERS if run.is_fierce else _MILD_POWERS
-        heat, cold = run.heat * scale**hot_power, _COLD * scale**cold_power
-        weights = Weights(run.segment_weight, min(_MOST_BIT_WEIGHT, _BIT_WEIGHT * scale**2))
-        for stretch in range(stretches):
-            state, slots = (state, kept) if kept else _spaced_out(state)
-            temperature = heat * (cold / heat) ** (stretch / (stretches - 1))
-            prices = self._cost_model.prices(worst_bits, temperature, weights, slots, self._watchlist.watched)
-            walked = self._walk(prices, state, moves // stretches, self._random.getrandbits(64))
-            found = _Found(walked.best, walked.best_rank, walked.best_worst_bits)
-            if found.rank < self._best.rank:
-                found = self._in_all_classes(found)
-                self._best = min(self._best, found, key=attrgetter("rank"))
-            state, worst_bits = walked.last, walked.last_worst_bits
-            if not self._watchlist.is_complete:
-                worst_bits = self._checked(state)
-        return found
-
-    def _in_all_classes(self, found: _Found) -> _Found:
-        """The walk has ranked it by the classes that it watches, and another may be worse."""
-        if self._watchlist.is_complete:
-            return found
-        worst_bits = self._checked(found.assignment)
-        rank = self._cost_model.ranked_anew(found.rank, found.worst_bits, worst_bits)
-        return _Found(found.assignment, rank, worst_bits)
-
-    def _checked(self, state: Assignment) -> int:
-        """The worst cut in any class."""
-        cut_bits = self._graph.bits_by_class(state)
-        if not self._watchlist.is_complete:
-            self._watchlist.update(cut_bits)
-        return int(cut_bits.max(initial=0))
 
     def _segment_weight(self, run_number: int) -> float:
         """Runs differ in what they pay for a segment, so that splits of several lengths are seen."""
         weight = _SEGMENT_WEIGHTS[run_number % len(_SEGMENT_WEIGHTS)]
         if not run_number:
             return weight
-        best = self._best
-        if len(self._graph.occupied(best.assignment)) > (self._limits.max_segments or MAX_SLOTS):
+        best = self.runner.best
+        if len(occupied_segments(self._graph.runs(best.assignment))) > (
+            self._limits.max_segments or MAX_SLOTS
+        ):
             return weight * _WEIGHT_IF_TOO_LONG
         is_over_budget = best.worst_bits > 8 * self._limits.carried_budget_bytes
         return weight * _WEIGHT_IF_OVER_BUDGET if is_over_budget else weight
@@ -264,15 +214,3 @@ class _Search:
     def _is_best(self, solution: Solution) -> bool:
         least_bytes = -(-max(0, *self._graph.problem.overhead_bits) // 8)
         return solution.carried_bytes <= least_bytes and len(solution.segments) <= self._effort.least_segments
-
-
-def _spaced_out(state: Assignment) -> tuple[Assignment, tuple[Kept, ...]]:
-    """The same split with an empty slot around each segment, or behind the last if slots are short."""
-    occupied = {slot for unit, slot in enumerate(state.segment_of) if unit not in state.repeated}
-    spaced = 2 * len(occupied) < MAX_SLOTS
-    new_slot, segments = [], 0
-    for slot in range(max(occupied) + 1):
-        new_slot.append(2 * segments + 1 if spaced else segments)
-        segments += slot in occupied
-    slots = (Kept(),) * min(MAX_SLOTS, 2 * segments + 1)
-    return Assignment(tuple([new_slot[slot] for slot in state.segment_of]), state.repeated), slots

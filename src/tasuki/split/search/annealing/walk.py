@@ -18,7 +18,7 @@ from typing import NamedTuple
 from tasuki.fabric.cost import members
 from tasuki.split.search.annealing.adjacency import Adjacency
 from tasuki.split.search.annealing.prices import NO_CUT, TOTAL_RANK_BITS, Kept, Prices, Scale
-from tasuki.split.search.graph import Assignment, values_on
+from tasuki.split.search.graph import ANYWHERE, Assignment, last_runs, values_on
 
 _RELUCTANCE = 32
 _RELUCTANCE_LEVELS = 6
@@ -84,11 +84,19 @@ class _State:
         self._graph = adjacency.graph
         self._kept, self._slots = kept, len(kept)
         self._slot_of = list(assignment.segment_of)
-        self._repeated = set(assignment.repeated)
+        self._homes = list(assignment.homes)
         self.runs = self._graph.runs(assignment)
 
     def assignment(self) -> Assignment:
-        return Assignment(tuple(self._slot_of), frozenset(self._repeated))
+        return Assignment(tuple(self._slot_of), tuple(self._homes))
+
+    def _is_repeated(self, unit: int) -> bool:
+        return self._homes[unit] > self._slot_of[unit]
+
+    def _join(self, group: list[int], unit: int, target: int) -> None:
+        self._homes[unit] = max(self._homes[unit], target) if self._is_repeated(unit) else target
+        self._slot_of[unit] = target
+        group.append(unit)
 
     def units_in(self, slot: int) -> tuple[int, ...]:
         return tuple(unit for unit, runs in enumerate(self.runs) if runs >> slot & 1)
@@ -111,11 +119,9 @@ class _State:
         return any(adjacency.span[unit] for unit in gained) or (is_fed and feeds)
 
     def score(self, prices: Prices) -> _Score:
-        live_cuts = self._graph.live_cuts(self.runs, self._repeated)
+        live_cuts = self._graph.live_cuts(self.runs)
         last = max(self.runs).bit_length() - 1
-        by_class = self._graph.classes.cut_bits(
-            *self._graph.classes.lives(self.runs, list(self._repeated)), last
-        )
+        by_class = self._graph.classes.cut_bits(last_runs(self.runs), last)
         bits = [*by_class[:, prices.classes].max(axis=1).tolist(), 0]
         cost = rank = 0
         values_in: tuple[int, ...] = NO_CUT
@@ -136,9 +142,9 @@ class _State:
 
     def move(self, dice: _Dice) -> bool:
         """Makes one random move. If that fails, this state is to be thrown away."""
-        unit = dice.draw(len(self._slot_of))
+        unit = self._adjacency.seeds[dice.draw(len(self._adjacency.seeds))]
         source = self._slot_of[unit]
-        if unit in self._repeated or (self._graph.repeatable[unit] and not dice.draw(8)):
+        if self._is_repeated(unit) or (self._graph.repeatable[unit] and not dice.draw(8)):
             self._toggle_with_inputs(unit, dice)
             return True
         if self._kept[source].cost or not self._shift(unit, self._choose_target(unit, dice), dice):
@@ -173,19 +179,18 @@ class _State:
         if target == source or not 0 <= target < self._slots or self._kept[target].cost:
             return False
         direction = 1 if target > source else -1
-        group, slot_of[seed] = [seed], target
+        group: list[int] = []
+        self._join(group, seed, target)
         for unit in group:
             if (sram_left := sram_left - adjacency.total_sram[unit]) < 0 or len(group) > most_units:
                 return False
             for other in (adjacency.successors if direction > 0 else adjacency.predecessors)[unit]:
                 if (target - slot_of[other]) * direction > 0:
-                    group.append(other)
-                    slot_of[other] = target
-            for other, weight in adjacency.links[unit] if unit not in self._repeated else ():
+                    self._join(group, other, target)
+            for other, weight in adjacency.links[unit] if not self._is_repeated(unit) else ():
                 on_the_way = slot_of[other] in range(source, target, direction)
-                if on_the_way and other not in self._repeated and dice.draw(reluctance) < weight:
-                    group.append(other)
-                    slot_of[other] = target
+                if on_the_way and not self._is_repeated(other) and dice.draw(reluctance) < weight:
+                    self._join(group, other, target)
         if direction < 0 and dice.draw(2):
             self._pull_glue(group, target)
         self.runs = self._graph.runs(self.assignment())
@@ -198,18 +203,19 @@ class _State:
             for later in adjacency.successors[unit]:
                 is_free = all(slot_of[earlier] <= target for earlier in adjacency.predecessors[later])
                 if is_free and not adjacency.span[later] and slot_of[later] > target:
-                    group.append(later)
-                    slot_of[later] = target
+                    self._join(group, later, target)
 
     def _toggle_with_inputs(self, unit: int, dice: _Dice) -> None:
         """Repeating a unit may only pay once what it reads is repeated too."""
-        if unit in self._repeated:
-            self._slot_of[unit] = min(self._slot_of[later] for later in self._adjacency.successors[unit])
-        self._repeated ^= {unit}
-        while unit in self._repeated and (inputs := self._adjacency.predecessors[unit]) and dice.draw(2):
+        if self._is_repeated(unit):
+            first_read = min(self._slot_of[later] for later in self._adjacency.successors[unit])
+            self._slot_of[unit] = self._homes[unit] = first_read
+        else:
+            self._homes[unit] = ANYWHERE
+        while self._is_repeated(unit) and (inputs := self._adjacency.predecessors[unit]) and dice.draw(2):
             unit = inputs[dice.draw(len(inputs))]
-            if self._graph.repeatable[unit]:
-                self._repeated.add(unit)
+            if self._graph.repeatable[unit] and not self._is_repeated(unit):
+                self._homes[unit] = ANYWHERE
         self.runs = self._graph.runs(self.assignment())
 
 

@@ -1,0 +1,51 @@
+"""What the search is told of a cut that has turned out dearer than its estimate."""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+
+from tasuki import p4
+from tasuki.split.carry.conditions import Condition, gates_of
+from tasuki.split.carry.layout import Layout
+from tasuki.split.carry.worst_case import Packet
+from tasuki.split.dataflow import Term
+
+
+@dataclass(frozen=True, slots=True)
+class Witness:
+    """A cut's worst packet, with the points that are `sent` in it and the fields that are `free`.
+
+    A link cannot test all that the program does, so it sends more than the packet needs, and has less room.
+    """
+
+    packet: Packet
+    sent: frozenset[Term]
+    free: frozenset[p4.Field]
+
+
+def witness_of(layout: Layout) -> Witness:
+    """Work out what the link does with the layout's worst packet."""
+    conditions = [group.when for group in layout.groups] + [room.when for room in layout.rooms]
+    holds = _evaluated(conditions, layout.worst_packet)
+    sent = {value.term for value in layout.deciders}
+    for group in layout.groups:
+        if holds[group.when]:
+            sent.update(value.term for value in group.values)
+    free = {slot.field for room in layout.rooms if holds[room.when] for slot in room.slots}
+    return Witness(layout.worst_packet, frozenset(sent), frozenset(free))
+
+
+def _evaluated(conditions: Collection[Condition], packet: Packet) -> Mapping[Condition, bool]:
+    holds: dict[Condition, bool] = {}
+    for gate in gates_of(conditions):
+        operands = [holds[operand] for operand in gate.operands]
+        if gate.subject:
+            holds[gate] = _value(gate.subject, packet) in gate.values
+        elif gate.kind == "not":
+            holds[gate] = not operands[0]
+        else:
+            holds[gate] = any(operands) if gate.kind == "any" else all(operands)
+    return holds
+
+
+def _value(term: Term, packet: Packet) -> int:
+    return 1 - _value(term.operands[0], packet) if term.kind == "not" else packet.get(term, 0)

@@ -1,0 +1,127 @@
+"""Runs of the walk, each of which cools from hot to cold, under one set of prices."""
+
+from bisect import bisect_left
+from operator import attrgetter
+from random import Random
+from typing import NamedTuple
+
+from tasuki.split.result import Limits
+from tasuki.split.search.annealing.adjacency import MAX_SLOTS, adjacency_of
+from tasuki.split.search.annealing.native import NativeWalk
+from tasuki.split.search.annealing.prices import CostModel, Kept, Weights
+from tasuki.split.search.classes import Watchlist
+from tasuki.split.search.graph import ANYWHERE, Assignment, Graph, occupied_segments
+from tasuki.split.search.problem import Start
+from tasuki.split.search.recutting import Recutter
+
+_COLD = 1.0
+_GLUE_PER_TABLE = 8
+_MOVES_PER_STRETCH = 6000
+_LEAST_STRETCHES = 6
+_BIT_WEIGHT, _MOST_BIT_WEIGHT = 0.1, 1.5
+_ORDINARY_CUT_BITS = 100
+"""The temperatures suit cuts of up to about so many bits. Wider ones have higher walls to climb."""
+_MILD_POWERS, _FIERCE_POWERS = (0.5, 0.0), (1.35, 1.5)
+"""How a run's first and last temperature grow with the cuts' width beyond that."""
+
+Slots = tuple[Kept, ...]
+
+
+class Run(NamedTuple):
+    """How long a run is, how hot it starts, and what it pays for a segment, relative to the usual."""
+
+    moves_per_table: float
+    heat: float
+    segment_weight: float = 1.0
+    is_fierce: bool = False
+
+
+class Found(NamedTuple):
+    """A split with its rank, and the estimate of its worst cut that the rank was given for."""
+
+    assignment: Assignment
+    rank: int = 1 << 63
+    worst_bits: int = 0
+
+
+class Runner:
+    """Improves splits of one graph, and holds the `best` that it has seen by that graph's prices.
+
+    After an edit, `kept` says what each slot held. Without it, slots are numbered anew again and again.
+    """
+
+    def __init__(
+        self, graph: Graph, limits: Limits, origin: Assignment, random: Random, start: Start | None = None
+    ) -> None:
+        self.graph, self._random = graph, random
+        self.best = Found(origin)
+        self.cost_model = CostModel(graph, limits, len(set(origin.segment_of)), start)
+        self._walk = NativeWalk(adjacency_of(graph))
+        self._recutter = Recutter(graph)
+        self._recut: dict[Assignment, Assignment] = {}
+        self._watchlist = Watchlist(graph.classes)
+        staged = sum(unit.staged for unit in graph.units)
+        self._tables = staged + (len(graph.units) - staged) // _GLUE_PER_TABLE
+
+    def run(self, state: Assignment, run: Run, kept: Slots | None) -> Found:
+        """Anneal from `state`, and return the best split of the coldest stretch."""
+        moves = int(run.moves_per_table * self._tables)
+        stretches = max(_LEAST_STRETCHES, moves // _MOVES_PER_STRETCH)
+        worst_bits = self._worst_bits(state)
+        scale = max(1.0, (self.best.worst_bits or worst_bits) / _ORDINARY_CUT_BITS)
+        hot_power, cold_power = _FIERCE_POWERS if run.is_fierce else _MILD_POWERS
+        heat, cold = run.heat * scale**hot_power, _COLD * scale**cold_power
+        weights = Weights(run.segment_weight, min(_MOST_BIT_WEIGHT, _BIT_WEIGHT * scale**2))
+        for stretch in range(stretches):
+            state, slots = (state, kept) if kept else self._spaced_out(state)
+            temperature = heat * (cold / heat) ** (stretch / (stretches - 1))
+            prices = self.cost_model.prices(worst_bits, temperature, weights, slots, self._watchlist.watched)
+            walked = self._walk(prices, state, moves // stretches, self._random.getrandbits(64))
+            found = self._noted(Found(walked.best, walked.best_rank, walked.best_worst_bits))
+            state, worst_bits = walked.last, walked.last_worst_bits
+            if not self._watchlist.is_complete:
+                worst_bits = self._worst_bits(state)
+        return found
+
+    def recut(self, state: Assignment, kept: Slots | None) -> Found:
+        """Improve the worst cuts of `state` by minimum cuts."""
+        if state not in self._recut:
+            improved = self._recutter.improved(state)
+            self._recut[state] = self._recut[improved] = improved
+        return self.ranked(self._recut[state], kept)
+
+    def ranked(self, state: Assignment, kept: Slots | None) -> Found:
+        """Give a split its rank, by a walk of no moves."""
+        worst_bits = self._worst_bits(state)
+        spaced, slots = (state, kept) if kept else self._spaced_out(state)
+        prices = self.cost_model.prices(worst_bits, _COLD, Weights(1, 0), slots, self._watchlist.watched)
+        walked = self._walk(prices, spaced, 0, 0)
+        return self._noted(Found(state, walked.best_rank, walked.best_worst_bits))
+
+    def _noted(self, found: Found) -> Found:
+        """Keep a split if it is the best. The walk has ranked it only by the classes that it watches."""
+        if found.rank < self.best.rank and not self._watchlist.is_complete:
+            worst_bits = self._worst_bits(found.assignment)
+            rank = self.cost_model.ranked_anew(found.rank, found.worst_bits, worst_bits)
+            found = Found(found.assignment, rank, worst_bits)
+        self.best = min(self.best, found, key=attrgetter("rank"))
+        return found
+
+    def _worst_bits(self, state: Assignment) -> int:
+        """Return the worst cut in any class, and have the walk watch the classes that are worst."""
+        cut_bits = self.graph.bits_by_class(state)
+        if not self._watchlist.is_complete:
+            self._watchlist.update(cut_bits)
+        return int(cut_bits.max(initial=0))
+
+    def _spaced_out(self, state: Assignment) -> tuple[Assignment, Slots]:
+        """Put an empty slot around each segment, where a new one can form, or else only behind the last."""
+        occupied = occupied_segments(self.graph.runs(state))
+        is_spaced = 2 * len(occupied) < MAX_SLOTS
+        new_slot = [ANYWHERE] * (ANYWHERE + 1)
+        for slot in range(occupied[-1] + 1):
+            segment = bisect_left(occupied, slot)
+            new_slot[slot] = 2 * segment + 1 if is_spaced else segment
+        segment_of = tuple([new_slot[slot] for slot in state.segment_of])
+        homes = tuple([new_slot[slot] for slot in state.homes])
+        return Assignment(segment_of, homes), (Kept(),) * min(MAX_SLOTS, 2 * len(occupied) + 1)
