@@ -158,3 +158,25 @@ def test_one_of_a_few_constants_crosses_as_its_index():
     constants = [(Assign(X, Const(value)),) for value in (0x12345678, 0xFFFF0000, 0x0000FFFF)]
     source = program(table("write", KIND, *constants, then="read"), reader("read", X))
     assert carried_bytes(source, {"narrow"}) == 1
+
+
+def test_a_field_crosses_once_however_many_packets_have_returned_early_with_their_own_version():
+    steps = []
+    for i in range(12):
+        onward = f"write_{i + 1}" if i < 11 else "read_last"
+        steps.append(table(f"write_{i}", X, SET_X, (), then=f"if_{i}"))
+        steps.append(p4.Conditional(f"if_{i}", op("==", op("&", X, 1), 1), "read", onward))
+    source = program(*steps, table("read_last", KIND, SET_X, (), then="read"), reader("read", X))
+    assert carried_bytes(source, {"rename", "recompute", "narrow"}) == 5
+
+
+def test_no_room_is_kept_for_a_packet_whose_headers_contradict_what_the_parser_noted():
+    source = program(
+        p4.Conditional("if_noted", op("==", FLAG, 0), "write_x", "if_there"),
+        table("write_x", KIND, SET_X, then="if_there"),
+        p4.Conditional("if_there", valid("inner"), "read_x", None),
+        reader("read_x", X),
+    )
+    noting = ParserState("inner", (Extract("inner"), Assign(FLAG, Const(1))))
+    source = replace(source, parser=replace(source.parser, states={**source.parser.states, "inner": noting}))
+    assert carried_bytes(source, {"rename", "recompute"}) == 0

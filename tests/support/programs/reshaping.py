@@ -59,6 +59,7 @@ class _Draw:
         self._favourites = random.sample(_ADDED, random.choice([2, 3, 5, len(_ADDED)]))
         self._tests_validity = random.choice([0.0, 0.5, 1.0])
         self._edits_in_parser = random.choice([0.0, 0.2, 0.4])
+        self._returns_early = random.choice([0.0, 0.2, 0.5])
 
     def program(self) -> p4.Program:
         base, random = samples.program(), self._random
@@ -66,8 +67,11 @@ class _Draw:
         headers["options"] = samples.header("options", size=8, kind=8, data=p4.FieldType(24, varbit=True))
         headers["meta"] = samples.header("meta", metadata=True, **_METADATA)
         headers[p4.STANDARD_METADATA] = base.headers[p4.STANDARD_METADATA]
-        ingress = (*self._first_copies(), *self._block(random.randint(3, 9), nesting=2))
-        egress = (*self._block(random.randint(0, 4), nesting=1), self._report())
+        ingress = (
+            *self._first_copies(),
+            *self._returning_early(self._block(random.randint(3, 9), nesting=2)),
+        )
+        egress = (*self._returning_early(self._block(random.randint(0, 4), nesting=1)), self._report())
         return replace(
             base,
             headers=headers,
@@ -151,6 +155,15 @@ class _Draw:
             guarded = self._chance(self._tests_validity)
             steps.append(Branch(self._name("if"), valid(header), (step,)) if guarded else step)
         return tuple(steps)
+
+    def _returning_early(self, block: Block) -> Block:
+        """Here and there some packets leave the block, with or without a last step, and skip its rest."""
+        for place in reversed(range(len(block))):
+            if self._chance(self._returns_early):
+                arms = [self._block(self._random.randint(0, 1), nesting=0), block[place:]]
+                self._random.shuffle(arms)
+                block = (*block[:place], Branch(self._name("if"), self._condition(), *arms))
+        return block
 
     def _condition(self) -> p4.Expression:
         tests = [

@@ -11,7 +11,17 @@ from tasuki.split import search
 from tasuki.split.carry.points import Points, choose_points
 from tasuki.split.carry.pricing import Pricing
 from tasuki.split.carry.witness import Witness
-from tasuki.split.dataflow import REMEMBERED, Dataflow, Demand, Term, Unit, Use, in_order, operand_uses
+from tasuki.split.dataflow import (
+    REMEMBERED,
+    Dataflow,
+    Demand,
+    Term,
+    Unit,
+    Use,
+    in_order,
+    needed_operands,
+    operand_uses,
+)
 from tasuki.split.result import Pass
 
 Node = Unit | list[Term]
@@ -98,7 +108,8 @@ class _Builder:
 
     def _add_point(self, point: Term) -> None:
         """The fields of a header that wait for the same nodes are one node, which the search moves whole."""
-        reads = self._points_read(operand_uses(self.points.codings[point].use), point.operands, 0)
+        use = self.points.codings[point].use
+        reads = self._points_read(operand_uses(use), needed_operands(use), 0)
         header, _, name = point.label.rpartition(".")
         is_field = header.removeprefix(f"{REMEMBERED}.") in self._flow.program.deparser and name != p4.VALID
         likeness = (header, point.site, tuple(self._waits(reads).items())) if is_field else point
@@ -113,8 +124,7 @@ class _Builder:
     def _points_read(self, uses: Iterable[Use], made_of: Iterable[Term], own: int) -> dict[Term, Use]:
         """Return what `uses` come to, and one bit of every other point that the node is `made_of`.
 
-        Glue is shared, and a decider is computed for more packets than the program cares about. So a node
-        must also wait for the inputs that its own uses do without.
+        Glue is shared, so a node must also wait for the inputs that its own uses do without.
         """
         reads = self._frontier(uses, own)
         pending, seen = list(made_of), set[Term]()

@@ -75,7 +75,9 @@ class _Cutter:
         nodes = (self._abstraction.nodes[i] for i, first in self._first_segment.items() if first < k)
         done = sum(1 << node.number for node in nodes if isinstance(node, Unit))
         flags = {f: flag for f, flag in self._abstraction.points.flags.items() if not f.origins & ~done}
-        return Planner(self._flow, self._frame, passes, self._still_read).lay_out(values, flags, matched)
+        return Planner(self._flow, self._abstraction.points, passes, self._still_read).lay_out(
+            values, flags, matched
+        )
 
 
 def _check_sources(needed_here: Collection[Term], units: Sequence[Unit]) -> None:

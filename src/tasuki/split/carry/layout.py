@@ -15,7 +15,8 @@ from tasuki import p4
 from tasuki.p4.limits import MAX_FIELD_BITS
 from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, Conditions, subjects_of
-from tasuki.split.carry.slots import Frame, Matched, Slot, free_bits
+from tasuki.split.carry.points import Points
+from tasuki.split.carry.slots import Matched, Slot, free_bits
 from tasuki.split.carry.worst_case import Packet, most_excess
 from tasuki.split.dataflow import Dataflow, Demand, Growth, Term, Use, all_bits, in_order, validity_facts
 from tasuki.split.result import Pass
@@ -98,8 +99,9 @@ class Layout:
 class Planner:
     """Lays out one cut. `still_read` has the uses that later segments make of overwritable fields."""
 
-    def __init__(self, flow: Dataflow, frame: Frame, passes: Collection[Pass], still_read: Demand) -> None:
-        self._flow, self._frame, self._passes, self._still_read = flow, frame, passes, still_read
+    def __init__(self, flow: Dataflow, points: Points, passes: Collection[Pass], still_read: Demand) -> None:
+        self._flow, self._passes, self._still_read = flow, passes, still_read
+        self._frame, self._partial = points.frame, points.partial
 
     def lay_out(
         self, values: Sequence[Coding], flags: Mapping[Term, Coding], matched: Matched | None
@@ -119,7 +121,9 @@ class Planner:
 
     def _deciders(self, values: Sequence[Coding], flags: Mapping[Term, Coding]) -> list[Coding]:
         """The narrow values, and the further flags, on which enough bits depend to be worth their place."""
-        narrow = {value.term: value for value in values if _can_decide(value)}
+        narrow = {
+            value.term: value for value in values if _can_decide(value) and value.term not in self._partial
+        }
         cases = [care | value.term.support for value in values for care in value.cases if value.bits > 2]
         cases += (care for parsed in self._still_read.uses for care in self._still_read.cases(parsed))
         for facts in dict.fromkeys(cases):
@@ -205,7 +209,7 @@ def _weights(layout: Layout) -> dict[Condition, int]:
         weights[group.when] += sum(value.bits for value in group.values)
     for room in (*layout.rooms, *filter(None, [layout.matched])):
         weights[room.when] -= free_bits(room.slots)
-    return {condition: bits for condition, bits in weights.items() if bits}
+    return {condition: bits for condition, bits in weights.items() if bits and condition is not NEVER}
 
 
 def _first(slots: Sequence[Slot], bits: int) -> tuple[Slot, ...]:

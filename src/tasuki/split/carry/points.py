@@ -14,7 +14,16 @@ from typing import NamedTuple
 from tasuki.split.carry.coding import Coding, coding_of
 from tasuki.split.carry.samples import facts_about_headers
 from tasuki.split.carry.slots import Frame
-from tasuki.split.dataflow import Dataflow, Demand, Term, in_order
+from tasuki.split.dataflow import (
+    NO_FACTS,
+    Dataflow,
+    Demand,
+    Facts,
+    Term,
+    in_order,
+    needed_operands,
+    validity_facts,
+)
 from tasuki.split.result import Pass
 
 _LEAST_GAIN = 1.125
@@ -33,12 +42,14 @@ class Points:
 
     `inputs` has the nearest points that each term is made of. `flags` has the facts about headers that a
     link may spend a bit on, so that both its ends know them, each under itself and under its opposite.
+    The `partial` terms can be computed only for some packets, so a link cannot go by them.
     """
 
     frame: Frame
     flags: dict[Term, Coding]
     codings: dict[Term, Coding]
     inputs: dict[Term, frozenset[Term]]
+    partial: set[Term]
 
 
 def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
@@ -46,13 +57,13 @@ def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
     uses = [unit.uses for unit in flow.units] + [(*flow.departure.uses(), *frame.kept())]
     demand = Demand(use for some in uses for use in some)
     users = Counter(term for some in uses for term in {use.term for use in some})
-    users.update(operand for term in demand.uses for operand in set(term.operands))
+    users.update(operand for use in demand.uses.values() for operand in set(needed_operands(use)))
     interim = _interim_terms(demand, users)
     codings: dict[Term, Coding] = {}
     inputs: dict[Term, frozenset[Term]] = {}
     made_of: dict[Term, _Bits] = {}
     for term in in_order(demand.uses):
-        operands = [operand for operand in dict.fromkeys(term.operands) if operand in demand.uses]
+        operands = [each for each in dict.fromkeys(needed_operands(demand.uses[term])) if each in demand.uses]
         inputs[term] = frozenset().union(*(inputs[operand] for operand in operands))
         is_wide_choice = term.kind == "?" and term.ones != 1
         made_of[term] = _Bits(
@@ -74,7 +85,26 @@ def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
             codings[term], inputs[term] = coding, frozenset({term})
         if is_point or any(frame.occupied(coding.use)):
             made_of[term] = _Bits(coding.bits, coding.bits)
-    return Points(frame, dict(_flags(flow, demand)), codings, inputs)
+    partial = _partial_terms(demand)
+    return Points(frame, dict(_flags(flow, demand, partial)), codings, inputs, partial)
+
+
+def _partial_terms(demand: Demand) -> set[Term]:
+    """The terms that need more than the program does, to be right in all packets that have their headers.
+
+    They would need an arm of a selection that the program never takes, and which may have been pruned.
+    """
+    relied_on: dict[Term, Facts] = {}
+    partial = set()
+    for term in in_order(demand.uses):
+        care, operands = demand.uses[term].care, needed_operands(demand.uses[term])
+        facts = NO_FACTS.union(*(relied_on.get(operand, NO_FACTS) for operand in operands))
+        if operands != term.operands:
+            facts |= {operands[0], operands[0].opposite or operands[0]}
+        relied_on[term] = facts & care
+        if relied_on[term] - validity_facts(relied_on[term]):
+            partial.add(term)
+    return partial
 
 
 def _saves_bits(coding: Coding, made_of: _Bits) -> bool:
@@ -88,16 +118,16 @@ def _interim_terms(demand: Demand, users: Counter[Term]) -> set[Term]:
     """The arms of selections that nothing else uses, where the selection waits for no later table."""
     interim = set()
     for term in (term for term in demand.uses if term.kind == "?" and term.label and term.portable):
-        last_unit = term.origins.bit_length()
-        for arm in term.operands[1:]:
+        last_unit, is_decided = term.origins.bit_length(), needed_operands(demand.uses[term]) != term.operands
+        for arm in () if is_decided else term.operands[1:]:
             if arm.operands and users[arm] == 1 and arm.origins.bit_length() == last_unit:
                 interim.add(arm)
     return interim
 
 
-def _flags(flow: Dataflow, demand: Demand) -> Iterator[tuple[Term, Coding]]:
+def _flags(flow: Dataflow, demand: Demand, partial: set[Term]) -> Iterator[tuple[Term, Coding]]:
     """Tables yield only what the program reads, so a fact that it never uses cannot be had."""
     for fact in facts_about_headers(flow):
-        if fact.origins and fact.portable and fact in demand.uses:
+        if fact.origins and fact.portable and fact in demand.uses and fact not in partial:
             flag = coding_of(fact, demand, narrow=True)
             yield from ((each, flag) for each in (fact, fact.opposite) if each)

@@ -1,7 +1,7 @@
 """Turns a program into data flow, in which only true dependencies are left. Start at `terms.py`."""
 
 from tasuki.split.dataflow.actions import EXITED
-from tasuki.split.dataflow.demand import Demand, operand_uses
+from tasuki.split.dataflow.demand import Demand, needed_operands, operand_uses
 from tasuki.split.dataflow.lowering import lower
 from tasuki.split.dataflow.model import Dataflow, Departure, Digest, Growth, HashInput, Step, Unit, Use
 from tasuki.split.dataflow.parsed import REMEMBERED
@@ -26,6 +26,7 @@ __all__ = [
     "clash",
     "in_order",
     "lower",
+    "needed_operands",
     "operand_uses",
     "validity_facts",
 ]

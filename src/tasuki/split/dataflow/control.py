@@ -1,10 +1,16 @@
-"""Walks a pipeline once, in order, and turns its branches into guards and selections."""
+"""Walks a pipeline once, in order, and turns its branches into guards and selections.
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+A short branch selects among its arms' versions of a field where they join. A long one *commits* at each node
+of its trunk: it selects between the packets that go on and those that have left for the join. So wherever it
+is cut, a field has one version, as if it had been edited in place.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from tasuki import p4
 from tasuki.split.dataflow.actions import EXITED, Fields, Ledger
+from tasuki.split.dataflow.branches import Branches
 from tasuki.split.dataflow.model import Unit
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.tables import apply_table
@@ -12,6 +18,7 @@ from tasuki.split.dataflow.terms import NO_FACTS, Facts, Term, Terms, assuming
 
 Written = dict[p4.Field, Term]
 _Branches = tuple[tuple[Term, int], ...]
+_Edge = tuple[int, int]
 
 
 @dataclass(slots=True)
@@ -31,43 +38,56 @@ class Lowering:
 
 def walk(pipeline: p4.Pipeline, written: Written, lowering: Lowering, *, in_egress: bool) -> Written:
     """The fields at the pipeline's end, given those at its start."""
-    nodes = list(p4.in_program_order(pipeline.start, pipeline.nodes).values())
-    return _Walk(nodes, lowering, in_egress).run(written) if nodes else written
+    graph = Branches(pipeline)
+    return _Walk(graph, lowering, in_egress).run(written) if graph.nodes else written
+
+
+@dataclass(slots=True)
+class _LongBranch:
+    """`committed` is right for every packet that took the branch, as it is by the trunk's `latest` node."""
+
+    latest: int
+    join: int
+    committed: Written
 
 
 class _Walk:
-    """Nodes go by position, and the pipeline's end comes after them.
+    """What is `written` at a node is right for the packets that reach it, and may be anything for others.
 
-    What is `written` at a node is right for the packets that reach it, and may be anything for others.
     An exit is no edge: the packet goes on, and `EXITED` keeps every later node from having any effect.
     Where every exit drops the packet, it need not even keep them from writing fields.
     """
 
-    def __init__(self, nodes: Sequence[p4.Node], lowering: Lowering, in_egress: bool) -> None:
-        self._nodes, self._lowering, self._terms, self._in_egress = nodes, lowering, lowering.terms, in_egress
-        self._position = {name: i for i, name in enumerate([*(node.name for node in nodes), None])}
-        successors = [[self._position[name] for name in node.successors] for node in nodes]
-        self._predecessors: list[list[int]] = [[] for _ in self._position]
-        for i, following in enumerate(successors):
-            for successor in following:
-                self._predecessors[successor].append(i)
-        self._dominator, self._rejoin = [0] * len(self._position), [len(nodes)] * len(self._position)
-        for i in range(1, len(self._position)):
-            self._dominator[i] = _common(self._predecessors[i], self._dominator, max)
-        for i in reversed(range(len(nodes))):
-            self._rejoin[i] = _common(successors[i], self._rejoin, min)
-        actions = (action for node in nodes if isinstance(node, p4.Table) for action in node.actions)
+    def __init__(self, graph: Branches, lowering: Lowering, in_egress: bool) -> None:
+        self._graph, self._lowering, self._terms, self._in_egress = graph, lowering, lowering.terms, in_egress
+        actions = (action for node in graph.nodes if isinstance(node, p4.Table) for action in node.actions)
         self._exits_drop = all(_drops_if_it_exits(action, lowering.program) for action in actions)
         self._reached: list[Term] = []
         self._branches: list[_Branches] = []
+        self._before: list[Written] = []
         self._after: list[Written] = []
 
     def run(self, written: Written) -> Written:
+        trunks = {trunk[0]: trunk for trunk in self._graph.trunks}
+        joining: dict[int, _LongBranch] = {}
+        passing: dict[int, _LongBranch] = {}
         reached = self._terms.true
-        for i, node in enumerate(self._nodes):
+        for i, node in enumerate(self._graph.nodes):
+            if trunk := trunks.get(i):
+                joining[trunk[-1]] = _LongBranch(i, trunk[-1], written)
+                passing |= dict.fromkeys(trunk[1:-1], joining[trunk[-1]])
             self._reached.append(reached)
+            self._before.append(written)
             self._visit(node, reached, written)
-            reached, written = self._enter(i + 1)
+            reached = self._reaching(i + 1)
+            if ended := joining.get(i + 1):
+                self._commit(ended, i + 1, self._arriving(i + 1, ended.latest))
+            written = ended.committed if ended else self._joined(i + 1)
+            if branch := passing.get(i + 1):
+                staying = dict.fromkeys(self._arriving(i + 1, branch.latest), written)
+                leaving = self._arriving(branch.join, branch.latest, before=i + 1)
+                changed = self._commit(branch, i + 1, staying | leaving)
+                written = _adopting(written, branch.committed, changed, reached)
         return written
 
     def _visit(self, node: p4.Node, reached: Term, written: Written) -> None:
@@ -95,28 +115,64 @@ class _Walk:
                     value = terms.select(running, value, at.before(target))
                 written[target] = _named(value, target, node.name)
             self._tie_to_validity(written, applied.changes)
-        self._branches.append(tuple((fact, self._position[name]) for fact, name in branches))
+        self._branches.append(tuple((fact, self._graph.position[name]) for fact, name in branches))
         self._after.append(written)
 
-    def _enter(self, node: int) -> tuple[Term, Written]:
-        """Which packets reach the node, and with what in their fields."""
-        terms, dominator, predecessors = self._terms, self._dominator[node], self._predecessors[node]
-        region = self._region(dominator, node)
-        reached = self._reached[dominator]
-        if self._rejoin[dominator] != node:
-            onward = self._fold(region, node, dict.fromkeys(predecessors, terms.true), terms.false)
-            reached = terms.both(reached, onward)
-        first, *others = (self._after[i] for i in predecessors)
-        differing = {f: None for other in others for f, term in other.items() if first.get(f) is not term}
-        differing.update({f: None for other in others for f in first if f not in other})
-        written = dict(first) if differing else first
-        site = self._nodes[dominator].name
-        views = [self._lowering.fields(self._after[i], reached.support) for i in predecessors]
-        for target in differing:
-            values = {i: view.before(target) for i, view in zip(predecessors, views, strict=True)}
-            written[target] = _named(self._fold(region, node, values, None), target, site)
+    def _reaching(self, node: int) -> Term:
+        """The fact that a packet reaches the node."""
+        graph, terms = self._graph, self._terms
+        dominator = graph.dominator[node]
+        if graph.rejoin[dominator] == node:
+            return self._reached[dominator]
+        arriving = {(i, node): terms.true for i in graph.predecessors[node]}
+        onward = self._fold(graph.region(dominator, node), node, arriving, terms.false)
+        return terms.both(self._reached[dominator], onward)
+
+    def _joined(self, node: int) -> Written:
+        """What the packets that reach the node have in their fields."""
+        dominator = self._graph.dominator[node]
+        arriving = self._arriving(node, dominator)
+        first, *others = arriving.values()
+        if not (differing := _differing(first, others)):
+            return first
+        written = dict(first)
+        for target, value in self._selected(dominator, node, arriving, differing):
+            written[target] = _named(value, target, self._graph.nodes[dominator].name)
         self._tie_to_validity(written, differing)
-        return reached, written
+        return written
+
+    def _arriving(self, node: int, since: int, before: int | None = None) -> dict[_Edge, Written]:
+        """The fields on each edge that comes to the node from a stretch of the pipeline."""
+        sources = (i for i in self._graph.predecessors[node] if since <= i < (before or node))
+        return {(i, node): self._after[i] for i in sources}
+
+    def _selected(
+        self, start: int, goal: int, ends: Mapping[_Edge, Written], fields: Iterable[p4.Field]
+    ) -> Iterator[tuple[p4.Field, Term]]:
+        """What each field holds in a packet that has come from the start to one of the ends."""
+        region = self._graph.region(start, goal)
+        views = {edge: self._lowering.fields(written, NO_FACTS) for edge, written in ends.items()}
+        for field in fields:
+            yield (
+                field,
+                self._fold(region, goal, {edge: at.before(field) for edge, at in views.items()}, None),
+            )
+
+    def _commit(self, branch: _LongBranch, node: int, ends: Mapping[_Edge, Written]) -> list[p4.Field]:
+        """Brings the committed fields up to this node of the trunk, and returns those that have changed.
+
+        A packet that has left for the join keeps what it left with. If the join chose among all those
+        versions of a field at once, a cut on the trunk would have to carry every one.
+        """
+        start, committed = branch.latest, dict(branch.committed)
+        changed = _differing(self._before[start], list(ends.values()))
+        earlier = self._lowering.fields(branch.committed, NO_FACTS)
+        for target, if_reached in self._selected(start, node, ends, changed):
+            value = self._terms.select(self._reached[start], if_reached, earlier.before(target))
+            committed[target] = _named(value, target, self._graph.nodes[start].name)
+        self._tie_to_validity(committed, changed)
+        branch.latest, branch.committed = node, committed
+        return changed
 
     def _tie_to_validity(self, written: Written, changed: Iterable[p4.Field]) -> None:
         """Makes each field of a header whose validity has changed a selection by the new validity.
@@ -141,44 +197,45 @@ class _Walk:
                         marked, written[parsed.remembered[field]], terms.false
                     )
 
-    def _region(self, start: int, goal: int) -> list[int]:
-        """The nodes whose branches decide whether and how a packet gets from start to goal, last first."""
-        found, pending = set(), [start]
-        while pending:
-            if (node := self._skip(pending.pop(), goal)) < goal and node not in found:
-                found.add(node)
-                pending += (successor for _, successor in self._branches[node])
-        return sorted(found, reverse=True)
-
-    def _skip(self, node: int, goal: int) -> int:
-        while self._rejoin[node] < goal:
-            node = self._rejoin[node]
-        return node
-
-    def _fold(self, region: list[int], goal: int, arriving: Mapping[int, Term], missing: Term | None) -> Term:
-        """Selects by the predecessor through which a packet arrives. None lets it be anything."""
+    def _fold(self, region: list[int], goal: int, ends: Mapping[_Edge, Term], missing: Term | None) -> Term:
+        """Selects by the edge on which a packet gets to the goal or past it. None lets it be anything."""
         values: dict[int, Term | None] = {}
         value = None
         for node in region:
             value = None
             for fact, successor in reversed(self._branches[node]):
-                then = (
-                    arriving[node] if successor == goal else values.get(self._skip(successor, goal), missing)
-                )
+                if successor >= goal:
+                    then = ends.get((node, successor), missing)
+                else:
+                    then = values[self._graph.skip(successor, goal)]
                 if then is not None:
                     value = then if value is None else self._terms.select(fact, then, value)
             values[node] = value
         return value or self._terms.false
 
 
-def _common(nodes: Sequence[int], parent: Sequence[int], farther: Callable[[set[int]], int]) -> int:
-    """The nearest common ancestor, in a tree in which `farther` picks a node that is no one's ancestor."""
-    front = set(nodes)
-    while len(front) > 1:
-        node = farther(front)
-        front ^= {node}
-        front.add(parent[node])
-    return front.pop()
+def _differing(first: Written, others: Sequence[Written]) -> list[p4.Field]:
+    """The fields that do not hold the same term in all of these."""
+    differing: dict[p4.Field, None] = {}
+    for other in others:
+        if other is not first:
+            differing |= {f: None for f, term in other.items() if first.get(f) is not term}
+            differing |= {f: None for f in first if f not in other}
+    return list(differing)
+
+
+def _adopting(own: Written, committed: Written, changed: Iterable[p4.Field], reached: Term) -> Written:
+    """The trunk's fields, with the committed version of each for which it would wait for no further table.
+
+    Both are right on the trunk. Where it reads the committed one, only that crosses a cut.
+    """
+    adopted = dict(own)
+    for field in changed:
+        if (term := own.get(field)) is None or term.kind == "const":
+            continue
+        if not committed[field].origins & ~(term.origins | reached.origins):
+            adopted[field] = committed[field]
+    return adopted
 
 
 def _drops_if_it_exits(action: p4.Action, program: p4.Program) -> bool:

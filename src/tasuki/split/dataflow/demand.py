@@ -70,16 +70,28 @@ class Demand:
             self.add(operand_uses(self.uses[term]))
 
 
+def needed_operands(use: Use) -> tuple[Term, ...]:
+    """The term's operands, less any arm of a selection that is never taken where the term is wanted."""
+    term, _, care = use
+    if term.kind != "?":
+        return term.operands
+    fact, then, otherwise = term.operands
+    if fact in care and otherwise.kind != "const":
+        return fact, then
+    return (fact, otherwise) if fact.opposite in care and then.kind != "const" else term.operands
+
+
 def operand_uses(use: Use) -> Iterator[Use]:
     term, bits, care = use
     first, last = term.operands[0], term.operands[-1]
     match term.kind:
+        case "?" if first in care or first.opposite in care:
+            yield Use(first, care=care)
+            yield Use(term.operands[1] if first in care else last, bits, care)
         case "?":
             yield Use(first, care=care)
-            if first.opposite not in care:
-                yield Use(term.operands[1], bits, care | first.support)
-            if first not in care:
-                yield Use(last, bits, care | first.opposite.support if first.opposite else care)
+            yield Use(term.operands[1], bits, care | first.support)
+            yield Use(last, bits, care | first.opposite.support if first.opposite else care)
         case "and":
             yield Use(first, care=care)
             yield Use(last, care=care | first.support)

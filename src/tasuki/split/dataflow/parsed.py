@@ -2,7 +2,7 @@
 
 from tasuki import p4
 from tasuki.split.dataflow.terms import Term, Terms, all_bits, make_rivals
-from tasuki.split.parsing import Context, ParserFacts, WireFormat, varbit_bits
+from tasuki.split.parsing import Constants, Context, ParserFacts, WireFormat, parser_constants, varbit_bits
 
 REMEMBERED, MARKED = "$remembered", "$marked"
 _LEAST_MARKED_BITS = 16
@@ -39,6 +39,21 @@ class Parsed(dict[p4.Field, Term]):
             for other, its in facts.contexts.items():
                 if other != header and other not in context.possibly and header not in its.possibly:
                     make_rivals(valid, self[p4.valid(other)])
+        constants = parser_constants(program, facts)
+        self._constants = {field: self._by_headers(field, known) for field, known in constants.items()}
+
+    def _by_headers(self, field: p4.Field, known: Constants) -> Term:
+        """A field in which the parser notes what it found, as a selection by the headers that say the same.
+
+        So nobody reckons with a packet that has, say, a tunnel's header and a note that it has none.
+        """
+        terms = self._terms
+        term = terms.const(min(known.otherwise)) if len(known.otherwise) == 1 else self[field]
+        if term.kind != "const":
+            term.choices = known.possible
+        for header, value in reversed(known.by_header):
+            term = terms.select(self[p4.valid(header)], terms.const(value), term)
+        return term
 
     def _tie(self, term: Term, context: Context) -> None:
         """Notes which headers a packet has in which the term is not 0."""
@@ -47,6 +62,9 @@ class Parsed(dict[p4.Field, Term]):
             term.follows = tuple(self[p4.valid(name)] for name in sorted(filter(None, context.latest)))
 
     def initial(self, field: p4.Field) -> Term:
+        """What the controls find in the field, before they have written it."""
+        if field in self._constants:
+            return self._constants[field]
         if not self._program.type_of(field).varbit:
             return self[field]
         return self._terms.const(2 * self.varbits.index(field) + 2 if field in self.varbits else 0)

@@ -11,7 +11,7 @@ from typing import cast
 
 from tasuki import p4
 from tasuki.split.carry import Part
-from tasuki.split.dataflow import Dataflow, Term, Unit, all_bits, in_order
+from tasuki.split.dataflow import Dataflow, Term, Unit, all_bits, in_order, needed_operands
 from tasuki.split.emit.control import Arithmetic, Group, Item, When
 from tasuki.split.parsing import PREFIX
 
@@ -65,7 +65,7 @@ class Values:
         self._groups: dict[int, list[Item]] = defaultdict(list)
         branches = {unit.branch for unit in part.units}
         for term in in_order(part.uses.keys() - self._received):
-            for operand in term.operands:
+            for operand in self._operands(term):
                 self._waits_for[term] |= self._waits_for[operand]
             if term.kind == "result":
                 writer = term.origins.bit_length() - 1
@@ -93,7 +93,9 @@ class Values:
             return self._read(term, term.source)
         if term.kind == "param":
             return p4.Param(term.value)
-        operands = [self.expression(operand, inside=inside) for operand in term.operands]
+        operands = [self.expression(operand, inside=inside) for operand in self._operands(term)]
+        if len(operands) < len(term.operands):
+            return operands[-1]
         if term.kind == "among":
             return balanced("or", [p4.op("==", operands[0], value) for value in sorted(term.values)])
         return p4.Op(cast("p4.Operator", term.kind), tuple(operands))
@@ -130,6 +132,10 @@ class Values:
         """Whether glue can compute the term before that unit runs."""
         return not self._waits_for[term] & inside
 
+    def _operands(self, term: Term) -> tuple[Term, ...]:
+        """An arm that nobody takes is left out, or else a table might wait a stage for it."""
+        return needed_operands(self._uses[term])
+
     def _can_stand_in(self, field: p4.Field, bits: int) -> bool:
         """Whether a key or a hash sees in this field what an assignment would read from it.
 
@@ -162,7 +168,7 @@ class Values:
         users = self._users(part)
         depth: dict[Term, int] = defaultdict(int)
         for term in in_order(users.keys() - self._received):
-            depth[term] = 1 + max((depth[operand] for operand in term.operands), default=0)
+            depth[term] = 1 + max((depth[operand] for operand in self._operands(term)), default=0)
             shared = bool(term.operands) and (users[term] > 1 or depth[term] > _DEEPEST_EXPRESSION)
             # The switch overwrites some metadata on the way to egress.
             if term.portable and (shared or not term.glue or self._is_metadata(term)):
@@ -185,5 +191,5 @@ class Values:
                 inside, users[term] = 0, users[term] + times
                 if users[term] > times:
                     continue
-            pending += ((operand, inside, len(term.values) or 1) for operand in term.operands)
+            pending += ((operand, inside, len(term.values) or 1) for operand in self._operands(term))
         return users

@@ -1,5 +1,6 @@
 """Makes a program's parser fit to be run by every segment, and says what it proves. Start at `wire.py`."""
 
+from tasuki.split.parsing.constants import Constants, parser_constants
 from tasuki.split.parsing.facts import Context, ParserFacts, parser_facts
 from tasuki.split.parsing.lengths import PARSED_BYTES, noting_lengths, varbit_bits
 from tasuki.split.parsing.stacks import without_stacks
@@ -17,6 +18,7 @@ __all__ = [
     "PARSED_BYTES",
     "PREFIX",
     "SWITCH_HEADERS",
+    "Constants",
     "Context",
     "ParserFacts",
     "WireFormat",
@@ -24,6 +26,7 @@ __all__ = [
     "following",
     "noting_lengths",
     "overran_skip",
+    "parser_constants",
     "parser_facts",
     "step_reads",
     "step_writes",
