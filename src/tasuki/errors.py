@@ -29,6 +29,10 @@ class ConflictError(TasukiError):
     """The caller acted on a state that has since changed, and must look again."""
 
 
+class IncompatibleError(ConflictError):
+    """This version of Tasuki cannot work with its peers or its store. The operator must run another."""
+
+
 class QuotaError(TasukiError):
     """A tenant has all that the operator allows it."""
 

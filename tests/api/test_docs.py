@@ -70,6 +70,11 @@ def test_the_readmes_commands_run_as_written(tmp_path):
         run_steps([(command, "") for command in commands], tmp_path)
 
 
+def test_the_guide_to_changing_the_fabric_runs_as_written(tmp_path):
+    with running_cluster(ROOT / "examples/fabric.json", tmp_path / "run"):
+        run_steps(list(steps_of("changing-the-fabric.md")), tmp_path, TASUKI_STATE="run")
+
+
 def test_the_formats_that_are_shown_can_be_read():
     fabric, deployment = map(yaml.safe_load, blocks("api.md", "yaml"))
     assert load_service(deployment, load_fabric(fabric)).ports

@@ -1,12 +1,10 @@
 from contextlib import closing
-from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 from tasuki.cluster import Role, StateFolder
 from tasuki.cluster.layout.blueprint import Blueprint
-from tasuki.cluster.layout.drafting import first_loss
 from tasuki.cluster.layout.machines import draft_cluster
 from tasuki.cluster.layout.ports import PortClaims
 from tasuki.errors import InputError
@@ -48,11 +46,3 @@ def test_clusters_never_share_ports_nor_use_ephemeral_ones():
         assert len(set(taken)) == len(taken)
         assert low < 10240 or not any(low <= port <= high for port in taken)
         assert not second.reclaim(taken[0])
-
-
-def test_a_fabric_may_gain_but_not_lose_or_change():
-    fabric = clos()
-    assert first_loss(fabric, clos(pods=3, spines=3)) is None
-    assert "link" in first_loss(fabric, clos(mbps=10))
-    assert "link" in first_loss(fabric, replace(fabric, links=fabric.links[1:]))
-    assert "switch" in first_loss(fabric, clos(pods=1))

@@ -4,7 +4,6 @@ import json
 import os
 import signal
 import socket
-from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -18,7 +17,7 @@ from tasuki.cluster.etcd import find_etcd
 from tasuki.cluster.layout import drafting
 from tasuki.cluster.layout.machines import Authority
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
-from tasuki.errors import TasukiError, UnavailableError
+from tasuki.errors import UnavailableError
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tasuki.workload import clos
 from tests.cluster.test_up import tasuki
@@ -72,26 +71,6 @@ class Tenant:
             return int.from_bytes(self.host.recv(2048)[14:20]) == MARK
         except TimeoutError:
             return False
-
-
-def test_a_fabric_grows_under_traffic_and_its_new_links_carry_packets(tmp_path):
-    with (
-        running_cluster(ONE_POD, tmp_path) as cluster,
-        closing(Tenant("old", 100, "pod0-rack0", "pod0-rack0")) as old,
-        closing(Tenant("new", 200, "pod0-rack0", "pod1-rack0")) as new,
-    ):
-        old.deploy(cluster)
-        nodes = cluster.processes(Role.SWITCH, Role.ENDPOINT)
-        with ThreadPoolExecutor(1) as pool:
-            growth = pool.submit(cluster.grow, TWO_PODS)
-            while wait([growth], 0.01).not_done:
-                assert old.gets_through(cluster)
-            growth.result()
-        assert nodes.items() <= cluster.processes().items()
-        new.deploy(cluster)
-        assert new.gets_through(cluster)
-        with pytest.raises(TasukiError, match="can only grow"):
-            cluster.grow(ONE_POD)
 
 
 def test_a_backup_brings_a_deployment_to_life_in_a_fresh_cluster(tmp_path):

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from tasuki.fabric import ArrayNeed, Demand, Fabric, Needs, Port, Refusal, Service, TableNeed
 from tasuki.forwarding import NodeReport, Register
-from tasuki.place import Chain, ChainSegment, Network, Placement
+from tasuki.place import Chain, ChainSegment, Placement
 from tasuki.rollout import (
     DEFAULT_POLICY,
     Build,
@@ -20,7 +20,6 @@ from tasuki.rollout import (
     intent,
 )
 from tasuki.rollout.admission import place_job
-from tasuki.rollout.jobs import Procedure
 from tasuki.workload import clos
 from tests.simulator.tenants import MODEL
 from tests.simulator.world import Weather, World
@@ -28,16 +27,6 @@ from tests.simulator.world import Weather, World
 
 def small_clos(**changes) -> Fabric:
     return clos(**{"pods": 2, "racks": 2, "planes": 2, "spines": 2, "mbps": 1000, "model": MODEL} | changes)
-
-
-def run_here(procedure: Procedure, network: Network) -> object:
-    """Runs a procedure that waits for nothing but jobs."""
-    outcome = None
-    try:
-        while True:
-            outcome = procedure.send(outcome).job.run(network)
-    except StopIteration as stop:
-        return stop.value
 
 
 def observed_with(situation: Situation, reports: Mapping[str, NodeReport | None]) -> Observed:

@@ -8,7 +8,8 @@ import pytest
 
 from tasuki.forwarding import NOT_DROPS
 from tasuki.rollout import DEFAULT_POLICY, AdminState, intent, packet_counts, planner
-from tests.rollout.scenario import Scenario, observed_with, run_here, small_clos
+from tasuki.rollout.jobs import run_here
+from tests.rollout.scenario import Scenario, observed_with, small_clos
 
 ALLOWED_S = 1.0
 

@@ -7,6 +7,7 @@ from functools import partial
 
 from tests.simulator.copies import CopyingWorld
 from tests.simulator.paths import ReturningWorld
+from tests.simulator.refits import RefittingWorld
 from tests.simulator.world import World
 from tests.simulator.writes import WritingWorld
 
@@ -31,9 +32,11 @@ def main() -> None:
         "--copies", action="store_true", help="they write, and programs make copies and passes"
     )
     parser.add_argument("--paths", action="store_true", help="each packet that has a path must arrive")
+    parser.add_argument("--refits", action="store_true", help="the fabric changes, and machines are upgraded")
     args = parser.parse_args()
     world = CopyingWorld if args.copies else WritingWorld if args.writes else World
     world = ReturningWorld if args.paths else world
+    world = RefittingWorld if args.refits else world
     if args.replay is not None:
         return world.of(args.replay, args.kind, log=print).run()
     seeds = range(args.first, args.first + args.seeds)

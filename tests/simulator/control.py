@@ -87,7 +87,9 @@ class Leader:
         return bool(self._askers)
 
     def situation(self, now_s: float) -> Situation:
-        return Situation(self.world.network, self.state, self._observer.observed(), now_s, self.world.policy)
+        return Situation(
+            self.reconciler.network, self.state, self._observer.observed(), now_s, self.world.policy
+        )
 
     # The reconciler
 
@@ -179,7 +181,9 @@ class Leader:
 
     def _solve(self, job) -> object:
         try:
-            return self.world.compile(job) if isinstance(job, CompileJob) else job.run(self.world.network)
+            return (
+                self.world.compile(job) if isinstance(job, CompileJob) else job.run(self.reconciler.network)
+            )
         except TasukiError as error:
             return error
 

@@ -39,6 +39,13 @@ class Link(Document):
     mbps: float
 
 
+class LinkEnds(Document):
+    """A link between two switches, or from a rack to one of its switches."""
+
+    a: str
+    b: str
+
+
 class Fabric(Document):
     """The topology, in the form of a fabric file."""
 
@@ -108,7 +115,10 @@ class FabricStatus(Document):
 
     nodes: int
     links: int
-    """Both grow with `tasuki fabric apply`, and then the topology is worth asking for again."""
+    revision: int = 0
+    """When this changes, the topology is worth asking for again."""
+    drained_links: tuple[LinkEnds, ...] = ()
+    """No new route crosses these."""
     states: dict[str, SwitchState]
     """Of the switches that are not in service, and the endpoints that are down."""
     blocked: tuple[str, ...]
@@ -121,7 +131,9 @@ class FabricStatus(Document):
 
 
 class MaintenanceRequest(Input):
-    switches: list[str]
+    switches: list[str] = Field(default_factory=list)
+    links: list[LinkEnds] = Field(default_factory=list)
+    """A request is refused if a deployment cannot do without these, even if drops are allowed."""
     allow_drops: bool = False
     """Drain even a switch that some flows cannot do without. Their drops are counted."""
 
@@ -141,6 +153,10 @@ class Maintenance(Document):
     created_s: float
     drained: tuple[str, ...]
     blocked: tuple[BlockedSwitch, ...]
+    links: tuple[LinkEnds, ...] = ()
+    drained_links: tuple[LinkEnds, ...] = ()
+    """These may be unplugged. They are all of `links`, or none."""
+    links_blocked: tuple[Reason, ...] = ()
 
 
 class MaintenancePlan(Document):

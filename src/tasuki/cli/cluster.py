@@ -1,4 +1,4 @@
-"""Commands that run a cluster: `up`, `node`, `fabric apply` and `cluster`."""
+"""Commands that run a cluster: `up`, `upgrade`, `node` and `cluster`."""
 
 import sys
 from pathlib import Path
@@ -6,9 +6,11 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tasuki.cli.remote.options import remote
+from tasuki.cli.exits import ExitCode
+from tasuki.cli.remote.options import Timeout, remote
 
 if TYPE_CHECKING:
+    from tasuki import api
     from tasuki.cli.remote.session import Session
     from tasuki.cluster.layout.blueprint import Blueprint
 
@@ -16,7 +18,6 @@ PANEL = "Run a cluster"
 
 app = typer.Typer()
 node_app = typer.Typer(no_args_is_help=True, help="Start and stop single processes on this machine.")
-fabric_app = typer.Typer(no_args_is_help=True, help="Grow the running fabric.")
 cluster_app = typer.Typer(no_args_is_help=True, help="Prepare, stop and start a cluster of several machines.")
 
 State = Annotated[
@@ -55,6 +56,7 @@ def up(
     cluster: Annotated[Path | None, typer.Option(help="A file from `tasuki cluster init`.")] = None,
     machine: Annotated[str | None, typer.Option(help="Which machine of that file this is.")] = None,
     stop_with_stdin: Annotated[bool, typer.Option("--stop-with-stdin", hidden=True)] = False,
+    take_over: Annotated[bool, typer.Option("--take-over", hidden=True)] = False,
 ) -> None:
     """Run a cluster, or this machine's share of one, until interrupted. An old DIR resumes.
 
@@ -66,7 +68,7 @@ def up(
     from tasuki.cluster import StateFolder
     from tasuki.cluster.layout.blueprint import Blueprint
     from tasuki.cluster.service import Conduct
-    from tasuki.cluster.up import Choices, up_alone, up_as
+    from tasuki.cluster.up import Choices, up_again, up_alone, up_as
     from tasuki.fabric import load_fabric
     from tasuki.logs import configure_logging
 
@@ -79,7 +81,9 @@ def up(
         on_ready=lambda blueprint: _say_ready(blueprint, folder.info_file),
     )
     choices = Choices(store, orchestrators, vxlan_host, tuple(deliver_to or ()) or None, exact_timing)
-    if fabric and not (cluster or machine):
+    if take_over:
+        up_again(folder, conduct)
+    elif fabric and not (cluster or machine):
         up_alone(load_fabric(fabric.read_bytes()), folder, conduct, choices)
     elif cluster and machine and not fabric and choices == Choices():
         up_as(machine, Blueprint.read(cluster), folder, conduct)
@@ -124,24 +128,41 @@ def stop(name: ProcessName, state: State) -> None:
     ask(StateFolder(state), StopProcess(name))
 
 
-@fabric_app.command()
-def apply(
-    fabric: Annotated[Path, typer.Argument(help="The whole new fabric, as JSON or YAML.", dir_okay=False)],
+@app.command(rich_help_panel=PANEL)
+def upgrade(
     state: State,
+    wait: Annotated[bool, typer.Option(help="Return only once all is replaced, or is blocked.")] = True,
+    timeout_s: Timeout = 3600,
 ) -> None:
-    """Add switches, endpoints and links to the running cluster. Traffic flows on; the API pauses briefly.
+    """Replace this machine's running Tasuki with the one that runs this command, while traffic flows.
+
+    Run it on every machine. They take turns, and each switch is drained before it restarts.
 
     Example:
-      tasuki fabric apply larger.json --state run
+      tasuki upgrade --state /var/lib/tasuki
     """
-    from tasuki.cluster import Role, RunningCluster
-    from tasuki.fabric import load_fabric
+    from tasuki import __version__
+    from tasuki.cluster import StateFolder
+    from tasuki.cluster import upgrade as upgrading
 
-    cluster = RunningCluster(state)
-    before = cluster.processes()
-    cluster.grow(load_fabric(fabric.read_bytes()))
-    added = cluster.processes(Role.SWITCH, Role.ENDPOINT).keys() - before.keys()
-    typer.echo(f"The cluster runs {fabric}, with {len(added)} new nodes.")
+    folder, said = StateFolder(state), [""]
+
+    def say(machine: "api.Machine") -> None:
+        if machine.waiting_for and machine.waiting_for != said[-1]:
+            said.append(machine.waiting_for)
+            typer.echo(f"waiting for {machine.waiting_for}", err=True)
+
+    replaced = upgrading.begin(folder)
+    typer.echo(f"The supervisor is now Tasuki {__version__}, and has {len(replaced)} processes to replace.")
+    if not wait:
+        return
+    machine = upgrading.wait(folder, replaced, timeout_s=timeout_s, on_progress=say)
+    for reason in machine.blocked:
+        typer.echo(f"blocked: {reason.message}")
+    if machine.blocked:
+        typer.echo("It goes on once that switch is drained, as by `tasuki drain SWITCH --allow-drops`.")
+        raise typer.Exit(ExitCode.REFUSED)
+    typer.echo(f"Machine {machine.name} runs Tasuki {machine.version}.")
 
 
 @cluster_app.command()

@@ -7,7 +7,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from tasuki.cli.cluster import PANEL, fabric_app
+from tasuki.cli.cluster import PANEL
+from tasuki.cli.remote.hardware import fabric_app
 
 if TYPE_CHECKING:
     from tasuki.fabric import Fabric, SwitchModel

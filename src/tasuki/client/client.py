@@ -221,6 +221,34 @@ class Client:
     def fabric(self) -> api.Fabric:
         return self._get(api.Fabric, "fabric")
 
+    def plan_fabric(self, body: bytes) -> api.FabricPlan:
+        """`body` is a whole fabric file, as JSON or YAML."""
+        return self._ask(api.FabricPlan, Request("POST", _path("fabric", "plan"), SOLVE_TIMEOUT_S, body))
+
+    def apply_fabric(self, body: bytes) -> api.FabricPlan:
+        """It returns once the change is durable, which is before it is done."""
+        return self._ask(api.FabricPlan, Request("PUT", _path("fabric"), SOLVE_TIMEOUT_S, body))
+
+    def fabric_change(self) -> api.FabricChange:
+        return self._get(api.FabricChange, "fabric", "change")
+
+    def wait_for_fabric(
+        self, *, timeout_s: float = 1800.0, on_progress: Callable[[api.FabricChange], object] = lambda _: None
+    ) -> api.FabricChange:
+        """Until the change is done, or blocked."""
+        deadline_s = time.monotonic() + timeout_s
+        while (change := self.fabric_change()).state != "done" and not change.blocked:
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(
+                    f"After {timeout_s:.0f} s the change still waits for {change.waiting_for}. It goes on."
+                )
+            on_progress(change)
+            time.sleep(POLL_S)
+        return change
+
+    def machines(self) -> list[api.Machine]:
+        return self._get(list[api.Machine], "machines")
+
     def switch(self, name: str) -> api.SwitchDetail:
         return self._get(api.SwitchDetail, "switches", name)
 

@@ -1,7 +1,8 @@
 """Starts and supervises processes, on one machine or several.
 
 `layout` says what runs where. On each machine, `up` runs a `service` that keeps that machine's share of
-the `processes` alive, and answers `requests`. `etcd` decides when a store member may vote.
+the `processes` alive, and answers `requests`. Its `agent` follows the leader's orders, when the fabric
+changes and during an `upgrade`. `etcd` decides when a store member may vote.
 
 Only the light parts are exported here, since `tasuki node start` imports this package.
 """

@@ -6,6 +6,7 @@ import msgspec
 
 from tasuki.cluster.state import StateFolder
 from tasuki.errors import NotFoundError, TasukiError
+from tasuki.software import Software
 
 
 class StartProcess(msgspec.Struct, frozen=True, tag=True):
@@ -20,11 +21,15 @@ class StopProcess(msgspec.Struct, frozen=True, tag=True):
     name: str
 
 
-class GrowFabric(msgspec.Struct, frozen=True, tag=True):
-    document: bytes
+class Upgrade(msgspec.Struct, frozen=True, tag=True):
+    """Become the Tasuki that this interpreter finds."""
+
+    software: Software
+    python: str
+    python_path: str | None = None
 
 
-Request = StartProcess | StopProcess | GrowFabric
+Request = StartProcess | StopProcess | Upgrade
 
 
 class Reply(msgspec.Struct, frozen=True):

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from tasuki.cluster.requests import GrowFabric, StartProcess, StopProcess, ask
+from tasuki.cluster.requests import StartProcess, StopProcess, ask
 from tasuki.cluster.state import ProcessInfo, Role, StateFolder
 from tasuki.errors import TasukiError, UnavailableError
 
@@ -46,12 +46,6 @@ class RunningCluster:
     def stop(self, name: str) -> None:
         """Kill it, and keep it down."""
         ask(self.state, StopProcess(name))
-
-    def grow(self, fabric: "Fabric") -> None:
-        """Add switches, endpoints and links. Returns once a leader has heard of them all."""
-        from tasuki.fabric import dump_fabric
-
-        ask(self.state, GrowFabric(dump_fabric(fabric)))
 
     def directory(self) -> "Directory":
         from tasuki.cluster.layout.blueprint import Blueprint

@@ -2,12 +2,14 @@
 
 import asyncio
 import itertools
+import os
 import signal
 import ssl
 import sys
 from collections.abc import Callable
 from contextlib import AsyncExitStack, closing, suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import httpx
@@ -15,13 +17,15 @@ import msgspec
 import structlog
 
 from tasuki import priorities
+from tasuki.cluster.agent import Agent, TakePort, check_software
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
-from tasuki.cluster.processes.children import open_fork_server
+from tasuki.cluster.processes.children import open_fork_servers
+from tasuki.cluster.processes.messages import Inheritance
 from tasuki.cluster.processes.supervisor import Supervisor
-from tasuki.cluster.requests import GrowFabric, Reply, Request, StartProcess, StopProcess
-from tasuki.cluster.state import Role, StateFolder
-from tasuki.errors import ConflictError, TasukiError, UnavailableError
-from tasuki.fabric import Fabric, load_fabric
+from tasuki.cluster.requests import Reply, Request, StartProcess, StopProcess, Upgrade
+from tasuki.cluster.state import Role, StateFolder, replace_file
+from tasuki.errors import ConflictError, TasukiError
+from tasuki.software import THIS_SOFTWARE
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keyring
 from tasuki.wire.overload import OverloadRelay
@@ -32,16 +36,13 @@ if TYPE_CHECKING:
     from tasuki.cluster.etcd import Member
 
 _POLL_S = 0.1
-_GROWTH_TIMEOUT_S = 120.0
+_FIRST_REPORT_S = 3.0
 _TRIM_LOGS_EVERY_S = 60.0
 _LOG_TAIL_LINES = 12
 _PLANNED_STOP_S = 15.0
 """Long enough to elect a leader, and for that one to wait for traffic to come to rest."""
 
 log = structlog.get_logger()
-
-Fit = Callable[[Blueprint, Fabric], Blueprint]
-"""Extends a blueprint to a larger fabric."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,43 +61,35 @@ class Conduct:
 class Service:
     _supervisor: Supervisor
 
-    def __init__(self, machine: str, state: StateFolder, conduct: Conduct, fit: Fit | None) -> None:
+    def __init__(self, machine: str, state: StateFolder, conduct: Conduct, take_port: TakePort) -> None:
         self._machine = machine
         self._state = state
         self._conduct = conduct
-        self._fit = fit
-        self._growing = asyncio.Lock()
+        self._take_port = take_port
+        self._members: dict[str, Member] = {}
+        self._first_niceness = os.nice(0)
         self._is_ready = False
         self._last_directory: tuple[Blueprint, Directory] | None = None
         self._told_to_stop = asyncio.Event()
 
-    def run(self, blueprint: Blueprint) -> None:
-        members = _members(blueprint, self._machine, self._state)
+    def run(self, blueprint: Blueprint, inheritance: Inheritance | None = None) -> None:
+        """With an `inheritance`, the machine's processes are running already."""
+        self._members = members_of(blueprint, self._machine, self._state)
         blueprint.install(self._state, self._machine)
         try:
             with suppress(asyncio.CancelledError):
-                asyncio.run(self._serve(blueprint, members))
+                asyncio.run(self._serve(blueprint, inheritance))
         except* (TasukiError, OSError) as errors:
             raise errors.exceptions[0] from None
 
-    async def _serve(self, blueprint: Blueprint, members: dict[str, "Member"]) -> None:
+    async def _serve(self, blueprint: Blueprint, inheritance: Inheritance | None) -> None:
         self._listen_for_stop()
+        is_checked = inheritance is not None or len(blueprint.machines) == 1
+        if not is_checked:  # If the others are up, a version that cannot work with them starts nothing.
+            async with http_client(blueprint, self._state) as client:
+                is_checked = await check_software(client, blueprint, self._machine)
         async with AsyncExitStack() as stack:
-            children = await stack.enter_async_context(open_fork_server(self._state))
-            for member in members.values():
-                stack.callback((await member.bear_witness()).close)
-            tasks = await stack.enter_async_context(asyncio.TaskGroup())
-            tasks.create_task(children.follow())
-            self._supervisor = Supervisor(
-                blueprint,
-                self._machine,
-                self._state,
-                children=children,
-                members=members,
-                tasks=tasks,
-                restart=self._conduct.restart,
-            )
-            await self._supervisor.start_all()
+            tasks = await self._start_processes(stack, blueprint, inheritance or Inheritance())
             if address := blueprint.process_probe(self._machine):
                 stack.callback(
                     ProcessProbe(address, Keyring(self._state.keys_file), self._supervisor.pid_of).close
@@ -107,7 +100,13 @@ class Service:
                 priorities.go_before_nodes()
             with self._state.socket_path() as path:
                 stack.callback((await asyncio.start_unix_server(self._answer, path)).close)
-            await self._announce(blueprint, tasks.create_task(self._get_ready(blueprint)))
+            new_client = partial(http_client, state=self._state)
+            agent = Agent(self._machine, self._state, self._supervisor, new_client, self._take_port)
+            tasks.create_task(agent.run(is_checked=is_checked))
+            if inheritance:
+                self._supervisor.announce()
+            else:
+                await self._announce(blueprint, tasks.create_task(self._get_ready(blueprint, agent)))
             self._is_ready = True
             tasks.create_task(self._trim_logs())
             await self._told_to_stop.wait()
@@ -121,6 +120,32 @@ class Service:
         if not self._last_directory or self._last_directory[0] is not blueprint:
             self._last_directory = blueprint, blueprint.directory(self._state)
         return self._last_directory[1]
+
+    async def _start_processes(
+        self, stack: AsyncExitStack, blueprint: Blueprint, inheritance: Inheritance
+    ) -> asyncio.TaskGroup:
+        """Start this machine's share, for as long as the stack lasts. Return the tasks that look after it."""
+        fork_servers = await stack.enter_async_context(
+            open_fork_servers(self._state, inheritance.fork_servers)
+        )
+        tasks = asyncio.TaskGroup()
+        self._supervisor = Supervisor(
+            blueprint,
+            self._machine,
+            self._state,
+            fork_servers=fork_servers,
+            members=self._members,
+            tasks=tasks,
+            restart=self._conduct.restart,
+        )
+        await stack.enter_async_context(tasks)
+        self._supervisor.inherit(inheritance)  # Before any wait, during which one of them might end.
+        for fork_server in fork_servers:
+            tasks.create_task(fork_server.follow())
+        for member in self._members.values():
+            stack.callback((await member.bear_witness()).close)
+        await self._supervisor.start_all()
+        return tasks
 
     def _listen_for_stop(self) -> None:
         """A signal begins a planned stop. One while starting, or a second, ends everything at once."""
@@ -144,24 +169,27 @@ class Service:
             await asyncio.to_thread(self._state.trim_logs)
             await asyncio.sleep(_TRIM_LOGS_EVERY_S)
 
-    async def _get_ready(self, blueprint: Blueprint) -> None:
+    async def _get_ready(self, blueprint: Blueprint, agent: Agent) -> None:
         if any(PLAIN_PEER_PORT in process.ports for process in blueprint.processes.values()):
             from tasuki.cluster.etcd import upgrade
 
             await self._supervisor.restart_store(await upgrade.finish(blueprint, self._state))
         await _wait_until_ready(blueprint, self._state)
+        with suppress(TimeoutError):  # A leader that is frozen takes no report, and must still be reached.
+            await asyncio.wait_for(agent.has_reported.wait(), _FIRST_REPORT_S)
 
     async def _announce(self, blueprint: Blueprint, ready: asyncio.Task[None]) -> None:
         """Among several machines, the others may start much later, so `cluster.json` does not wait."""
-        if len(blueprint.machines) == 1:
-            outcomes: list[asyncio.Future[Any]] = [ready, self._supervisor.first_death]
-            await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
-            if not ready.done():
-                raise TasukiError(_obituary(self._state, self._supervisor.first_death.result()))
-        else:
+        fatal = self._supervisor.first_death
+        if len(blueprint.machines) > 1:
+            fatal = self._supervisor.unfit
             self._conduct.on_waiting(blueprint)
+            self._supervisor.announce()
+        outcomes: list[asyncio.Future[Any]] = [ready, fatal]
+        await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
+        if not ready.done():
+            raise TasukiError(_obituary(self._state, fatal.result()))
         self._supervisor.announce()
-        await ready
         self._conduct.on_ready(blueprint)
 
     async def _answer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -173,33 +201,43 @@ class Service:
                         await self._supervisor.start(name, wipe=wipe, trust_disk=trust_disk)
                     case StopProcess(name):
                         await self._supervisor.stop(name)
-                    case GrowFabric(document):
-                        async with self._growing:
-                            await self._grow(load_fabric(document))
+                    case Upgrade() as upgrade:
+                        await self._become(upgrade, writer)
             except (TasukiError, OSError, msgspec.DecodeError) as error:
                 reply = Reply(str(error))
             writer.write(msgspec.json.encode(reply))
 
-    async def _grow(self, fabric: Fabric) -> None:
-        if self._fit is None:
-            raise ConflictError(
-                "The fabric of a cluster file cannot grow while it runs: see docs/operating.md."
-            )
-        old = load_fabric(self._supervisor.blueprint.fabric)
-        if fabric == old:
-            return
-        blueprint = self._fit(self._supervisor.blueprint, fabric)
-        rewired = [name for name, had in old.neighbours.items() if len(fabric.neighbours[name]) > len(had)]
-        await self._supervisor.adopt(blueprint, rewired)
-        try:
-            await asyncio.wait_for(_wait_for(any, "readyz", blueprint, self._state), _GROWTH_TIMEOUT_S)
-        except TimeoutError:
-            raise UnavailableError(
-                "The fabric has grown, but no orchestrator has taken the lead yet."
-            ) from None
+    async def _become(self, upgrade: Upgrade, asker: asyncio.StreamWriter) -> None:
+        """Turn this process into another version's supervisor, and leave it every child."""
+        upgrade.software.require_fit({"this machine": THIS_SOFTWARE})
+        if not self._is_ready or self._told_to_stop.is_set():
+            raise ConflictError("This machine is starting or stopping. Upgrade it once the cluster is up.")
+        inheritance = await self._supervisor.bequeath()
+        for name, member in self._members.items():
+            if self._supervisor.boot_of(name) and not member.is_running:
+                raise ConflictError(f"{name} is waiting to join the store. Upgrade once it has.")
+        replace_file(self._state.inheritance_file, msgspec.json.encode(inheritance), durable=False)
+        command = [
+            upgrade.python,
+            "-P",
+            "-m",
+            "tasuki",
+            "up",
+            "--take-over",
+            "--state",
+            str(self._state.path),
+        ]
+        command += [] if self._conduct.restart else ["--no-restart"]
+        command += ["--stop-with-stdin"] if self._conduct.stop_with_stdin else []
+        environment = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
+        environment |= {"PYTHONPATH": upgrade.python_path} if upgrade.python_path else {}
+        log.info("becoming another version", version=upgrade.software.version, python=upgrade.python)
+        asker.write(msgspec.json.encode(Reply()))
+        os.setpriority(os.PRIO_PROCESS, 0, self._first_niceness)  # Its fork server counts from there.
+        os.execve(upgrade.python, command, environment)
 
 
-def _members(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[str, "Member"]:
+def members_of(blueprint: Blueprint, machine: str, state: StateFolder) -> dict[str, "Member"]:
     names = [name for name, process in blueprint.share(machine).items() if process.role is Role.STORE]
     if not names:
         return {}
@@ -212,7 +250,7 @@ async def _save_what_switches_hold(blueprint: Blueprint, state: StateFolder) -> 
     """Ask the leader for a planned stop. Without one in time, the stop is as a crash of every switch."""
     headers = {"Authorization": f"Bearer {blueprint.operator_token}"}
     try:
-        async with asyncio.timeout(_PLANNED_STOP_S), _http_client(blueprint, state) as client:
+        async with asyncio.timeout(_PLANNED_STOP_S), http_client(blueprint, state) as client:
             for url in itertools.cycle(blueprint.api_urls()):
                 with suppress(httpx.HTTPError):
                     if (
@@ -224,7 +262,7 @@ async def _save_what_switches_hold(blueprint: Blueprint, state: StateFolder) -> 
         log.warning("no leader saved the registers and the latest counts", waited_s=_PLANNED_STOP_S)
 
 
-def _http_client(blueprint: Blueprint, state: StateFolder) -> httpx.AsyncClient:
+def http_client(blueprint: Blueprint, state: StateFolder) -> httpx.AsyncClient:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     if tls := blueprint.tls(state):
         context.load_verify_locations(tls.authority)
@@ -241,7 +279,7 @@ async def _wait_until_ready(blueprint: Blueprint, state: StateFolder) -> None:
 async def _wait_for(
     enough: Callable[[list[bool]], bool], path: str, blueprint: Blueprint, state: StateFolder
 ) -> None:
-    async with _http_client(blueprint, state) as client:
+    async with http_client(blueprint, state) as client:
 
         async def answers(url: str) -> bool:
             try:

@@ -51,6 +51,7 @@ class ClusterInfo:
     token: str
     processes: tuple[ProcessInfo, ...]
     authority: str | None = None
+    machine: str = ""
 
 
 class StateFolder:
@@ -59,6 +60,7 @@ class StateFolder:
         self.info_file = self.path / "cluster.json"
         self.blueprint_file = self.path / "blueprint.json"
         self.keys_file = self.path / "keys.json"
+        self.inheritance_file = self.path / "inheritance.json"
         self.sqlite_file = self.path / "store.db"
         self.tls_folder = self.path / "tls"
         self.code_folder = self.path / "machine-code"
@@ -90,8 +92,11 @@ class StateFolder:
         replace_file(self.info_file, msgspec.json.encode(info), durable=False)
 
     @contextmanager
-    def held(self) -> Iterator[None]:
-        """Create the folder, and keep every other supervisor and every other user out of it."""
+    def held(self, *, is_running: bool = False) -> Iterator[None]:
+        """Create the folder, and keep every other supervisor and every other user out of it.
+
+        If its cluster `is_running`, this process held the folder before it became another version.
+        """
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         with self._private(), (self.path / "lock").open("w") as lock:
             try:
@@ -99,7 +104,8 @@ class StateFolder:
             except BlockingIOError:
                 raise ConflictError(f"A cluster is already running in {self.path}.") from None
             (self.path / "logs").mkdir(exist_ok=True)
-            self.info_file.unlink(missing_ok=True)
+            if not is_running:
+                self.info_file.unlink(missing_ok=True)
             try:
                 yield
             finally:

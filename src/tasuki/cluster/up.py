@@ -2,9 +2,12 @@
 
 import ipaddress
 import socket
+from collections.abc import Callable
 from contextlib import closing
 from dataclasses import dataclass, replace
+from functools import partial
 
+import msgspec
 import structlog
 
 from tasuki.cluster.layout import drafting
@@ -15,7 +18,8 @@ from tasuki.cluster.layout.blueprint import (
     Machine,
     install_certificate,
 )
-from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
+from tasuki.cluster.layout.ports import LOOPBACK, PortClaims, is_free, take_first
+from tasuki.cluster.processes.messages import Inheritance
 from tasuki.cluster.service import Conduct, Service
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, InputError
@@ -38,38 +42,56 @@ class Choices:
 def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choices) -> None:
     """Run a whole cluster on loopback, which only the endpoints' VXLAN may leave."""
     with state.held(), closing(PortClaims()) as ports:
-
-        def fit(blueprint: Blueprint, fabric: Fabric) -> Blueprint:
-            if blueprint.fabric and (loss := drafting.first_loss(load_fabric(blueprint.fabric), fabric)):
-                raise ConflictError(
-                    f"A cluster's fabric can only grow, and this one removes or changes {loss}."
-                )
-            count = choices.orchestrators or len(blueprint.names(Role.ORCHESTRATOR)) or 1
-            blueprint = drafting.with_control(
-                blueprint, fabric, [LOCAL_MACHINE], ports.take, orchestrators=count
-            )
-            return drafting.with_nodes(blueprint, fabric, [LOCAL_MACHINE], ports.take)
-
         if state.blueprint_file.exists():
             blueprint = _with_free_ports(_resume(state, choices.store), ports)
-            if drafting.first_loss(fabric, grown := load_fabric(blueprint.fabric)) is None:
-                fabric = grown
+            if (kept := load_fabric(blueprint.fabric)) != fabric:
+                log.warning("the cluster resumes with its own fabric: change that with `tasuki fabric apply`")
+                fabric = kept
         else:
             blueprint = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, choices.store or "sqlite")
         if blueprint.store == "etcd":
             blueprint = _with_store_tls(blueprint, state, ports)
         blueprint = _as_chosen(blueprint, choices)
-        Service(LOCAL_MACHINE, state, conduct, fit).run(fit(blueprint, fabric))
+        count = choices.orchestrators or len(blueprint.names(Role.ORCHESTRATOR)) or 1
+        blueprint = drafting.with_control(blueprint, fabric, [LOCAL_MACHINE], ports.take, orchestrators=count)
+        blueprint = drafting.with_nodes(blueprint, fabric, [LOCAL_MACHINE], ports.take)
+        Service(LOCAL_MACHINE, state, conduct, ports.take).run(blueprint)
 
 
 def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Conduct) -> None:
-    """Run one machine's share of a cluster file."""
+    """Run one machine's share of a cluster file. The fabric may have changed since that was written."""
     if machine not in blueprint.machines:
         raise InputError(f"The cluster file has no machine {machine}, only {', '.join(blueprint.machines)}.")
     with state.held():
-        if state.blueprint_file.exists() and Blueprint.read(state.blueprint_file).id != blueprint.id:
-            raise ConflictError(f"{state.path} holds the state of another cluster.")
-        Service(machine, state, conduct, fit=None).run(blueprint)
+        if state.blueprint_file.exists():
+            last = Blueprint.read(state.blueprint_file)
+            if last.id != blueprint.id:
+                raise ConflictError(f"{state.path} holds the state of another cluster.")
+            blueprint = replace(
+                blueprint, fabric=last.fabric, processes=last.processes, probe_ports=last.probe_ports
+            )
+        Service(machine, state, conduct, _later_ports(blueprint, machine)).run(blueprint)
+
+
+def up_again(state: StateFolder, conduct: Conduct) -> None:
+    """Carry on where an earlier version of this very process left off (see `upgrade`)."""
+    with state.held(is_running=True), closing(PortClaims()) as ports:
+        inheritance = msgspec.json.decode(state.inheritance_file.read_bytes(), type=Inheritance)
+        state.inheritance_file.unlink()
+        blueprint, machine = Blueprint.read(state.blueprint_file), inheritance.machine
+        is_alone = list(blueprint.machines) == [LOCAL_MACHINE] and not blueprint.authority
+        for process in blueprint.processes.values() if is_alone else ():
+            for port in process.ports.values():
+                ports.reclaim(port)
+        take_port = ports.take if is_alone else _later_ports(blueprint, machine)
+        Service(machine, state, conduct, take_port).run(blueprint, inheritance)
+
+
+def _later_ports(blueprint: Blueprint, machine: str) -> Callable[[], int]:
+    """Give a machine's added nodes the free ports that follow those which it has."""
+    host = blueprint.machines[machine].host
+    last = max(port for process in blueprint.processes.values() for port in process.ports.values())
+    return partial(take_first, (port for port in range(last + 1, 1 << 16) if is_free(port, host)))
 
 
 def _with_store_tls(blueprint: Blueprint, state: StateFolder, ports: PortClaims) -> Blueprint:

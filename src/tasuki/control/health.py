@@ -24,6 +24,7 @@ from tasuki.store import Store
 
 LOOK_EVERY_S = 1.0
 ANSWER_WITHIN_S = 3.0
+RESTART_TAKES_S = 10.0
 _MOST_NAMED = 4
 
 Parts = Mapping[str, api.Role]
@@ -64,6 +65,9 @@ class Health:
         down |= {each.name: "controller" for each in self._leader.fleet.controllers() if not each.alive}
         situation = self._leader.situation()
         for name in () if situation.state.is_stopped else situation.observed.down:
+            is_due_back = situation.now_s < situation.observed.down[name] + RESTART_TAKES_S
+            if situation.state.node(name).is_restarting and is_due_back:
+                continue
             if situation.admin_state(name) is not AdminState.DRAINED:  # A drained switch may be off.
                 down[name] = "switch" if name in situation.fabric.switches else "endpoint"
         return down

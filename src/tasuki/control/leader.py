@@ -28,6 +28,7 @@ from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport, Preset, preset_of
 from tasuki.place import Network
 from tasuki.rollout import (
+    CallJob,
     Compiled,
     CompileJob,
     Damage,
@@ -52,6 +53,10 @@ SWEEP_EVERY_S = 3.0
 
 Decision = TypeVar("Decision", bound=State | Refusal)
 log = structlog.get_logger()
+
+
+class FabricChangedError(Exception):
+    """The term is over, since the store has another fabric than this leader. The next takes that one."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -101,6 +106,8 @@ class Leader:
             on_report=self._hear,
             on_death=self._observer.hear_of_death,
             on_fed=lambda node, fed: self.entries.hear(node, fed),
+            cabled=state.topology.cabled() if state.topology else None,
+            added=network.fabric.neighbours.keys() & state.topology.homes if state.topology else (),
         )
         self.informed = asyncio.Event()
         self.timings = EditTimings()
@@ -206,6 +213,8 @@ class Leader:
         await self._carry_out(await asyncio.to_thread(machine.handle, reconciler.Tick(), time.time()))
         if (took_s := time.monotonic() - began_s) > SLOW_TICK_S:
             log.warning("slow step", took_s=round(took_s, 2))
+        if machine.is_superseded:
+            raise FabricChangedError
 
     async def _carry_out(self, outputs: list[reconciler.Output]) -> None:
         if any(isinstance(output, reconciler.Send | reconciler.Answer) for output in outputs):
@@ -271,6 +280,8 @@ class Leader:
 
     async def _solve(self, order: reconciler.Solve) -> object:
         match order.job:
+            case CallJob(function):
+                return await self.workers.run(function, None)
             case PlaceJob():
                 return await self.workers.place(order.job)
             case RoomJob():

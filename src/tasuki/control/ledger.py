@@ -6,6 +6,7 @@ from collections.abc import Mapping
 import msgspec
 
 from tasuki.rollout import TABLES, State
+from tasuki.rollout.hardware.records import Topology
 
 _SERIAL = "serial"
 
@@ -23,6 +24,10 @@ _DECODERS = {name: msgspec.msgpack.Decoder(record) for name, (_, record) in _TYP
 
 def serial_of(stored: Mapping[str, bytes]) -> int:
     return int(stored.get(_SERIAL, 0))
+
+
+def topology_of(stored: Mapping[str, bytes]) -> Topology | None:
+    return load_state({key: value for key, value in stored.items() if key.startswith("topologies/")}).topology
 
 
 def load_state(stored: Mapping[str, bytes]) -> State:

@@ -14,13 +14,17 @@ from tasuki.control.builds import compile_version
 from tasuki.control.health import Health
 from tasuki.control.http import serve
 from tasuki.control.http.context import ServerContext
-from tasuki.control.leader import Leader
+from tasuki.control.leader import FabricChangedError, Leader
 from tasuki.control.p4runtime import P4RuntimeServer
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
-from tasuki.errors import DeposedError
+from tasuki.errors import DeposedError, IncompatibleError
+from tasuki.fabric import Fabric
 from tasuki.place import Network
+from tasuki.rollout.hardware.records import Home
+from tasuki.software import INCOMPATIBLE_EXIT_CODE
 from tasuki.store import Term, campaign, open_store
+from tasuki.wire.directory import Address, NodeAddresses
 
 REPORTS_DUE_S = 5.0
 PROBE_TIMEOUT_S = 0.1
@@ -32,13 +36,37 @@ def run_orchestrator(settings: OrchestratorSettings) -> None:
     # While the reconciler's thread works, the event loop waits this long at each of a write's forty events.
     sys.setswitchinterval(0.0002)
     gc.set_threshold(50_000, 20, 100)  # The state is large and long-lived, and has no cycles to find.
-    uvloop.run(_run(settings))
+    try:
+        uvloop.run(_run(settings))
+    except* IncompatibleError as errors:
+        error: BaseException = errors
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        log.error("this version cannot lead, and stops", why=str(error))
+        sys.exit(INCOMPATIBLE_EXIT_CODE)
+
+
+class _Solvers:
+    """A network and its workers, which outlast a term unless the fabric changes."""
+
+    def __init__(self, settings: OrchestratorSettings) -> None:
+        self._settings = settings
+        self._begin(settings.fabric)
+
+    def follow(self, fabric: Fabric) -> None:
+        if fabric != self.network.fabric:
+            self.workers.close()
+            self._begin(fabric)
+
+    def _begin(self, fabric: Fabric) -> None:
+        compiler = self._settings.target_compiler
+        preload = [compile_version.__module__, compiler.__module__, "ortools.sat.python.cp_model"]
+        self.network = Network(fabric)
+        self.workers = Workers(fabric, preload=preload, splitters=self._settings.solver_processes)
 
 
 async def _run(settings: OrchestratorSettings) -> None:
-    network = Network(settings.fabric)
-    preload = [compile_version.__module__, settings.target_compiler.__module__, "ortools.sat.python.cp_model"]
-    workers = Workers(settings.fabric, preload=preload, splitters=settings.solver_processes)
+    solvers = _Solvers(settings)
     address = str(settings.directory.orchestrators[settings.name])
     try:
         async with (
@@ -49,21 +77,29 @@ async def _run(settings: OrchestratorSettings) -> None:
             tasks.create_task(serve(server, P4RuntimeServer(server).new_connection))
             while True:
                 term = await campaign(store, settings.name, address, is_gone=refuses_connections)
-                log.info("leading", epoch=term.epoch)
-                try:
-                    await _lead(server, term, network, workers)
-                except* DeposedError as errors:
-                    log.warning("deposed", epoch=term.epoch, why=str(errors.exceptions[0]))
-                except* Exception:
-                    # All that matters is stored, so the next term, here or elsewhere, starts clean.
-                    log.exception("the leader failed", epoch=term.epoch)
-                    await asyncio.sleep(1)
-                finally:
-                    server.leader = None
-                    await term.resign()
+                await _serve_term(server, term, solvers)
                 gc.collect()  # A term's parts refer to each other, and hold a whole state.
     finally:
-        workers.close()
+        solvers.workers.close()
+
+
+async def _serve_term(server: ServerContext, term: Term, solvers: _Solvers) -> None:
+    log.info("leading", epoch=term.epoch)
+    try:
+        await _lead(server, term, solvers)
+    except* FabricChangedError:
+        log.info("the fabric has changed, so a new term begins", epoch=term.epoch)
+    except* DeposedError as errors:
+        log.warning("deposed", epoch=term.epoch, why=str(errors.exceptions[0]))
+    except* IncompatibleError:
+        raise
+    except* Exception:
+        # All that matters is stored, so the next term, here or elsewhere, starts clean.
+        log.exception("the leader failed", epoch=term.epoch)
+        await asyncio.sleep(1)
+    finally:
+        server.leader = None
+        await term.resign()
 
 
 async def refuses_connections(address: str) -> bool:
@@ -77,12 +113,16 @@ async def refuses_connections(address: str) -> bool:
     return False
 
 
-async def _lead(server: ServerContext, term: Term, network: Network, workers: Workers) -> None:
+async def _lead(server: ServerContext, term: Term, solvers: _Solvers) -> None:
     if changes := await asyncio.to_thread(schema.migration, await term.load()):
         await term.commit(changes)
     stored = await term.load()
     state = await asyncio.to_thread(ledger.load_state, stored)
-    leader = Leader(term, network, server.settings, workers, state, stored)
+    if topology := state.topology:
+        solvers.follow(await asyncio.to_thread(topology.planned))
+        homes = topology.homes.items()
+        server.settings.directory.learn({name: _addresses(home) for name, home in homes if home.addresses})
+    leader = Leader(term, solvers.network, server.settings, solvers.workers, state, stored)
     del stored  # It would keep every record that is compacted later.
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())
@@ -93,3 +133,8 @@ async def _lead(server: ServerContext, term: Term, network: Network, workers: Wo
         tasks.create_task(server.health.run())
         await term.lost()
         raise DeposedError("Another orchestrator leads.")
+
+
+def _addresses(home: Home) -> NodeAddresses:
+    addresses = {kind: Address(*host_and_port(written)) for kind, written in home.addresses.items()}
+    return NodeAddresses(home.device_id, machine=home.machine, **addresses)

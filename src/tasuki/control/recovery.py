@@ -38,6 +38,8 @@ def ledger_after_restore(copy: Backup, fabric: Fabric, replaced: Mapping[str, by
     """Return the ledger that takes the place of `replaced`. Running nodes take it for a later one."""
     saved = state_of(copy)
     state = restoring.restored(saved, fabric, after_serial=ledger.serial_of(replaced), now_s=time.time())
+    if topology := ledger.topology_of(replaced):  # The fabric stays as it is, whatever it was then.
+        state.set_topology(topology)
     values = {**schema.migrated(copy.values), **ledger.changes(saved, state)}
     return {key: value for key, value in values.items() if value is not None}
 

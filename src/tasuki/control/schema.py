@@ -1,7 +1,7 @@
 """The version of what is stored, and the migrations that bring an older store up to it.
 
 A new field with a default needs no migration. A field that is renamed, moved or given a new meaning does:
-add a function to `_MIGRATIONS`, which raises the version. Migrations see plain dictionaries and never the
+add a function to `_MIGRATIONS`, and raise `software.SCHEMA`. Migrations see plain dictionaries and never the
 present classes, so that they go on working when those change again.
 
 A leader migrates in its first commit, so a crash leaves the store wholly old or wholly new.
@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from tasuki.errors import ConflictError
+from tasuki.software import THIS_SOFTWARE
 
 VERSION_KEY = "schema"
 
@@ -35,20 +35,24 @@ def _use_the_fields_words(tables: Tables) -> None:
     tables["hold_downs"] = {link: until_s - 5.0 for link, until_s in tables.pop("shunned", {}).items()}
 
 
-_MIGRATIONS: tuple[Callable[[Tables], None], ...] = (_adopt_unversioned, _use_the_fields_words)
+def _add_the_fabric(tables: Tables) -> None:
+    """Leave the records as they are. Earlier versions do not know the tables of topologies and machines."""
+
+
+_MIGRATIONS: tuple[Callable[[Tables], None], ...] = (
+    _adopt_unversioned,
+    _use_the_fields_words,
+    _add_the_fabric,
+)
 """The one at index n changes tables of version n, in place, into tables of version n + 1."""
 
-VERSION = len(_MIGRATIONS)
+VERSION = THIS_SOFTWARE.store_schema
 
 
 def migration(stored: Mapping[str, bytes]) -> dict[str, bytes | None]:
     """Return the changes that bring a ledger up to `VERSION`: none if it is there already."""
     version = int(stored.get(VERSION_KEY, 0))
-    if version > VERSION:
-        raise ConflictError(
-            f"The store has schema {version}, and this Tasuki reads up to {VERSION}. "
-            "Run the newer Tasuki that wrote it, or restore a backup from before the upgrade."
-        )
+    THIS_SOFTWARE.require_fit({}, store_schema=version)
     if version == VERSION:
         return {}
     tables = _decode(stored)

@@ -11,6 +11,8 @@ from tasuki.wire.directory import Directory
 
 @dataclass(frozen=True, slots=True)
 class OrchestratorSettings:
+    """`fabric` is the one that the cluster was started with. Once the store has one, that holds."""
+
     name: str
     fabric: Fabric
     directory: Directory
@@ -20,4 +22,5 @@ class OrchestratorSettings:
     solver_processes: int | None = None
     store_members: Mapping[str, str] = field(default_factory=dict)
     """The names of the store's members, by their addresses."""
+    machines: tuple[str, ...] = ()
     certificate_files: tuple[Path, ...] = ()

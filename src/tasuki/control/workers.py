@@ -11,6 +11,7 @@ import gc
 import multiprocessing
 import multiprocessing.connection
 import os
+import pickle
 import resource
 import signal
 import threading
@@ -19,7 +20,7 @@ from collections import defaultdict
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, lru_cache, partial
 from typing import Any, Literal, TypeVar
 
@@ -28,7 +29,7 @@ import structlog
 
 from tasuki import priorities
 from tasuki.errors import InputError, UnavailableError
-from tasuki.fabric import Fabric, Refusal, dump_fabric, load_fabric
+from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Network, NoRoom, Occupancy, Placement, RoomMade, Routing
 from tasuki.rollout import DEFAULT_POLICY, PlaceJob, RoomJob, RouteBatch, RouteJob
 
@@ -72,7 +73,7 @@ class Workers:
         self.splitters = max(2, splitters or cores)
         self._routers = routers or (worthwhile if worthwhile > 1 else 0)
         self._placers = min(DEFAULT_POLICY.placers, self.splitters)
-        self._fabric = dump_fabric(fabric)
+        self._fabric = pickle.dumps(replace(fabric))  # A copy, which has none of its indexes.
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload([__name__, *preload])
         self._idle: list[_Worker] = []
@@ -226,12 +227,12 @@ def _decode_routings(answers: list[bytes]) -> dict[str, Routing]:
 
 # In a worker
 
-_fabric_document: Any = None
+_pickled_fabric = b""
 
 
-def _begin(fabric: Any, kind: Kind) -> None:
-    global _fabric_document
-    _fabric_document = fabric
+def _begin(fabric: bytes, kind: Kind) -> None:
+    global _pickled_fabric
+    _pickled_fabric = fabric
     if kind != "route":
         priorities.become_solver()
     gc.freeze()
@@ -267,7 +268,7 @@ def _bounded(job: Callable[[], Result]) -> Result:
 
 @cache
 def _network() -> Network:
-    return Network(load_fabric(_fabric_document))
+    return Network(pickle.loads(_pickled_fabric))
 
 
 def _prepare() -> None:

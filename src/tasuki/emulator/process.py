@@ -3,9 +3,8 @@
 import asyncio
 import contextlib
 import gc
-import signal
 import sys
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import uvloop
@@ -23,9 +22,6 @@ _THREAD_SWITCH_INTERVAL_S = 0.0002
 # comes after 85,000 more objects. Python still spaces them out as what is alive grows.
 _COLLECTION_THRESHOLDS = (300, 0, 0)
 
-Reread = Callable[[], tuple[Fabric, Directory]]
-"""Called on SIGHUP, which says that the fabric has grown and this node has gained links."""
-
 
 def run_switch(
     name: str,
@@ -34,19 +30,20 @@ def run_switch(
     *,
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
-    reread: Reread | None = None,
+    boot: str | None = None,
     code_folder: Path | None = None,
 ) -> None:
     """Starts empty, and runs until it is killed or hangs. A neighbour silent for `fence_s` counts as dead.
 
     With `exact_timing` no batches are gathered, and links keep next to no unused capacity.
     Its segments are compiled to machine code if it has a `code_folder`, which other switches may share.
+    Whoever starts it may name its `boot`, and so tell it from the node's other lives.
     """
     if name not in fabric.switches:
         raise NotFoundError(f"The fabric has no switch named {name}.")
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     use_one_heap()
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, reread, code_folder))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, code_folder))
 
 
 def run_endpoint(
@@ -56,12 +53,12 @@ def run_endpoint(
     *,
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
-    reread: Reread | None = None,
+    boot: str | None = None,
 ) -> None:
     """As `run_switch`."""
     if name not in fabric.endpoints:
         raise NotFoundError(f"The fabric has no endpoint named {name}.")
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, reread))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot))
 
 
 @contextlib.asynccontextmanager
@@ -73,10 +70,19 @@ async def serving(
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
     code_folder: Path | None = None,
+    boot: str | None = None,
 ) -> AsyncIterator[Device]:
     """One node, in the running event loop."""
     with contextlib.closing(
-        Device(name, fabric, directory, fence_s=fence_s, exact_timing=exact_timing, code_folder=code_folder)
+        Device(
+            name,
+            fabric,
+            directory,
+            fence_s=fence_s,
+            exact_timing=exact_timing,
+            code_folder=code_folder,
+            boot=boot,
+        )
     ) as device:
         await device.node.start()
         async with P4RuntimeServer(device, directory).listening():
@@ -89,18 +95,18 @@ async def _serve_for_ever(
     directory: Directory,
     fence_s: float,
     exact_timing: bool,
-    reread: Reread | None,
+    boot: str | None,
     code_folder: Path | None = None,
 ) -> None:
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
-    grown = asyncio.Event()
-    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, grown.set)
-    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # a parent may hold it back until now
     async with serving(
-        name, fabric, directory, fence_s=fence_s, exact_timing=exact_timing, code_folder=code_folder
+        name,
+        fabric,
+        directory,
+        fence_s=fence_s,
+        exact_timing=exact_timing,
+        code_folder=code_folder,
+        boot=boot,
     ) as device:
         with dying_if_hung(device.node.exclusive):
-            while await grown.wait():
-                grown.clear()
-                if reread:
-                    device.add_links(*await asyncio.to_thread(reread))
+            await asyncio.Event().wait()

@@ -53,9 +53,26 @@ class Endpoint:
     switches: tuple[str, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class Cabling:
+    """All that one node knows of the fabric. `endpoints` are those among itself and its neighbours.
+
+    `mbps` has each neighbour, with the speed of the link to it. An uplink has none.
+    """
+
+    metadata_budget_bytes: int
+    mtu_bytes: int
+    mbps: Mapping[str, float | None]
+    endpoints: frozenset[str]
+
+
 @dataclass(frozen=True)
 class Fabric:
-    """Switches and endpoints share one name space, and both are called nodes."""
+    """Switches and endpoints share one name space, and both are called nodes.
+
+    No new route may cross one of the `drained_links`. The `slowed_links` may still be given more than their
+    speed. Only the planner's fabric has either, and a fabric file does not.
+    """
 
     name: str
     metadata_budget_bytes: int
@@ -63,6 +80,13 @@ class Fabric:
     switches: Mapping[str, Switch]
     links: tuple[Link, ...]
     endpoints: Mapping[str, Endpoint]
+    drained_links: frozenset[frozenset[str]] = frozenset()
+    slowed_links: frozenset[frozenset[str]] = frozenset()
+
+    def cabling(self, node: str) -> Cabling:
+        mbps = {neighbour: self.capacity_mbps.get((node, neighbour)) for neighbour in self.neighbours[node]}
+        endpoints = frozenset(name for name in (node, *mbps) if name in self.endpoints)
+        return Cabling(self.metadata_budget_bytes, self.mtu_bytes, mbps, endpoints)
 
     @cached_property
     def neighbours(self) -> Mapping[str, tuple[str, ...]]:
@@ -86,5 +110,6 @@ class Fabric:
 
         graph: rustworkx.PyGraph[str, None] = rustworkx.PyGraph()
         index = {name: graph.add_node(name) for name in self.switches}
-        graph.add_edges_from_no_data([(index[link.a], index[link.b]) for link in self.links])
+        usable = [link for link in self.links if frozenset((link.a, link.b)) not in self.drained_links]
+        graph.add_edges_from_no_data([(index[link.a], index[link.b]) for link in usable])
         return frozenset(graph[i] for i in rustworkx.articulation_points(graph))

@@ -171,6 +171,7 @@ class IngressRule:
 class Loop(Protocol):
     """What `PacketLoop` and its native twin both offer."""
 
+    def set_budget(self, budget_bytes: int, /) -> None: ...
     def set_rule(self, tag: int, rule: Rule | None, /) -> None: ...
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None: ...
     def set_sampled(self, tag: int, is_sampled: bool, /) -> None: ...
@@ -241,6 +242,9 @@ class PacketLoop:
         self._counts: Counter[tuple[int, int]] = Counter()
         self._sent_markers: defaultdict[int, dict[int, int]] = defaultdict(dict)
         self._received_markers: defaultdict[int, dict[int, int]] = defaultdict(dict)
+
+    def set_budget(self, budget_bytes: int, /) -> None:
+        self._most_carried_bytes = budget_bytes - TAG_BYTES
 
     def set_rule(self, tag: int, rule: Rule | None, /) -> None:
         self._rules[tag] = rule

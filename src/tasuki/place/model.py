@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field, replace
+from itertools import pairwise
 from typing import TypeVar
 
 from tasuki.digests import digest
@@ -145,6 +146,14 @@ class Placement:
     def hosts(self) -> frozenset[str]:
         """The switches that hold a copy."""
         return frozenset(copy.switch for copies in self.copies for copy in copies)
+
+    def links(self, chain: Chain) -> set[tuple[str, str]]:
+        """The links that its routes cross or that it reserves room on, uplinks included."""
+        endpoints = {port.port: port.endpoint for port in chain.service.ports}
+        links = {*self.load, *self.spare_load}
+        for route in self.routes:
+            links.update(pairwise((endpoints[route.from_port], *route.path, endpoints[route.to_port])))
+        return links
 
     def primary_switches(self) -> frozenset[str]:
         """The switches that hold a copy or lie on a primary path."""

@@ -66,8 +66,8 @@ class Network:
         return self.vector(dict.fromkeys(names, 1.0)) > 0
 
     def without(self, outage: Outage) -> "View":
-        """The network as routes see it during an outage. The latest few views are cached."""
-        return self._views(outage.nodes | outage.draining, outage.links)
+        """The network as routes see it during an outage, and without drained links. Views are cached."""
+        return self._views(outage.nodes | outage.draining, outage.links | self.fabric.drained_links)
 
 
 class View:

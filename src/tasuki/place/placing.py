@@ -8,7 +8,7 @@ from tasuki.fabric import Reason, Refusal, StageUse, sum_stage_use
 from tasuki.place import blockers
 from tasuki.place.gate import gate
 from tasuki.place.hosts import Prices, Site
-from tasuki.place.model import Chain, Claim, Occupancy, Outage, Placed, Placement, each_copy
+from tasuki.place.model import TOLERANCE_MBPS, Chain, Claim, Occupancy, Outage, Placed, Placement, each_copy
 from tasuki.place.network import FAR, Network, View
 from tasuki.place.search import Effort, QuickSearch, search_thoroughly
 
@@ -113,7 +113,20 @@ def _can_stay(earlier: Placed, site: Site) -> bool:
     """Whether an earlier placement is of the same chain, and nothing asks it to move."""
     chain, placement = earlier
     is_asked_to_move = site.claim or not site.avoid.isdisjoint([*placement.hosts(), *placement.route_entries])
-    return chain == site.chain and not is_asked_to_move
+    return chain == site.chain and not is_asked_to_move and not _must_leave_a_link(earlier, site)
+
+
+def _must_leave_a_link(earlier: Placed, site: Site) -> bool:
+    """Whether it crosses a link that is drained, or that has been slowed to less than its load."""
+    (chain, placement), fabric = earlier, site.network.fabric
+    for link in placement.links(chain) if fabric.drained_links or fabric.slowed_links else ():
+        if frozenset(link) in fabric.drained_links:
+            return True
+        if frozenset(link) in fabric.slowed_links and (mbps := placement.load.get(link)):
+            free_mbps = fabric.capacity_mbps[link] - site.others.load.get(link, 0.0)
+            if mbps > free_mbps + TOLERANCE_MBPS:
+                return True
+    return False
 
 
 def views_to_try(site: Site) -> Iterator[View]:

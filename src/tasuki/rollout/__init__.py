@@ -5,6 +5,7 @@ reconciler ─┬─ admission   an edit, up to its acknowledgement ── inten
             ├─ fairness    tenants' quotas, and their turns to reprogram
             ├─ upkeep      moves, better splits, shorter routes
             ├─ stopping    a planned stop of the whole cluster ── restoring
+            ├─ hardware/   another fabric, a drained link, a new version of Tasuki
             └─ planner ─┬─ switches      draining and reprogramming ── lifecycle
                         ├─ routes        who needs new routes, and which ── buffering
                         └─ generations   pending, committed, closed ── losses, accounts
@@ -18,7 +19,16 @@ from tasuki.rollout.accounts import add_cells, owner_of, packet_counts
 from tasuki.rollout.admission import Caller, Proposal, Submission
 from tasuki.rollout.freshness import Freshness
 from tasuki.rollout.generations import admits_packets
-from tasuki.rollout.jobs import Compiled, CompileJob, PlaceJob, ReadCellsJob, RoomJob, RouteBatch, RouteJob
+from tasuki.rollout.jobs import (
+    CallJob,
+    Compiled,
+    CompileJob,
+    PlaceJob,
+    ReadCellsJob,
+    RoomJob,
+    RouteBatch,
+    RouteJob,
+)
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.losses import Damage
 from tasuki.rollout.making_room import PlannedMove
@@ -58,6 +68,7 @@ __all__ = [
     "TABLES",
     "AdminState",
     "Build",
+    "CallJob",
     "Caller",
     "CompileJob",
     "Compiled",

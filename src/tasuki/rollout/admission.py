@@ -13,6 +13,7 @@ from tasuki.fabric import Refusal, Service
 from tasuki.place import Attempt, Chain, Placement, first_limits, next_limits, refusal_of
 from tasuki.rollout import intent, making_room, tenancy
 from tasuki.rollout.fairness import quota_of
+from tasuki.rollout.hardware.misfits import is_outgrown
 from tasuki.rollout.jobs import (
     Compiled,
     CompileJob,
@@ -272,7 +273,11 @@ class Admission:
 
     def _split(self, subject: Subject, limits: Limits, *, is_first: bool) -> Procedure[Compiled | Refusal]:
         policy = self._now().policy
-        job = replace(self.compile_job(subject, limits, policy.edit_search_s), may_keep_split=is_first)
+        # While switches shrink, the present split may be just what no longer fits.
+        known = self._now().state.deployments.get(subject.deployment)
+        outgrown = known is not None and is_outgrown(self._now(), known)
+        job = self.compile_job(subject, limits, policy.edit_search_s)
+        job = replace(job, may_keep_split=is_first and not outgrown)
         if is_first and not job.earlier:
             fair_s = policy.queue_search_s * self._splitters / (self.compiling + 1)
             job = replace(job, search_s=min(policy.first_search_s, max(policy.edit_search_s, fair_s)))
@@ -302,7 +307,7 @@ class Admission:
 
     def _room_maker(self, subject: Subject, decide: making_room.Decide) -> RoomMaker:
         return RoomMaker(
-            self._now, subject.deployment, subject.tenant, decide, partial(self._split_again, subject.tenant)
+            self._now, subject.deployment, subject.tenant, decide, partial(self.split_again, subject.tenant)
         )
 
     def make_room(
@@ -326,7 +331,7 @@ class Admission:
         finally:
             self._is_making_room = False
 
-    def _split_again(
+    def split_again(
         self, payer: str | None, other: Deployment, limits: Limits
     ) -> Procedure[Compiled | Refusal | None]:
         """Split another deployment's version under new limits, on the share of the tenant that needs it."""

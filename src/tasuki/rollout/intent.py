@@ -1,10 +1,13 @@
 """Changes to what is wanted. Each gives a whole new state, or leaves the old one as it was."""
 
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from tasuki.fabric import Reason, Refusal, Service
 from tasuki.place import Placed, Placement, gate
+from tasuki.rollout.hardware.misfits import conflicts_of_edit
+from tasuki.rollout.hardware.records import RESTART, RETIREMENT
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.rehearsal import Obstacle, find_obstacle, reserve_detour
 from tasuki.rollout.retention import name_prefix, to_forget
@@ -114,6 +117,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     if not edit.tenant and (owner := tenant_of(state, edit.name)):
         raise ConflictError(f"Tenant {owner} was added while this edit was being placed.")
     check_vnis(state, edit.deployment, build.chain.service)
+    if conflicts := conflicts_of_edit(state, build.chain, situation.fabric):
+        return Obstacle(conflicts)
     deployment = known or Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
     state.deployments[deployment.id] = deployment
     if reasons := _retarget(situation, deployment, edit.version, build, placement):
@@ -263,24 +268,33 @@ def pause(given: Situation, name: str, author: str, *, paused: bool) -> State:
 
 
 def request_maintenance(
-    given: Situation, name: str, switches: tuple[str, ...], author: str, *, allow_drops: bool
+    given: Situation,
+    name: str,
+    switches: tuple[str, ...],
+    author: str,
+    *,
+    allow_drops: bool,
+    links: Collection[tuple[str, str]] = (),
 ) -> State:
     situation = given.draft()
     state = situation.state
+    _require_operators(name)
     if unknown := [switch for switch in switches if switch not in situation.fabric.switches]:
         raise InputError(f"The fabric has no switch named {unknown[0]}.")
+    for a, b in links:
+        if b not in situation.fabric.neighbours.get(a, ()):
+            raise InputError(f"The fabric has no link between {a} and {b}.")
     before = state.maintenance.get(name)
     created_s = before.created_s if before else situation.now_s
-    state.maintenance[name] = Maintenance(tuple(dict.fromkeys(switches)), allow_drops, created_s)
+    ends = tuple(dict.fromkeys((min(link), max(link)) for link in links))
+    state.maintenance[name] = Maintenance(tuple(dict.fromkeys(switches)), allow_drops, created_s, ends)
     for deployment in given.state.deployments.values():
         if deployment.stuck:
             situation.update_deployment(deployment, stuck=(), stuck_release=None)
-    _withdraw_leave(given.state, situation)
-    for switch in sorted(state.under_maintenance() - given.state.under_maintenance()):
-        if situation.admin_state(switch) in (AdminState.DRAINING, AdminState.DRAINED):
-            # Edits have counted on its return. To stay away, it must be claimed for that.
-            situation.transition(switch, Cause.RELEASED)
-    message = f"Maintenance {name} asks for {in_words(switches)}."
+    follow_maintenance(given.state, situation)
+    parts = [in_words(switches)] if switches or not ends else []
+    parts += [f"the link between {a} and {b}" for a, b in ends] if len(ends) <= 2 else [f"{len(ends)} links"]
+    message = f"Maintenance {name} asks for {' and '.join(parts)}."
     situation.record("maintenance_requested", message, switches=switches, author=author)
     return state
 
@@ -290,11 +304,27 @@ def end_maintenance(given: Situation, name: str, author: str) -> State:
     request = situation.state.maintenance.pop(name, None)
     if request is None:
         raise NotFoundError(f"There is no maintenance named {name}.")
-    _withdraw_leave(given.state, situation)
+    _require_operators(name)
+    follow_maintenance(given.state, situation)
     situation.record(
         "maintenance_ended", f"Maintenance {name} has ended.", switches=request.switches, author=author
     )
     return situation.state
+
+
+def _require_operators(name: str) -> None:
+    if name in (RETIREMENT, RESTART):
+        raise InputError(f"The maintenance named {name} is the cluster's own, and ends by itself.")
+
+
+def follow_maintenance(before: State, situation: Situation) -> None:
+    """Bring the switches' admin states into line with the requests, which have just changed."""
+    _withdraw_leave(before, situation)
+    for switch in sorted(situation.state.under_maintenance() - before.under_maintenance()):
+        node = situation.state.node(switch)
+        if node.admin_state in (AdminState.DRAINING, AdminState.DRAINED) and not node.is_restarting:
+            # Edits have counted on its return. To stay away, it must be claimed for that.
+            situation.transition(switch, Cause.RELEASED)
 
 
 def _withdraw_leave(before: State, situation: Situation) -> None:

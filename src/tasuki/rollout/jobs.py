@@ -183,7 +183,17 @@ class ReadCellsJob:
     holders: Mapping[str, tuple[str, ...]]
 
 
-Job = CompileJob | PlaceJob | RoomJob | RouteBatch | ReadCellsJob
+@dataclass(frozen=True, slots=True)
+class CallJob:
+    """Call a function that brings all that it needs, even a fabric of its own. It must be picklable."""
+
+    function: Callable[[], object]
+
+    def run(self, _network: Network) -> object:
+        return self.function()
+
+
+Job = CallJob | CompileJob | PlaceJob | RoomJob | RouteBatch | ReadCellsJob
 
 
 @dataclass(frozen=True, slots=True)
@@ -226,3 +236,15 @@ def commit(decide: Callable[[Situation], Decision]) -> Procedure[Decision]:
 def until(holds: Callable[[], bool]) -> Procedure[None]:
     if not holds():
         yield ForCondition(holds)
+
+
+def run_here(procedure: Procedure[Outcome], network: Network) -> Outcome:
+    """Run a procedure that waits only for jobs which need no more than a network."""
+    outcome = None
+    while True:
+        try:
+            wait: Any = procedure.send(outcome)
+        except StopIteration as stop:
+            result: Outcome = stop.value
+            return result
+        outcome = wait.job.run(network)

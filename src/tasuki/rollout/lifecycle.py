@@ -20,6 +20,7 @@ class Cause(enum.Enum):
     NEEDED = "traffic cannot do without it after all"
     EMPTY_FOR_LOADING = "it is proved empty, and lacks a segment or holds only retired ones"
     EMPTY_FOR_MAINTENANCE = "it is proved empty, and is under maintenance"
+    EMPTY_FOR_RESTART = "no generation is left on it, and its process is to be replaced"
     EMPTY_AFTER_RESTART = "it has restarted, and lacks a segment"
     LOADING_ENDED = "it has loaded its pipeline, refused it, or restarted"
 
@@ -30,6 +31,7 @@ _TRANSITIONS = {
     (AdminState.DRAINING, Cause.NEEDED): AdminState.IN_SERVICE,
     (AdminState.DRAINING, Cause.EMPTY_FOR_LOADING): AdminState.REPROGRAMMING,
     (AdminState.DRAINING, Cause.EMPTY_FOR_MAINTENANCE): AdminState.DRAINED,
+    (AdminState.DRAINING, Cause.EMPTY_FOR_RESTART): AdminState.REPROGRAMMING,
     (AdminState.IN_SERVICE, Cause.EMPTY_AFTER_RESTART): AdminState.REPROGRAMMING,
     (AdminState.DRAINING, Cause.EMPTY_AFTER_RESTART): AdminState.REPROGRAMMING,
     # It is still empty, so if it lacks yet another segment it is loaded again without a second drain.

@@ -10,6 +10,7 @@ from itertools import islice
 
 from tasuki.forwarding import Pipeline
 from tasuki.rollout import accounts, buffering, generations, losses, routes, stopping, switches, upkeep
+from tasuki.rollout.hardware import changes, machines
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.routes import Need
@@ -41,6 +42,9 @@ def step(given: Situation) -> Procedure[State]:
         yield from routes.renew(situation, dict(islice(_needs(situation), given.policy.renewals_in_a_step)))
 
     _forget(situation)
+    with situation.containing_faults(None):
+        machines.advance(situation)
+        changes.advance(situation)
     return situation.state
 
 

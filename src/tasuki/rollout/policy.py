@@ -114,6 +114,15 @@ class Policy:
     worthwhile_hops_share: float = 0.15
     """Shorter routes must save that many hops, and this share of them."""
 
+    # Changes of the fabric, and upgrades
+
+    restarts_at_once: int = 64
+    """No switch is drained for a restart while so many are out of service for a moment."""
+    blocked_after_s: float = 15.0
+    """A change is reported as blocked once a switch has been impossible to drain for this long."""
+    settle_after_restarts_s: float = 15.0
+    """The next machine waits this long, at most, for the last one's racks to carry traffic again."""
+
     # Garbage collection of switches that hold only retired segments
 
     stale_kept_for_undo: int = 12

@@ -24,6 +24,7 @@ from tasuki.place import Network
 from tasuki.rollout import forecast, planner, stopping
 from tasuki.rollout.admission import Admission, Submission
 from tasuki.rollout.configs import changed_nodes, node_configs
+from tasuki.rollout.hardware import trial
 from tasuki.rollout.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit
 from tasuki.rollout.losses import Damage
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
@@ -65,13 +66,21 @@ class Change:
 
 
 @dataclass(frozen=True, slots=True)
+class Refit:
+    """A change that may take parts of the fabric away, and is tried first. Answered with a `Verdict`."""
+
+    decide: Callable[[Situation], State | Refusal]
+    is_dry_run: bool = False
+
+
+@dataclass(frozen=True, slots=True)
 class Stop:
     """A planned stop of the whole cluster. Answered once all that the switches hold is saved."""
 
     author: str
 
 
-Request = Submit | DryRun | DryRunDrain | Change | Stop
+Request = Submit | DryRun | DryRunDrain | Change | Refit | Stop
 
 
 # What goes in
@@ -209,6 +218,7 @@ class Reconciler:
         self.policy = policy
         self.state = self._durable = state
         self.frozen: str | None = None
+        self._fabric_revision = _fabric_revision(state)
         self._now_s = now_s
         self._observed = Observed()
         self._memory = Memory()
@@ -240,6 +250,11 @@ class Reconciler:
     def is_idle(self) -> bool:
         """Whether no request, move or step is under way."""
         return not self._procedures
+
+    @property
+    def is_superseded(self) -> bool:
+        """Whether the stored fabric is no longer its own. It then decides nothing, and the term must end."""
+        return _fabric_revision(self.state) != self._fabric_revision
 
     @property
     def is_mid_decision(self) -> bool:
@@ -285,6 +300,8 @@ class Reconciler:
                 return forecast.forecast_drain(self.situation(), name, switches, allow_drops=allow_drops)
             case Change(decide):
                 return commit(decide)
+            case Refit(decide, is_dry_run):
+                return trial.try_and_commit(self.situation, self._admission, decide, dry=is_dry_run)
             case Stop(author):
                 return stopping.stop(self.situation, author)
 
@@ -313,7 +330,7 @@ class Reconciler:
         return [ticket for ticket in self._committing if ticket not in self._unsaved_blobs]
 
     def _may_write(self) -> bool:
-        return self._write is None and self._step_ticket is None
+        return self._write is None and self._step_ticket is None and not self.is_superseded
 
     def _may_plan(self) -> bool:
         return self._may_write() and self._observed.is_complete and not self.frozen
@@ -441,6 +458,10 @@ class Reconciler:
         if write.planned:
             self._outputs.append(write.planned)
         self._runnable.update(write.outcomes)
+
+
+def _fabric_revision(state: State) -> int:
+    return state.topology.revision if state.topology else 0
 
 
 def _why_frozen(situation: Situation) -> str | None:

@@ -1,7 +1,7 @@
 """Fits a state from a backup to the fabric that it is restored onto, or says why it does not fit.
 
-A backup says what was acknowledged. What it says of the nodes is out of date, so that part is dropped, and
-every deployment is loaded afresh.
+A backup says what was acknowledged. What it says of the nodes and the fabric is out of date, so that part
+is dropped, and every deployment is loaded afresh.
 """
 
 from collections.abc import Iterable, Iterator
@@ -10,6 +10,7 @@ from dataclasses import replace
 from tasuki.fabric import Fabric, Reason
 from tasuki.place import Network, gate
 from tasuki.rollout import accounts
+from tasuki.rollout.hardware.records import RETIREMENT
 from tasuki.rollout.room import occupancy
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Event, Generations, Nodes, Release, State
@@ -30,7 +31,10 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
         accounts.retire_node(state, node)
     for name, request in saved.maintenance.items():
         switches = tuple(switch for switch in request.switches if switch in fabric.switches)
-        state.maintenance[name] = replace(request, switches=switches)
+        links = tuple((a, b) for a, b in request.links if b in fabric.neighbours.get(a, ()))
+        state.maintenance[name] = replace(request, switches=switches, links=links)
+    state.maintenance.pop(RETIREMENT, None)
+    state.topologies, state.machines = {}, {}
     state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
     return state
 

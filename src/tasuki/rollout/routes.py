@@ -13,6 +13,7 @@ from tasuki.forwarding import Phase
 from tasuki.forwarding.packets import TAGS
 from tasuki.place import TOLERANCE_MBPS, Routing, is_overloaded, pairs_without_an_endpoint
 from tasuki.rollout import buffering
+from tasuki.rollout.hardware.misfits import is_outdated
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.losses import is_hit
@@ -56,6 +57,7 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
     has_changed = (
         _has_lost_a_part(situation, current)
         or situation.hosts(release) != current.hosts
+        or is_outdated(state, current)
         or _gains_from_what_is_back(situation, current, release)
     )
     if has_changed:

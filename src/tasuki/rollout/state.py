@@ -9,6 +9,7 @@ from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
 from tasuki.forwarding import Deliver, Pipeline, Preset, Run
 from tasuki.place import Chain, ChainSegment, Copy, Load, Placed, Placement, Routing
+from tasuki.rollout.hardware.records import Machine, Topology
 from tasuki.rollout.indexed import IndexedTable
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.retention import name_prefix, to_forget
@@ -184,7 +185,7 @@ class Node:
     `blocked` says why it cannot be drained, and `blocked_s` since when. A switch that is `recalled` is not
     under maintenance for the time being, although a request names it, and those are the reasons.
     `stopped` is set on every node while the cluster is stopped. `sweeps` has the number of the last sweep of
-    each deployment that has packets buffered there.
+    each deployment that has packets buffered there. Its machine has been told to end `ended_boot`.
     """
 
     boot: str = ""
@@ -195,6 +196,11 @@ class Node:
     recalled: tuple[Reason, ...] = ()
     stopped: bool = False
     sweeps: Mapping[str, int] = field(default_factory=dict)
+    ended_boot: str | None = None
+
+    @property
+    def is_restarting(self) -> bool:
+        return self.ended_boot == self.boot
 
     @cached_property
     def segments(self) -> frozenset[str]:
@@ -207,6 +213,7 @@ class Maintenance:
     switches: tuple[str, ...]
     allow_drops: bool
     created_s: float
+    links: tuple[tuple[str, str], ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -304,6 +311,10 @@ class Nodes(IndexedTable[str, Node]):
         return {name: node for name, node in self.items() if node.blocked}
 
     @cached_property
+    def restarting(self) -> Mapping[str, Node]:
+        return {name: node for name, node in self.items() if node.is_restarting}
+
+    @cached_property
     def recalled(self) -> Mapping[str, Node]:
         return {name: node for name, node in self.items() if node.recalled}
 
@@ -340,6 +351,16 @@ class State:
     totals: dict[str, Totals] = field(default_factory=dict)
     events: dict[int, Event] = field(default_factory=dict)
     saved_cells: dict[str, Preset] = field(default_factory=dict)
+    topologies: dict[str, Topology] = field(default_factory=dict)
+    machines: dict[str, Machine] = field(default_factory=dict)
+
+    @property
+    def topology(self) -> Topology | None:
+        """The only record of its table. There is none until the fabric first changes."""
+        return self.topologies.get("fabric")
+
+    def set_topology(self, topology: Topology) -> None:
+        self.topologies["fabric"] = topology
 
     @property
     def is_stopped(self) -> bool:

@@ -1,10 +1,11 @@
 """How far a rollout or a maintenance has come, and what it is waiting for."""
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 from tasuki.fabric import Reason
+from tasuki.rollout.hardware import changes
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Maintenance, Release
@@ -15,9 +16,25 @@ class MaintenanceProgress:
     state: Literal["draining", "ready", "blocked"]
     drained: tuple[str, ...]
     blocked: dict[str, tuple[Reason, ...]]
+    drained_links: tuple[tuple[str, str], ...] = ()
+    links_blocked: tuple[Reason, ...] = ()
 
 
 def maintenance_progress(situation: Situation, request: Maintenance) -> MaintenanceProgress:
+    """Say how far a request has come. Its links are all drained together."""
+    progress = _progress_of_switches(situation, request)
+    if not request.links:
+        return progress
+    if not situation.fabric.drained_links.issuperset(map(frozenset, request.links)):
+        return replace(progress, state="draining")
+    wait = changes.waiting_for_traffic(situation)
+    if wait is None:
+        return replace(progress, drained_links=request.links)
+    is_blocked = wait.reasons and progress.state != "draining"
+    return replace(progress, state="blocked" if is_blocked else "draining", links_blocked=wait.reasons)
+
+
+def _progress_of_switches(situation: Situation, request: Maintenance) -> MaintenanceProgress:
     """Sort a request's switches. It is `blocked` once all that can be granted has been."""
     drained, blocked = [], {}
     for switch in request.switches:

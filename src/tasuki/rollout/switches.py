@@ -11,6 +11,7 @@ from typing import NamedTuple
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Phase, Pipeline
 from tasuki.rollout import buffering, fairness, rehearsal
+from tasuki.rollout.hardware import restarts
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_detour, note_moments
@@ -32,18 +33,21 @@ def advance(situation: Situation) -> None:
     for switch in situation.switches_in(AdminState.REPROGRAMMING):
         _finish_loading(situation, switch)
     for switch in situation.switches_in(AdminState.DRAINED):
-        if switch in maintained:
+        if switch in maintained or state.node(switch).is_restarting:
             continue
         if _lacks_a_segment(situation, switch, wanted):
             _start_loading(situation, switch, wanted[switch], Cause.EMPTY_FOR_LOADING)
         else:
             situation.transition(switch, Cause.RELEASED)
     to_collect, worthwhile = _being_collected(situation), fairness.without_waiting(situation, wanted)
+    to_restart = restarts.due(situation)
     for switch in situation.switches_in(AdminState.DRAINING):
         if switch in maintained:
             if switch not in maybe_needed and _is_empty(situation, switch):
                 situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
                 situation.record("drained", f"{switch} is drained.", switches=(switch,))
+            continue
+        if switch in to_restart and not state.node(switch).blocked:
             continue
         is_to_be_loaded = switch in to_collect or _lacks_a_segment(situation, switch, worthwhile)
         if state.node(switch).blocked or not is_to_be_loaded:
@@ -119,7 +123,7 @@ def _finish_loading(situation: Situation, switch: str) -> None:
             situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
         return
     report, ordered = situation.observed.reports[switch], situation.state.node(switch).pipeline
-    if report.reprogramming:
+    if report.reprogramming or situation.state.node(switch).is_restarting:
         return
     if report.pipeline == ordered.number:
         _end_loading(situation, switch)
@@ -160,7 +164,7 @@ def claim(situation: Situation) -> Procedure[Situation]:
     maintained = state.under_maintenance()
     lacking = [switch for switch in _all_that_lack(situation, wanted) if switch not in maintained]
     for switch in state.nodes.blocked:
-        if switch not in maintained and switch not in lacking:
+        if switch not in maintained and switch not in lacking and switch not in restarts.due(situation):
             situation.update_node(switch, blocked=())
 
     ready = _ready_to_drain(situation)
@@ -179,7 +183,9 @@ def claim(situation: Situation) -> Procedure[Situation]:
         return situation
     worthwhile = fairness.without_waiting(situation, wanted)
     lacking = [switch for switch in lacking if _lacks_a_segment(situation, switch, worthwhile)]
-    to_load = _due(situation, lacking) or _due(situation, _to_collect(situation))
+    to_load = _due(situation, lacking) or _due(
+        situation, restarts.to_claim(situation) or _to_collect(situation)
+    )
     return (yield from _claim_harmless(situation, to_load))
 
 

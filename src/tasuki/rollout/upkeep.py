@@ -14,6 +14,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, first_limits, lacks_room
 from tasuki.rollout import intent
 from tasuki.rollout.admission import Admission, Move, Subject, place_job
+from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.jobs import Compiled, ForBlobs, ForJob, Procedure, commit
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.situation import Situation
@@ -66,7 +67,7 @@ class Upkeep:
         # It counts as failed until it has succeeded, so that an error is not repeated at once.
         setbacks[deployment.id] = situation.setback(earlier, _facts(situation, move), ())
 
-        why = "Copies move off switches that are dead, blocked or under maintenance."
+        why = "It moves off switches or links that are dead, blocked, retired or under maintenance."
         fit = partial(self._rearrange, deployment, move, why)
         outcome: State | Refusal
         if self._has_moved_enough(situation, deployment):
@@ -190,7 +191,7 @@ def wanted_moves(situation: Situation) -> dict[str, Move]:
     """
     state = situation.state
     avoid = situation.switches_to_avoid()
-    if not (avoid or situation.memory.routes or state.nodes.blocked):
+    if not (avoid or situation.memory.routes or state.nodes.blocked or misfits(situation)):
         return {}
     moves = {}
     for deployment in sorted(state.deployments.values(), key=partial(_is_whole, state)):
@@ -217,13 +218,16 @@ def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str
         movable.append((coming, target))
     if target and deployment.interim in (None, deployment.serving):
         movable.append((target, None))
+    in_the_way = misfits(situation)
     for old, successor in movable:
         unusable = (old.switches & avoid) | _long_blocked(situation, old)
         if old is coming:
             afresh = _cannot_flip(situation, deployment, old)
         else:
             afresh = _holds_up_a_drain(situation, deployment, old)
-        if unusable or afresh:
+        if in_the_way.of(old):
+            unusable |= in_the_way.full_switches
+        if unusable or afresh or in_the_way.of(old):
             # One that moves anyway leaves every switch that is down: news of a failure takes seconds.
             down = situation.observed.down.keys() & situation.fabric.switches.keys()
             yield Move(old, avoid | unusable | down, successor, afresh=afresh)

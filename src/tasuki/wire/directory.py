@@ -41,17 +41,25 @@ class NodeAddresses:
     link: Address
     vxlan: Address | None = None
     process_probe: Address | None = None
+    machine: str = ""
 
 
 @dataclass(frozen=True)
 class Directory:
     """Addresses outlive the processes behind them. `keyring` keys every handshake inside the cluster."""
 
-    nodes: Mapping[str, NodeAddresses]
+    nodes: dict[str, NodeAddresses]
     controllers: Mapping[str, Address]
     orchestrators: Mapping[str, Address]
     keyring: Keyring
     tls: Tls | None = None
+
+    def learn(self, added: Mapping[str, NodeAddresses]) -> None:
+        """Take in the nodes that the fabric has gained. Where it knows a device already, it knows better."""
+        for name, addresses in added.items():
+            if name not in self.nodes or self.nodes[name].device_id != addresses.device_id:
+                self.nodes[name] = addresses
+                vars(self).pop("hosts_by_port", None)
 
     @functools.cached_property
     def hosts_by_port(self) -> Mapping[int, set[str]]:

@@ -23,6 +23,7 @@ from tasuki.cli.display.fabric import (
     switches,
     tenants,
 )
+from tasuki.cli.display.hardware import fabric_change, fabric_plan, fabric_refusal, machines
 from tasuki.cli.display.programs import counters, drop_sample, explanation, registers, trace
 from tasuki.cli.display.words import plain
 
@@ -38,6 +39,10 @@ __all__ = [
     "entries",
     "events",
     "explanation",
+    "fabric_change",
+    "fabric_plan",
+    "fabric_refusal",
+    "machines",
     "maintenance",
     "maintenance_plan",
     "overview",

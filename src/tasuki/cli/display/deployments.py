@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from rich.text import Text
 
 from tasuki import api
+from tasuki.cli.display.fabric import drained_share
 from tasuki.cli.display.words import (
     Lines,
     counted,
@@ -99,9 +100,7 @@ def _cluster(cluster: api.Cluster, maintenance: Sequence[api.Maintenance]) -> Li
         *(
             (
                 "maintenance",
-                Text.assemble(
-                    plain(f"{m.name}: "), state(m.state), f", {len(m.drained)} of {len(m.switches)} drained"
-                ),
+                Text.assemble(plain(f"{m.name}: "), state(m.state), f", {drained_share(m)}"),
             )
             for m in maintenance
         ),

@@ -60,23 +60,32 @@ def endpoints(found: Sequence[api.Endpoint]) -> Lines:
 
 def drain_progress(shown: api.Maintenance) -> str:
     settled = {*shown.drained, *(each.switch for each in shown.blocked)}
-    waiting = few([name for name in shown.switches if name not in settled], 3)
-    drained = f"{len(shown.drained)} of {len(shown.switches)} drained"
-    return f"{shown.name}: {drained}, waiting for traffic to leave {waiting}"
+    waiting = few([name for name in shown.switches if name not in settled], 3) or "its links"
+    return f"{shown.name}: {drained_share(shown)}, waiting for traffic to leave {waiting}"
+
+
+def drained_share(shown: api.Maintenance) -> str:
+    return (
+        f"{len(shown.drained) + len(shown.drained_links)} of {len(shown.switches) + len(shown.links)} drained"
+    )
 
 
 def maintenance(shown: api.Maintenance) -> Lines:
-    progress = f": {len(shown.drained)} of {len(shown.switches)} drained."
+    progress = f": {drained_share(shown)}."
     yield Text.assemble(plain(f"Maintenance {shown.name} is "), state(shown.state), progress)
     if shown.drained:
         yield plain(f"May be powered off: {', '.join(shown.drained)}")
+    if shown.drained_links:
+        yield plain(f"May be unplugged: {'; '.join(f'{link.a},{link.b}' for link in shown.drained_links)}")
+    yield from reasons(shown.links_blocked)
     yield from _blocked(shown.blocked, "stays in service, and is tried again")
     yield plain(f"End it with `tasuki undrain {shown.name}`.", "dim")
 
 
 def maintenance_plan(shown: api.MaintenancePlan) -> Lines:
     total = len(shown.drained) + len(shown.blocked)
-    yield Text(f"{len(shown.drained)} of {counted(total, 'switch', 'switches')} would be drained.", "bold")
+    share = f"{len(shown.drained)} of {counted(total, 'switch', 'switches')}" if total else "All of it"
+    yield Text(f"{share} would be drained.", "bold")
     yield indented(
         facts(("copies moved", few(shown.moved) or "none"), ("detoured", few(shown.detoured) or "nobody"))
     )

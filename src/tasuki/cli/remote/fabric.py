@@ -72,44 +72,69 @@ def drain(
     session: "Session",
     patterns: Patterns = None,
     file: _SwitchFile = None,
+    link: Annotated[
+        list[str] | None, typer.Option(metavar="A,B", help="A link, by its two ends. Repeat it.")
+    ] = None,
     name: _DrainName = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what would happen.")] = False,
     allow_drops: _AllowDrops = False,
     wait: Annotated[bool, typer.Option(help="Return only once all is drained or blocked.")] = True,
     timeout_s: Timeout = 600,
 ) -> None:
-    """Move all traffic off some switches, so that they can be powered off. Exits with 3 if any is blocked.
+    """Move all traffic off switches or links, so that they can be worked on. Exits with 3 if any is blocked.
 
     Examples:
       tasuki drain 'plane0-*' --dry-run
       tasuki drain pod0-agg0 pod1-agg0 --name optics
       tasuki drain pod0 --allow-drops
+      tasuki drain --link pod0-leaf0,pod0-agg0
     """
     from tasuki import api
     from tasuki.cli import display
     from tasuki.client.files import read_switches
 
     patterns = [*(patterns or ()), *(read_switches(file) if file else ())]
-    if not patterns:
-        raise typer.BadParameter("name some switches, or give --file")
+    if not (patterns or link):
+        raise typer.BadParameter("name some switches, or give --file or --link")
     names = [switch.name for switch in _matching(session.client.switches(), patterns)]
-    wanted = api.MaintenanceRequest(switches=names, allow_drops=allow_drops)
-    name = name or _unused_name(session, file.stem if file else names[0], names)
-    outcome: api.Maintenance | api.MaintenancePlan
-    if dry_run:
-        with session.progress("Placing and routing without these switches"):
-            outcome = session.client.plan_drain(name, wanted)
-        session.show(outcome, display.maintenance_plan)
-    else:
-        outcome = session.client.drain(name, wanted)
-        if wait:
-            with session.progress(f"{name}: draining") as report:
-                outcome = session.client.wait_until_drained(
-                    name, timeout_s=timeout_s, on_progress=lambda now: report(display.drain_progress(now))
-                )
-        session.show(outcome, display.maintenance)
-    if outcome.blocked:
+    links = [api.LinkEnds(a=a, b=b) for a, _, b in (each.partition(",") for each in link or ())]
+    wanted = api.MaintenanceRequest(switches=names, links=links, allow_drops=allow_drops)
+    name = name or _unused_name(session, file.stem if file else [*names, *(link or ())][0], wanted)
+    try:
+        is_blocked = (
+            _plan_drain(session, name, wanted)
+            if dry_run
+            else _drain(session, name, wanted, timeout_s if wait else None)
+        )
+    except api.RefusedError as refusal:
+        reasons, is_blocked = refusal.reasons, True
+        session.show({"reasons": reasons}, lambda _: display.fabric_refusal(reasons))
+    if is_blocked:
         raise typer.Exit(ExitCode.REFUSED)
+
+
+def _plan_drain(session: "Session", name: str, wanted: "api.MaintenanceRequest") -> bool:
+    """Show what a drain would do, and say whether any of it would be blocked."""
+    from tasuki.cli import display
+
+    with session.progress("Placing and routing without them"):
+        planned = session.client.plan_drain(name, wanted)
+    session.show(planned, display.maintenance_plan)
+    return bool(planned.blocked)
+
+
+def _drain(session: "Session", name: str, wanted: "api.MaintenanceRequest", wait_s: float | None) -> bool:
+    """Ask for a drain, and say whether any of it is blocked."""
+    from tasuki.cli import display
+
+    outcome = session.client.drain(name, wanted)
+    if wait_s is not None:
+        with session.progress(f"{name}: draining") as report:
+            outcome = session.client.wait_until_drained(
+                name, timeout_s=wait_s, on_progress=lambda now: report(display.drain_progress(now))
+            )
+    session.show(outcome, display.maintenance)
+    return bool(outcome.blocked or outcome.links_blocked)
 
 
 @app.command(rich_help_panel=PANEL)
@@ -117,7 +142,7 @@ def drain(
 def undrain(
     session: "Session", name: Annotated[str, typer.Argument(help="The maintenance, as `status` lists it.")]
 ) -> None:
-    """End a maintenance, and put its switches back in service.
+    """End a maintenance, and put its switches and links back in service.
 
     Example:
       tasuki undrain optics
@@ -126,7 +151,8 @@ def undrain(
     if name not in known:
         raise NotFoundError(f"There is no maintenance named {name}. There are: {', '.join(known) or 'none'}.")
     session.client.undrain(name)
-    words = f"Maintenance {name} has ended, and its switches return to service."
+    parts = "switches" if known[name].switches else "links"
+    words = f"Maintenance {name} has ended, and its {parts} return to service."
     session.say({"name": name, "switches": known[name].switches}, words)
 
 
@@ -198,9 +224,10 @@ def _matching(known: "list[api.Switch]", patterns: list[str]) -> "list[api.Switc
     return list(chosen.values())
 
 
-def _unused_name(session: "Session", name: str, switch_names: list[str]) -> str:
+def _unused_name(session: "Session", name: str, wanted: "api.MaintenanceRequest") -> str:
     """Reusing a name by accident would put drained switches back in service, perhaps while they are off."""
     for other in session.client.all_maintenance():
-        if other.name == name and not set(other.switches) <= set(switch_names):
+        is_covered = set(other.switches) <= set(wanted.switches) and len(other.links) <= len(wanted.links)
+        if other.name == name and not is_covered:
             raise ConflictError(f"A maintenance of other switches is already named {name}. Give --name.")
     return name

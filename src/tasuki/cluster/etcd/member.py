@@ -73,9 +73,17 @@ class Member:
             self._seal.touch()
         except OSError as error:
             log.error("a store member's disk cannot be written", name=self._name, error=str(error))
+        self.note_running()
+        release()
+
+    @property
+    def is_running(self) -> bool:
+        """Whether it has been admitted, and has not ended since."""
+        return self._running
+
+    def note_running(self) -> None:
         self._seal_at_start = _identify([self._seal])
         self._running = True
-        release()
 
     def note_exit(self, *, crashed: bool) -> None:
         """A disk is trusted if its etcd was killed, and it is still the disk that etcd was started on."""

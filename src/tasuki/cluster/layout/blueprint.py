@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlencode
@@ -67,6 +67,7 @@ class Blueprint:
     exact_timing: bool = False
     local_store_tls: bool = False
     inherited_id: str = ""
+    probe_ports: Mapping[str, int] = field(default_factory=dict)
 
     @property
     def id(self) -> str:
@@ -130,7 +131,9 @@ class Blueprint:
         return url
 
     def process_probe(self, machine: str) -> Address | None:
-        """It takes UDP at the port where the machine's first node takes links, which are TCP."""
+        """It takes UDP at the port where the machine's first node takes links, even once that is retired."""
+        if machine in self.probe_ports:
+            return Address(self.machines[machine].host, self.probe_ports[machine])
         nodes = (name for name, process in self.share(machine).items() if process.role.is_node)
         return next((self.address(name, "link") for name in nodes), None)
 
@@ -140,6 +143,7 @@ class Blueprint:
             name: NodeAddresses(
                 process.number,
                 process_probe=process_probes[process.machine],
+                machine=process.machine,
                 **{port: self.address(name, port) for port in process.ports},
             )
             for name, process in self.processes.items()

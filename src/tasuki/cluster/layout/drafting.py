@@ -3,7 +3,6 @@
 import ipaddress
 import math
 import secrets
-from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 
@@ -13,6 +12,7 @@ from tasuki.cluster.layout.blueprint import LOOPBACK_ONLY, PORTS_OF, Blueprint, 
 from tasuki.cluster.state import Role
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric, dump_fabric
+from tasuki.fabric.changes import share_out
 
 NODES_PER_CONTROLLER = 100
 STORE_MEMBERS = 3
@@ -67,44 +67,13 @@ def with_control(
 def with_nodes(
     blueprint: Blueprint, fabric: Fabric, machines: Sequence[str], take_port: TakePort
 ) -> Blueprint:
-    """Add the fabric's missing nodes. A domain stays on one machine, since most links are inside one."""
+    """Add the fabric's missing nodes."""
     processes = dict(blueprint.processes)
     placed = {name: process.machine for name, process in processes.items() if process.role.is_node}
-    load = Counter(placed.values())
-    for domain in sorted(_domains(fabric), key=len, reverse=True):
-        homes = [placed[name] for name in domain if name in placed]
-        machine = homes[0] if homes else min(machines, key=load.__getitem__)
-        for name in domain:
-            if name not in placed:
-                role = Role.SWITCH if name in fabric.switches else Role.ENDPOINT
-                load[machine] += 1
-                _add(processes, name, role, load.total(), machine, take_port)
+    for number, (name, machine) in enumerate(share_out(fabric, placed, machines).items(), len(placed) + 1):
+        role = Role.SWITCH if name in fabric.switches else Role.ENDPOINT
+        _add(processes, name, role, number, machine, take_port)
     return replace(blueprint, processes=processes, fabric=msgspec.json.decode(dump_fabric(fabric)))
-
-
-def first_loss(old: Fabric, new: Fabric) -> str | None:
-    """Something of `old` that `new` lacks or has changed. None if `new` only adds to it."""
-    if (old.metadata_budget_bytes, old.mtu_bytes) != (new.metadata_budget_bytes, new.mtu_bytes):
-        return "the metadata budget or the MTU"
-    for name, switch in old.switches.items():
-        if new.switches.get(name) != switch:
-            return f"switch {name}"
-    for (a, b), mbps in old.capacity_mbps.items():
-        if new.capacity_mbps.get((a, b)) != mbps:
-            return f"the link between {a} and {b}"
-    for name, endpoint in old.endpoints.items():
-        if name not in new.endpoints or not set(endpoint.switches) <= set(new.endpoints[name].switches):
-            return f"endpoint {name}"
-    return None
-
-
-def _domains(fabric: Fabric) -> list[list[str]]:
-    domains = defaultdict(list)
-    for switch in fabric.switches.values():
-        domains[switch.domain].append(switch.name)
-    for endpoint in fabric.endpoints.values():
-        domains[fabric.switches[endpoint.switches[0]].domain].append(endpoint.name)
-    return list(domains.values())
 
 
 def _add(

@@ -25,14 +25,12 @@ class PortClaims:
         self._free_ports = self._find_free_ports()
 
     def take(self, _machine: str = "") -> int:
-        if (port := next(self._free_ports, None)) is None:
-            raise UnavailableError("This machine has too few free ports outside its ephemeral range.")
-        return port
+        return take_first(self._free_ports)
 
     def reclaim(self, port: int) -> bool:
         """Take back a port of a cluster that was stopped. Say whether nothing else has taken it meanwhile."""
         block = port // _BLOCK_PORTS
-        return (block in self._claims or self._claim(block)) and _is_free(port, reusing=True)
+        return (block in self._claims or self._claim(block)) and is_free(port, reusing=True)
 
     def close(self) -> None:
         for claim in self._claims.values():
@@ -49,7 +47,7 @@ class PortClaims:
                 with suppress(OSError):
                     cursor.unlink(missing_ok=True)
                     cursor.symlink_to(str(block))
-                yield from filter(_is_free, range(block * _BLOCK_PORTS, (block + 1) * _BLOCK_PORTS))
+                yield from filter(is_free, range(block * _BLOCK_PORTS, (block + 1) * _BLOCK_PORTS))
 
     def _claim(self, block: int) -> bool:
         claim = socket.socket(socket.AF_UNIX)
@@ -69,7 +67,13 @@ def _usable_blocks() -> list[int]:
     return outside or list(blocks)  # some servers make every port ephemeral
 
 
-def _is_free(port: int, *, reusing: bool = False) -> bool:
+def take_first(free_ports: Iterator[int]) -> int:
+    if (port := next(free_ports, None)) is None:
+        raise UnavailableError("This machine has too few free ports outside its ephemeral range.")
+    return port
+
+
+def is_free(port: int, host: str = LOOPBACK, *, reusing: bool = False) -> bool:
     """When `reusing`, connections that linger from the port's last listener are no obstacle."""
     try:
         for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
@@ -77,7 +81,7 @@ def _is_free(port: int, *, reusing: bool = False) -> bool:
                 probe.setsockopt(
                     socket.SOL_SOCKET, socket.SO_REUSEADDR, reusing and kind == socket.SOCK_STREAM
                 )
-                probe.bind((LOOPBACK, port))
+                probe.bind((host, port))
     except OSError:
         return False
     return True

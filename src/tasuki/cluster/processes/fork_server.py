@@ -26,7 +26,6 @@ import msgspec
 
 from tasuki import priorities
 from tasuki.cluster.processes.messages import (
-    GROWN_SIGNAL,
     RELEASE_SIGNAL,
     Event,
     Exited,
@@ -55,15 +54,18 @@ class ForkServer:
         self._nodes_behind_by = priorities.go_before_nodes()
         self._signalled, self._wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
-    def serve(self) -> None:
+    def serve(self, *, warm: bool) -> None:
+        """One that is `warm` gets ready for nodes at once, so that the first to restart is not away long."""
         _prctl(_PR_SET_CHILD_SUBREAPER, 1)
-        # Children inherit the mask, so these two wait until the child is ready for them.
-        signal.pthread_sigmask(signal.SIG_BLOCK, [RELEASE_SIGNAL, GROWN_SIGNAL])
+        # Children inherit the mask, so this one waits until the child is ready for it.
+        signal.pthread_sigmask(signal.SIG_BLOCK, [RELEASE_SIGNAL])
         # A service manager sends SIGTERM to every process at once, and this one must stay to clear up.
         for number in _CAUGHT_SIGNALS:
             signal.signal(number, lambda *_: None)
         signal.set_wakeup_fd(self._wake, warn_on_full_buffer=False)
         try:
+            if warm:
+                self._nodes.prepare()
             self._serve_until_closed()
         finally:
             self._end_all()
@@ -112,7 +114,7 @@ class ForkServer:
                 os.execv(request.command[0], request.command)
             priorities.become_node(self._nodes_behind_by)
             gc.enable()
-            self._nodes.run(request.name)
+            self._nodes.run(request.name, request.boot)
             code = 0
         except BaseException:
             traceback.print_exc()
@@ -195,4 +197,4 @@ def _open_log(path: Path) -> int:
 
 if __name__ == "__main__":
     gc.disable()  # a collection now would leave holes in the shared pages, which every child then fills
-    ForkServer(StateFolder(Path(sys.argv[1]))).serve()
+    ForkServer(StateFolder(Path(sys.argv[1]))).serve(warm="--warm" in sys.argv[2:])

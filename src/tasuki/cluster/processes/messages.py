@@ -1,15 +1,17 @@
-"""What the supervisor and the fork server say to each other, one JSON object to a line."""
+"""What the supervisor and the fork server say to each other, one JSON object to a line.
+
+Also what a supervisor leaves to its successor. During an upgrade, two versions of Tasuki share all of this.
+"""
 
 import signal
 
 import msgspec
 
 RELEASE_SIGNAL = signal.SIGUSR1
-GROWN_SIGNAL = signal.SIGHUP
 
 
 class Spawn(msgspec.Struct, frozen=True):
-    """Without a `command`, it is the switch or endpoint of this name.
+    """Without a `command`, it is the switch or endpoint of this name, and reports this `boot`.
 
     A `held` process has its pid at once, but runs its command only after RELEASE_SIGNAL.
     """
@@ -17,6 +19,7 @@ class Spawn(msgspec.Struct, frozen=True):
     name: str
     command: tuple[str, ...] = ()
     held: bool = False
+    boot: str = ""
 
 
 class Started(msgspec.Struct, frozen=True, tag=True):
@@ -37,3 +40,28 @@ class Exited(msgspec.Struct, frozen=True, tag=True):
 
 
 Event = Started | NotStarted | Exited
+
+
+class Pipes(msgspec.Struct, frozen=True):
+    """A fork server: its pid, the descriptors that lead to it and from it, and its children's pids."""
+
+    pid: int
+    requests: int
+    events: int
+    children: dict[str, int] = {}
+
+
+class Life(msgspec.Struct, frozen=True):
+    """What a process was started as. `limits` are those of a switch's model."""
+
+    boot: str
+    limits: tuple[int, ...] = ()
+
+
+class Inheritance(msgspec.Struct, frozen=True):
+    """`stopped` has the processes that are to stay down, each with its last pid."""
+
+    machine: str = ""
+    fork_servers: tuple[Pipes, ...] = ()
+    lives: dict[str, Life] = {}
+    stopped: dict[str, int] = {}

@@ -11,9 +11,8 @@ from pathlib import Path
 
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.state import Role, StateFolder
-from tasuki.fabric import Fabric, load_fabric
+from tasuki.fabric import load_fabric
 from tasuki.logs import configure_logging
-from tasuki.wire.directory import Directory
 
 
 class NodeRunner:
@@ -22,7 +21,7 @@ class NodeRunner:
     def __init__(self, state: StateFolder) -> None:
         self._state = state
         self._read_at_ns = 0
-        self._runs: dict[str, Callable[[], None]] = {}
+        self._runs: dict[str, Callable[..., None]] = {}
 
     def prepare(self) -> None:
         written_at_ns = self._state.blueprint_file.stat().st_mtime_ns
@@ -30,25 +29,18 @@ class NodeRunner:
             return
         from tasuki.emulator import run_endpoint, run_switch
 
-        fabric, directory = self._read()
-        exact_timing = Blueprint.read(self._state.blueprint_file).exact_timing
+        blueprint = Blueprint.read(self._state.blueprint_file)
+        fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(self._state)
+        _ = fabric.neighbours, fabric.capacity_mbps  # cached once here, and not in every node
         run_compiling_switch = partial(run_switch, code_folder=self._state.code_folder)
         for name in directory.nodes:
             run = run_compiling_switch if name in fabric.switches else run_endpoint
-            self._runs[name] = partial(
-                run, name, fabric, directory, exact_timing=exact_timing, reread=self._read
-            )
+            self._runs[name] = partial(run, name, fabric, directory, exact_timing=blueprint.exact_timing)
         self._read_at_ns = written_at_ns
 
-    def run(self, name: str) -> None:
+    def run(self, name: str, boot: str) -> None:
         configure_logging(name)
-        self._runs[name]()
-
-    def _read(self) -> tuple[Fabric, Directory]:
-        blueprint = Blueprint.read(self._state.blueprint_file)
-        fabric = load_fabric(blueprint.fabric)
-        _ = fabric.neighbours, fabric.capacity_mbps  # cached once here, and not in every node
-        return fabric, blueprint.directory(self._state)
+        self._runs[name](boot=boot)
 
 
 def control_command(state: StateFolder, name: str) -> tuple[str, ...]:
@@ -76,6 +68,7 @@ def _run_control(state: StateFolder, name: str) -> None:
             target_compiler=Segment,
             deliver_to_networks=blueprint.deliver_to_networks,
             store_members={str(blueprint.address(n, "client")): n for n in blueprint.names(Role.STORE)},
+            machines=tuple(blueprint.machines),
             certificate_files=tuple(
                 file for file in state.tls_folder.glob("*.pem") if "key" not in file.name
             ),

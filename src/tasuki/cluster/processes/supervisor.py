@@ -2,11 +2,12 @@
 
 import asyncio
 import difflib
+import secrets
 import shutil
 import signal
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
@@ -14,10 +15,13 @@ import structlog
 
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.processes.children import Child, Children
-from tasuki.cluster.processes.messages import GROWN_SIGNAL, RELEASE_SIGNAL, Spawn
+from tasuki.cluster.processes.messages import RELEASE_SIGNAL, Inheritance, Life, Spawn
 from tasuki.cluster.processes.roles import control_command
 from tasuki.cluster.state import ClusterInfo, ProcessInfo, Role, StateFolder
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
+from tasuki.fabric import load_fabric
+from tasuki.fabric.changes import limits_of
+from tasuki.software import INCOMPATIBLE_EXIT_CODE
 
 if TYPE_CHECKING:
     from tasuki.cluster.etcd import Member
@@ -31,7 +35,10 @@ log = structlog.get_logger()
 
 
 class Supervisor:
-    """Whoever starts or stops a process holds that name's turn."""
+    """Whoever starts or stops a process holds that name's turn. New ones come from the last fork server.
+
+    `first_death` names the first process to end unasked, and `unfit` one that cannot work with the store.
+    """
 
     def __init__(
         self,
@@ -39,31 +46,39 @@ class Supervisor:
         machine: str,
         state: StateFolder,
         *,
-        children: Children,
+        fork_servers: Sequence[Children],
         members: Mapping[str, "Member"],
         tasks: asyncio.TaskGroup,
         restart: bool,
     ) -> None:
         self.first_death: asyncio.Future[str] = asyncio.get_running_loop().create_future()
-        self.blueprint = blueprint
+        self.unfit: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._machine = machine
-        self._share = blueprint.share(machine)
+        self._take_on(blueprint)
         self._state = state
-        self._children = children
+        self._fork_servers = fork_servers
         self._members = members
         self._tasks = tasks
         self._restart = restart
         self._latest: dict[str, Child] = {}
+        self._lives: dict[str, Life] = {}
         self._nodes: dict[int, Child] = {}
         self._stopped: set[str] = set()
         self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._announced = False
 
-    async def start_all(self) -> None:
-        """Those that have never run."""
+    def _take_on(self, blueprint: Blueprint) -> None:
+        self.blueprint, self._share = blueprint, blueprint.share(self._machine)
+        switches = load_fabric(blueprint.fabric).switches if blueprint.fabric else {}
+        limits = {model: limits_of(model) for model in {switch.model for switch in switches.values()}}
+        self._limits = {name: limits[switch.model] for name, switch in switches.items()}
+
+    async def start_all(self) -> list[str]:
+        """Start those that have never run, and return their names."""
         missing = [name for name in self._share if name not in self._latest]
         order = sorted(missing, key=lambda name: list(Role).index(self._share[name].role))
         await asyncio.gather(*map(self.start, order))
+        return order
 
     async def start(self, name: str, *, wipe: bool = False, trust_disk: bool = False) -> None:
         self._check_name(name)
@@ -90,25 +105,77 @@ class Supervisor:
                 child.signal(signal.SIGKILL)
                 await child.wait()
 
-    async def adopt(self, blueprint: Blueprint, rewired: Iterable[str]) -> None:
-        """Take on a larger blueprint, in which the `rewired` nodes have gained links.
+    async def restart(self, name: str) -> None:
+        """Replace a process that is running."""
+        async with self._turns[name]:
+            if (child := self._latest[name]).running:
+                self._stopped.add(name)
+                child.signal(signal.SIGKILL)
+                await child.wait()
+                await self._launch(name, _FIRST_RESTART_DELAY_S)
+                self._stopped.discard(name)
 
-        The control plane learns of it by a restart, which it must survive at any moment anyway.
-        """
-        blueprint.install(self._state, self._machine)
-        self.blueprint, self._share = blueprint, blueprint.share(self._machine)
-        control = [*blueprint.names(Role.ORCHESTRATOR), *blueprint.names(Role.CONTROLLER)]
-        control = [name for name in control if name in self._latest and self._latest[name].running]
-        for name in rewired:
-            async with self._turns[name]:
-                self._latest[name].signal(GROWN_SIGNAL)
-        await asyncio.gather(*map(self.stop, control))
-        await asyncio.gather(self.start_all(), *map(self.start, control))
+    async def adopt(self, change: Callable[[Blueprint], Blueprint]) -> list[str]:
+        """Give the blueprint other nodes, and return those that it has started."""
+        share = change(self.blueprint).share(self._machine)
+        for name in [name for name in self._latest if share.get(name) != self._share[name]]:
+            await self.stop(name)
+            del self._latest[name]
+        if (blueprint := change(self.blueprint)) != self.blueprint:
+            blueprint.install(self._state, self._machine)
+            self._take_on(blueprint)
+            self._write_info()
+        return await self.start_all()
+
+    # Upgrades
+
+    @property
+    def is_upgrading(self) -> bool:
+        return any(server.inherited and server.running for server in self._fork_servers)
+
+    def outdated(self) -> dict[str, str]:
+        """Return the boot of each process that an earlier version started, or that has an earlier model."""
+        boots = {}
+        for name, child in self._latest.items():
+            is_inherited = self._fork_servers[-1].running.get(name) is not child
+            if child.running and (is_inherited or self._lives[name].limits != self._limits.get(name, ())):
+                boots[name] = self._lives[name].boot
+        return boots
+
+    def boot_of(self, name: str) -> str | None:
+        """None unless that process is running here."""
+        return self._lives[name].boot if name in self._latest and self._latest[name].running else None
+
+    async def bequeath(self) -> Inheritance:
+        """Describe all that runs, at a moment when nothing is starting or stopping. Do not wait after it."""
+        while any(turn.locked() for turn in self._turns.values()):  # noqa: ASYNC110
+            await asyncio.sleep(_FIRST_RESTART_DELAY_S)
+        stopped = {}
+        for name, child in self._latest.items():
+            if not child.running and (name in self._stopped or not self._restart):
+                stopped[name] = child.pid
+        pipes = filter(None, (server.bequeath() for server in self._fork_servers))
+        return Inheritance(self._machine, tuple(pipes), self._lives, stopped)
+
+    def inherit(self, inheritance: Inheritance) -> None:
+        """Look after the processes that an earlier version of this supervisor has left running."""
+        self._lives.update(inheritance.lives)
+        for name, pid in inheritance.stopped.items():
+            self._latest[name] = Child(pid, asyncio.get_running_loop().create_future())
+            self._latest[name].exit_code.set_result(-signal.SIGKILL)
+            self._stopped.add(name)
+        for server in self._fork_servers:
+            for name, child in server.running.items():
+                self._look_after(name, child, _FIRST_RESTART_DELAY_S)
+                if member := self._members.get(name):
+                    member.note_running()
+
+    # Other changes and questions
 
     async def restart_store(self, blueprint: Blueprint) -> None:
         """Take on a blueprint in which the store's members have other ports."""
         blueprint.install(self._state, self._machine)
-        self.blueprint, self._share = blueprint, blueprint.share(self._machine)
+        self._take_on(blueprint)
         for name, member in self._members.items():
             member.blueprint = blueprint
             await self.stop(name)
@@ -129,18 +196,25 @@ class Supervisor:
         self._write_info()
 
     async def _launch(self, name: str, restart_delay_s: float) -> None:
-        if member := self._members.get(name):
+        life, member = Life(secrets.token_hex(8), self._limits.get(name, ())), self._members.get(name)
+        if member:
             request = Spawn(name, member.command, held=True)
+        elif self._share[name].role.is_node:
+            request = Spawn(name, boot=life.boot)
         else:
-            request = Spawn(
-                name, () if self._share[name].role.is_node else control_command(self._state, name)
-            )
-        child = self._latest[name] = await self._children.spawn(request)
-        if self._share[name].role.is_node:
-            self._nodes[self._share[name].number] = child
+            request = Spawn(name, control_command(self._state, name))
+        child = await self._fork_servers[-1].spawn(request)
+        self._lives[name] = life
         if member:
             admission = self._tasks.create_task(member.admit(lambda: child.signal(RELEASE_SIGNAL)))
             child.exit_code.add_done_callback(lambda _: admission.cancel())
+        self._look_after(name, child, restart_delay_s)
+
+    def _look_after(self, name: str, child: Child, restart_delay_s: float) -> None:
+        self._latest[name] = child
+        if self._share[name].role.is_node:
+            self._nodes[self._share[name].number] = child
+        if member := self._members.get(name):
             child.exit_code.add_done_callback(lambda code: member.note_exit(crashed=code.result() > 0))
         self._tasks.create_task(self._watch(name, child, restart_delay_s))
         self._write_info()
@@ -149,21 +223,25 @@ class Supervisor:
         started_at = time.monotonic()
         code = await child.wait()
         self._write_info()
-        if name in self._stopped:
+        if name in self._stopped or self._latest.get(name) is not child:
             return
         log.warning("a process ended", name=name, pid=child.pid, code=code, log=self._state.log_file(name))
         if not self.first_death.done():
             self.first_death.set_result(name)
+        if code == INCOMPATIBLE_EXIT_CODE:
+            if not self.unfit.done():
+                self.unfit.set_result(name)
+            return
         if time.monotonic() - started_at > _STEADY_AFTER_S:
             delay_s = _FIRST_RESTART_DELAY_S
-        while self._restart and self._latest[name] is child and name not in self._stopped:
+        while self._restart and self._latest.get(name) is child and name not in self._stopped:
             await asyncio.sleep(delay_s)
             delay_s = min(2 * delay_s, _LONGEST_RESTART_DELAY_S)
             await self._relaunch(name, child, delay_s)
 
     async def _relaunch(self, name: str, dead: Child, next_delay_s: float) -> None:
         async with self._turns[name]:
-            if self._latest[name] is dead and name not in self._stopped:
+            if self._latest.get(name) is dead and name not in self._stopped:
                 try:
                     await self._launch(name, next_delay_s)
                 except UnavailableError as error:
@@ -180,7 +258,13 @@ class Supervisor:
         authority = str(tls.authority) if tls else None
         try:
             self._state.write_info(
-                ClusterInfo(self.blueprint.api_urls(), self.blueprint.operator_token, processes, authority)
+                ClusterInfo(
+                    self.blueprint.api_urls(),
+                    self.blueprint.operator_token,
+                    processes,
+                    authority,
+                    self._machine,
+                )
             )
         except OSError as error:
             log.error("cluster.json is out of date", error=str(error))

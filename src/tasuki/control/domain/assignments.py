@@ -28,13 +28,21 @@ class _Assignment:
 
 
 class Assignments:
-    """One leader's. `send` takes a controller and a message, which it delivers in order or not at all."""
+    """One leader's. `send` takes a controller and a message, which it delivers in order or not at all.
+
+    If the fabric has ever changed, `cabled` is the one that the nodes are to be told of.
+    """
 
     def __init__(
-        self, fabric: Fabric, controllers: Collection[str], send: Callable[[str, FromLeader], None]
+        self,
+        fabric: Fabric,
+        controllers: Collection[str],
+        send: Callable[[str, FromLeader], None],
+        cabled: Fabric | None = None,
     ) -> None:
         self.latest = 0
         self._send = send
+        self._cabled = cabled
         self._homes = homes(fabric, controllers)
         self._starting = set(controllers)
         self._heard_s: dict[str, float] = {}
@@ -110,7 +118,8 @@ class Assignments:
             self._send(controller, messages.Release(tuple(nodes)))
         for controller, nodes in moves.items():
             self.latest += 1
-            self._send(controller, messages.Assign(self.latest, tuple(nodes)))
+            cabling = {node: self._cabled.cabling(node) for node in nodes} if self._cabled else {}
+            self._send(controller, messages.Assign(self.latest, tuple(nodes), cabling))
             for node in nodes:
                 self._assigned[node] = _Assignment(controller, self.latest)
                 self._send_config(node)

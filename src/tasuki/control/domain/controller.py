@@ -12,10 +12,11 @@ from tasuki.control.domain.blobs import Blobs
 from tasuki.control.domain.driver import Driver, Surroundings
 from tasuki.control.domain.messages import FromController, FromLeader
 from tasuki.errors import TasukiError, UnavailableError
-from tasuki.fabric import Fabric
+from tasuki.fabric import Cabling, Fabric
 from tasuki.wire.channel import Channel, accept
 from tasuki.wire.directory import Directory
 from tasuki.wire.listener import Listener, tcp_listener
+from tasuki.wire.p4runtime.externs import RecableOrder
 from tasuki.wire.p4runtime.service import ElectionId, status_of
 from tasuki.wire.peers import Origin
 from tasuki.wire.process_probe import ProcessStates
@@ -75,24 +76,26 @@ class _Controller:
         try:
             greeting = await channel.receive()
             if isinstance(greeting, messages.Lead):
-                await self._follow(channel, greeting.epoch)
+                await self._follow(channel, greeting)
         except* OSError as failures:
             log.info("leader's connection ended", why=repr(failures.exceptions[0]))
         finally:
             channel.close()
 
-    async def _follow(self, channel: _LeaderChannel, epoch: int) -> None:
+    async def _follow(self, channel: _LeaderChannel, lead: messages.Lead) -> None:
+        epoch = lead.epoch
         if epoch < self._epoch:
             channel.send(messages.Outranked(ElectionId(self._epoch, 0)))
             await channel.receive()  # closing first could lose that message
             return
         self._leave_leader()
         self._epoch, self._leader = epoch, channel
+        self._directory.learn(lead.added)
         log.info("following leader", epoch=epoch)
         blobs = Blobs(lambda digest: channel.send(messages.Fetch(digest)))
         around = Surroundings(self._directory, self.watchdog, self._process_states, blobs, channel.send)
         async with asyncio.TaskGroup() as tasks:
-            share = _Share(epoch, around, tasks)
+            share = _Share(lead, around, tasks)
             tasks.create_task(_beat(channel))
             while True:
                 share.obey(await channel.receive())
@@ -107,8 +110,8 @@ async def _beat(channel: _LeaderChannel) -> None:
 class _Share:
     """The nodes that one leader has given this controller. Each has its own task, so none delays another."""
 
-    def __init__(self, epoch: int, around: Surroundings, tasks: asyncio.TaskGroup) -> None:
-        self._epoch = epoch
+    def __init__(self, lead: messages.Lead, around: Surroundings, tasks: asyncio.TaskGroup) -> None:
+        self._epoch, self._added = lead.epoch, lead.added
         self._around = around
         self._tasks = tasks
         self._drivers: dict[str, Driver] = {}
@@ -122,9 +125,10 @@ class _Share:
                 self._drivers[node].feed(encoded)
             case messages.Blob(digest, content):
                 self._around.blobs.arrived(digest, content)
-            case messages.Assign(assignment, nodes):
+            case messages.Assign(assignment, nodes, cabling):
                 for node in nodes:
-                    self._drivers[node] = Driver(node, ElectionId(self._epoch, assignment), self._around)
+                    bid, recabling = ElectionId(self._epoch, assignment), self._recabling(cabling.get(node))
+                    self._drivers[node] = Driver(node, bid, self._around, recabling)
                     self._running[node] = self._tasks.create_task(self._drivers[node].run())
             case messages.Release(nodes):
                 for node in nodes:
@@ -132,6 +136,14 @@ class _Share:
                     self._running.pop(node).cancel()
             case messages.Ask():
                 self._tasks.create_task(self._answer(message))
+
+    def _recabling(self, cabling: Cabling | None) -> RecableOrder | None:
+        """A node talks to its neighbours, and tells endpoints when it is overloaded."""
+        if cabling is None:
+            return None
+        return RecableOrder(
+            cabling, {n: at for n, at in self._added.items() if at.vxlan or n in cabling.mbps}
+        )
 
     async def _answer(self, ask: messages.Ask) -> None:
         try:

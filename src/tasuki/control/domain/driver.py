@@ -14,7 +14,7 @@ from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError,
 from tasuki.wire.directory import Directory
 from tasuki.wire.keepalive import KeepaliveSender
 from tasuki.wire.p4runtime.client import EncodedFed, NodeClient
-from tasuki.wire.p4runtime.externs import DeviceConfig, Query
+from tasuki.wire.p4runtime.externs import DeviceConfig, Query, RecableOrder
 from tasuki.wire.p4runtime.service import ElectionId
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tasuki.wire.watchdog import Watch, Watchdog
@@ -45,7 +45,10 @@ class Surroundings:
 class Driver:
     """Has one write under way at most. Configs that arrive meanwhile fold into the next one."""
 
-    def __init__(self, node: str, election_id: ElectionId, around: Surroundings) -> None:
+    def __init__(
+        self, node: str, election_id: ElectionId, around: Surroundings, recabling: RecableOrder | None = None
+    ) -> None:
+        self._recabling = recabling
         self._node = node
         self._election_id = election_id
         self._around = around
@@ -151,6 +154,8 @@ class Driver:
             await client.feed(await self._feeds.get())
 
     async def _follow_configs(self, client: NodeClient) -> None:
+        if self._recabling:  # Before any write, so that no node gets routes for a fabric that it has not.
+            await client.ask(self._recabling)
         holdings = Holdings(await client.inventory())
         while True:
             self._config_changed.clear()

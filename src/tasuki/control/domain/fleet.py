@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import time
 from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -73,6 +73,7 @@ class Fleet:
     the node, and `on_death` follows if its process is known to be gone. The loss of a controller says
     nothing about its nodes. `ahead` is the epoch of any later leader that a node or controller has seen:
     this one is deposed, or the store has gone back.
+    Once the fabric has changed, controllers and nodes are told of the `cabled` one, and of the nodes `added`.
     """
 
     def __init__(
@@ -85,6 +86,8 @@ class Fleet:
         on_report: Callable[[str, NodeReport | None], None],
         on_fed: Callable[[str, Fed], None] = lambda node, fed: None,
         on_death: Callable[[str], None] = lambda node: None,
+        cabled: Fabric | None = None,
+        added: Collection[str] = (),
     ) -> None:
         self.ahead: int | None = None
         self._directory = directory
@@ -94,7 +97,8 @@ class Fleet:
         self._on_fed = on_fed
         self._on_death = on_death
         self._nodes = fabric.neighbours.keys()
-        self._assignments = Assignments(fabric, directory.controllers, self._send)
+        self._assignments = Assignments(fabric, directory.controllers, self._send, cabled)
+        self._lead = messages.Lead(epoch, {name: directory.nodes[name] for name in added})
         self._connections: dict[str, _Connection] = {}
         self._losses_s: deque[float] = deque(maxlen=4)
         self._question_numbers = itertools.count()
@@ -233,7 +237,7 @@ class Fleet:
         async with self._watchdog.watching(dead_interval) as watch, asyncio.TaskGroup() as fetches:
             connection = _Connection(await dial(controller, address, self._directory, FromController))
             with contextlib.closing(connection.channel) as channel:
-                channel.send(messages.Lead(self._epoch))
+                channel.send(self._lead)
                 while True:
                     message = await channel.receive()
                     watch.heard()

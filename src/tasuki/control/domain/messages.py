@@ -4,7 +4,9 @@ from collections.abc import Mapping
 
 import msgspec
 
+from tasuki.fabric import Cabling
 from tasuki.forwarding import NodeRoutes, Pipeline, SenderRule
+from tasuki.wire.directory import NodeAddresses
 from tasuki.wire.p4runtime.externs import BankKey, Query, banks_of, pack
 from tasuki.wire.p4runtime.service import ElectionId
 
@@ -27,14 +29,18 @@ class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Lead(_Message, frozen=True):
-    """The leader's first message."""
+    """The leader's first message. `added` are the nodes that the fabric has gained since it was started."""
 
     epoch: int
+    added: Mapping[str, NodeAddresses] = {}
 
 
 class Assign(_Message, frozen=True):
+    """Once the fabric has changed, a node may have started on an earlier one, and is told its `cabling`."""
+
     assignment: int
     nodes: tuple[str, ...]
+    cabling: Mapping[str, Cabling] = {}
 
 
 class Release(_Message, frozen=True):

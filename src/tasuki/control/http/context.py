@@ -29,6 +29,7 @@ class ServerContext:
             lambda: deque(maxlen=KEPT_REFUSALS)
         )
         self.queues = TenantQueues()
+        self.machines_heard_s: dict[str, float] = {}
 
     def note_refusal(self, tenant: str | None, refusal: api.Refusal) -> None:
         """Each tenant has its own list, so that none can crowd out another's."""

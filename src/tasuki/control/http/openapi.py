@@ -34,6 +34,7 @@ def _unparsed_body(model: str) -> dict[str, Any]:
 
 
 DEPLOYMENT_BODY = _unparsed_body("DeploymentRequest")
+FABRIC_BODY = _unparsed_body("Fabric")
 WRITE_BODY = _unparsed_body("WriteRequest")
 
 

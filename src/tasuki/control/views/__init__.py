@@ -25,6 +25,7 @@ from tasuki.control.views.fabric import (
     switch_state,
     switches,
 )
+from tasuki.control.views.hardware import fabric_change, fabric_plan, machine, machine_orders
 from tasuki.control.views.plans import maintenance_plan, plan
 from tasuki.control.views.rollouts import rollouts
 
@@ -37,8 +38,12 @@ __all__ = [
     "events",
     "explanation",
     "fabric",
+    "fabric_change",
+    "fabric_plan",
     "fabric_status",
     "link_loads",
+    "machine",
+    "machine_orders",
     "maintenance",
     "maintenance_plan",
     "plan",

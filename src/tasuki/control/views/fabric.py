@@ -29,6 +29,8 @@ def fabric_status(situation: Situation) -> api.FabricStatus:
     return api.FabricStatus(
         nodes=len(shown.switches) + len(shown.endpoints),
         links=len(shown.links),
+        revision=situation.state.topology.revision if situation.state.topology else 0,
+        drained_links=tuple(api.LinkEnds(a=a, b=b) for a, b in sorted(map(sorted, shown.drained_links))),
         states={name: state for name, state in states.items() if state != "in_service"},
         blocked=tuple(name for name, node in situation.state.nodes.items() if node.blocked),
         broken_links=tuple(api.BrokenLink(a=min(ends), b=max(ends)) for ends in situation.outage().links),
@@ -154,4 +156,7 @@ def maintenance(situation: Situation, name: str) -> api.Maintenance:
         blocked=tuple(
             api.BlockedSwitch(switch=s, reasons=reasons(why)) for s, why in progress.blocked.items()
         ),
+        links=tuple(api.LinkEnds(a=a, b=b) for a, b in request.links),
+        drained_links=tuple(api.LinkEnds(a=a, b=b) for a, b in progress.drained_links),
+        links_blocked=reasons(progress.links_blocked),
     )

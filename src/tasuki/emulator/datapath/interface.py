@@ -66,7 +66,7 @@ class Datapath(Protocol):
     # Links
 
     def add_link(self, link: int, bytes_per_s: float, depth_bytes: float, reserve_bytes: float, /) -> None:
-        """Packets beyond their demand may use only the credit above `reserve_bytes`."""
+        """Adds a link, or resets its speed. Packets beyond demand use only credit above `reserve_bytes`."""
 
     def set_session(self, link: int, socket: int, /) -> None:
         """Ends the link's session, if it has one, and begins one on `socket` unless that is -1."""

@@ -41,11 +41,14 @@ class Link:
         self, shared: Shared, links: Mapping[int, "Link"], number: int, credit: Bucket, reserve_bytes: float
     ) -> None:
         self._shared, self._links, self._number = shared, links, number
-        self.credit, self._reserve_bytes = credit, reserve_bytes
-        self._inflow = replace(credit)  # The neighbour's credit, as far as what arrives shows it.
+        self.set_speed(credit, reserve_bytes)
         self.watched = self.tapped = False
         self._socket = -1
         self.close_session()
+
+    def set_speed(self, credit: Bucket, reserve_bytes: float) -> None:
+        self.credit, self._reserve_bytes = credit, reserve_bytes
+        self._inflow = replace(credit)  # The neighbour's credit, as far as what arrives shows it.
 
     def open_session(self, socket: int) -> None:
         self.close_session()

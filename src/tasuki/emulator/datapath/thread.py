@@ -142,7 +142,10 @@ class PythonDatapath:
 
     def add_link(self, link: int, bytes_per_s: float, depth_bytes: float, reserve_bytes: float, /) -> None:
         credit = Bucket(bytes_per_s, depth_bytes, depth_bytes, self._shared.now)
-        self._links[link] = Link(self._shared, self._links, link, credit, reserve_bytes)
+        if link in self._links:
+            self._links[link].set_speed(credit, reserve_bytes)
+        else:
+            self._links[link] = Link(self._shared, self._links, link, credit, reserve_bytes)
 
     def set_session(self, link: int, socket: int, /) -> None:
         if socket >= 0:

@@ -68,13 +68,10 @@ class GuardedServer(Server):
     async def handshake(self, sock: socket.socket, origin: Origin) -> None:
         """Serves a connection. Its peer is trusted for its certificate, for its user, or after `trust`."""
         trusted = self._tls is not None or is_own_user(origin)
-
-        def new_connection() -> Connection:
-            return Connection(self._protocol_factory(), self._by_peer, trusted=trusted)
-
+        connection = Connection(self._protocol_factory(), self._by_peer, trusted=trusted)
         loop = asyncio.get_running_loop()
-        transport, connection = await loop.connect_accepted_socket(
-            new_connection, sock, ssl=server_context(self._tls)
+        transport, _ = await loop.connect_accepted_socket(
+            lambda: connection, sock, ssl=server_context(self._tls)
         )
         try:
             await connection.settled.wait()

@@ -76,6 +76,9 @@ async def answer(device: Device, query: Query) -> bytes:
         case externs.PacketOutOrder(deployment, frames, vni):
             device.node.enter(deployment, frames, vni)
             return b""
+        case externs.RecableOrder(cabling, added):
+            device.recable(cabling, added)
+            return b""
         case externs.SampleOrder(deployment, goes_on):
             return msgspec.json.encode(device.node.sample(deployment, goes_on=goes_on))
         case externs.PacketInOrder(deployment, wait_s):

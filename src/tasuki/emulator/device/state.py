@@ -24,9 +24,9 @@ from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipelin
 from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
 from tasuki.errors import InputError
-from tasuki.fabric import Fabric
+from tasuki.fabric import Cabling, Fabric
 from tasuki.forwarding import Binding, NodeReport, NodeRoutes
-from tasuki.wire.directory import Directory
+from tasuki.wire.directory import Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
 
 # How long after an outage the loader waits for the banks. In a drain they come seconds later.
@@ -50,6 +50,7 @@ class Device:
         fence_s: float,
         exact_timing: bool,
         code_folder: Path | None = None,
+        boot: str | None = None,
     ) -> None:
         self.name = name
         self.reporter = Reporter(lambda: self.node.count_drops())
@@ -73,7 +74,7 @@ class Device:
         secret = directory.keyring.keys.secrets[0]
         self._compiler = code_folder and BackgroundCompiler(engine.CodeCache(code_folder, secret))
         self._neighbours = fabric.neighbours[name]
-        self._boot = secrets.token_hex(8)
+        self._boot = boot or secrets.token_hex(8)
         self._sequence = itertools.count(1)
         self._revision = 0
         self._rejected: str | None = None
@@ -83,9 +84,9 @@ class Device:
         self._reprogram_count = 0
         self._idle_counters: dict[str, Counters] = {}
 
-    def add_links(self, fabric: Fabric, directory: Directory) -> None:
-        self._neighbours = fabric.neighbours[self.name]
-        self.node.add_links(fabric, directory)
+    def recable(self, cabling: Cabling, added: Mapping[str, NodeAddresses]) -> None:
+        self._neighbours = tuple(cabling.mbps)
+        self.node.recable(cabling, added)
 
     async def inventory(self) -> Inventory:
         async with self._changing:

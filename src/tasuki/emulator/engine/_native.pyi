@@ -75,6 +75,7 @@ class Loop:
     """See `tasuki.forwarding.packets.Loop`. A rule's key is its tag, or its VNI with bit 24 set."""
 
     def __init__(self, most_carried_bytes: int, /) -> None: ...
+    def set_most_carried(self, most_carried_bytes: int, /) -> None: ...
     def add(
         self,
         key: int,

@@ -22,6 +22,9 @@ class NativeLoop:
         """Starts a thread on this loop, which from then on may be used only under the datapath's lock."""
         return _native.Datapath(self._loop, fence_s)
 
+    def set_budget(self, budget_bytes: int, /) -> None:
+        self._loop.set_most_carried(budget_bytes - TAG_BYTES)
+
     def set_rule(self, tag: int, rule: Rule | None, /) -> None:
         self._earlier_counts += self._loop.remove(tag)
         if rule is None:

@@ -23,7 +23,7 @@ from tasuki.emulator.node.links import Links
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.overload import Overload
 from tasuki.errors import ConflictError, InputError, NotFoundError
-from tasuki.fabric import TAG_BYTES, Fabric
+from tasuki.fabric import TAG_BYTES, Cabling, Fabric
 from tasuki.forwarding import (
     NOT_DROPS,
     TICK_S,
@@ -40,7 +40,7 @@ from tasuki.forwarding.cpu_port import PacketsIn
 from tasuki.forwarding.machine import Notice
 from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, record, split_records, vxlan_header
 from tasuki.forwarding.sampling import SegmentRun
-from tasuki.wire.directory import Directory
+from tasuki.wire.directory import Directory, NodeAddresses
 
 # How often a lost neighbour is dialled again.
 RETRY_S = 0.2
@@ -69,7 +69,7 @@ class Node:
         new_datapath: NewDatapath = native_datapath,
     ) -> None:
         self.name = name
-        self._fabric, self._directory = fabric, directory
+        self._cabling, self._directory = fabric.cabling(name), directory
         self._on_change, self._on_traffic = on_change, on_traffic
         self._fence_s, self._catch_up_s, self._may_batch = fence_s, catch_up_s, may_batch
         self._datapath, packet_loop = new_datapath(fabric.metadata_budget_bytes, fence_s)
@@ -93,7 +93,7 @@ class Node:
         with self._locked():
             self._links = Links(
                 self.name,
-                self._fabric,
+                self._cabling,
                 self._directory,
                 self._machine,
                 self._datapath,
@@ -137,12 +137,12 @@ class Node:
 
     # From the controller
 
-    def add_links(self, fabric: Fabric, directory: Directory) -> None:
-        """Takes on the links that it has gained in a larger fabric, while traffic flows."""
+    def recable(self, cabling: Cabling, added: Mapping[str, NodeAddresses]) -> None:
+        """Takes on its part of a fabric that has changed, while traffic flows."""
+        self._directory.learn(added)
         with self.exclusive():
-            self._directory = directory
-            self._machine.add_links(fabric)
-            self._links.add_links(fabric, directory)
+            self._machine.recable(cabling)
+            self._links.recable(cabling)
 
     def install(self, routes: NodeRoutes) -> None:
         """Raises InputError, and changes nothing, if the routes cannot be followed here."""

@@ -35,6 +35,13 @@ class Link:
         self._backlog = Backlog()
         datapath.add_link(self.number, capacity.bytes_per_s, capacity.depth_bytes, capacity.reserve_bytes)
 
+    def resize(self, capacity: Capacity) -> None:
+        if capacity != self._capacity:
+            self._capacity = capacity
+            self._datapath.add_link(
+                self.number, capacity.bytes_per_s, capacity.depth_bytes, capacity.reserve_bytes
+            )
+
     def begin(self, session: socket.socket) -> None:
         self.session, self._backlog = session, Backlog()
         self._datapath.set_session(self.number, session.fileno())

@@ -18,7 +18,7 @@ from tasuki.emulator.node.handshake import Handshake, listen, prepare
 from tasuki.emulator.node.link import Link
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.errors import InputError
-from tasuki.fabric import Fabric
+from tasuki.fabric import Cabling
 from tasuki.forwarding import Message, NodeMachine
 from tasuki.wire.directory import Directory
 from tasuki.wire.listener import Listener
@@ -44,7 +44,7 @@ class Links:
     def __init__(
         self,
         name: str,
-        fabric: Fabric,
+        cabling: Cabling,
         directory: Directory,
         machine: NodeMachine,
         datapath: Datapath,
@@ -62,7 +62,8 @@ class Links:
         self._fence_s, self._catch_up_s = fence_s, catch_up_s
         self._loop = asyncio.get_running_loop()
         self._process_states = ProcessStates(directory)
-        self.add_links(fabric, directory)
+        self._directory = directory
+        self.recable(cabling)
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._watched: frozenset[str] = frozenset()
         # For how many checks this process has watched a probe or a dial go unanswered.
@@ -72,12 +73,14 @@ class Links:
         sockets = listen(directory.nodes[name].link)
         self._listener = Listener(sockets, self._answer, most_strangers=MOST_STRANGERS)
 
-    def add_links(self, fabric: Fabric, directory: Directory) -> None:
-        self._handshake = Handshake(self._name, fabric.neighbours[self._name], directory)
-        self._process_states.directory = directory
-        for neighbour in fabric.neighbours[self._name]:
-            if neighbour not in self.by_neighbour:
-                capacity = capacity_of(fabric.capacity_mbps.get((self._name, neighbour)), self._catch_up_s)
+    def recable(self, cabling: Cabling) -> None:
+        """Takes on new links and speeds. A link that has gone is empty by now, and takes no new session."""
+        self._handshake = Handshake(self._name, cabling.mbps, self._directory)
+        for neighbour, mbps in cabling.mbps.items():
+            capacity = capacity_of(mbps, self._catch_up_s)
+            if link := self.by_neighbour.get(neighbour):
+                link.resize(capacity)
+            else:
                 link = Link(neighbour, self._machine, self._datapath, capacity)
                 self.by_neighbour[neighbour] = self._by_number[link.number] = link
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from tasuki.errors import InputError
-from tasuki.fabric import TAG_BYTES, Fabric, Port
+from tasuki.fabric import TAG_BYTES, Cabling, Fabric, Port
 from tasuki.forwarding.cpu_port import PacketsIn
 from tasuki.forwarding.entries import Run
 from tasuki.forwarding.machine.checks import check_routes
@@ -79,7 +79,8 @@ class NodeMachine:
         self._segments = segments
         self._registers = Registers(new_cells)
         self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes))
-        self.add_links(fabric)
+        self._budget_bytes = fabric.metadata_budget_bytes
+        self.recable(fabric.cabling(name))
         self._generations: dict[int, Generation] = {}
         self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
         self._committed: dict[str, Commit] = {}
@@ -91,14 +92,14 @@ class NodeMachine:
         self._awaited: frozenset[str] | None = None
         self._needs_retry = False
 
-    def add_links(self, fabric: Fabric) -> None:
-        """Takes on the links that this node has gained. Those that it had are not disturbed."""
-        self._traffic.endpoints = fabric.endpoints
-        for neighbour in fabric.neighbours[self._name]:
-            limited = (self._name, neighbour) in fabric.capacity_mbps
-            self._traffic.add_link(
-                neighbour, fabric.mtu_bytes - TAG_BYTES if limited else LARGEST_PACKET_BYTES
-            )
+    def recable(self, cabling: Cabling) -> None:
+        """Takes on new links, and a new budget and MTU. Generations that it holds keep the MTU they had."""
+        self._traffic.endpoints = cabling.endpoints
+        for neighbour, mbps in cabling.mbps.items():
+            self._traffic.add_link(neighbour, cabling.mtu_bytes - TAG_BYTES if mbps else LARGEST_PACKET_BYTES)
+        if cabling.metadata_budget_bytes != self._budget_bytes:
+            self._budget_bytes = cabling.metadata_budget_bytes
+            self._traffic.loop.set_budget(self._budget_bytes)
 
     # From the controller
 

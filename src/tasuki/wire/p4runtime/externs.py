@@ -10,7 +10,9 @@ from finsy.proto import p4r
 from google.protobuf import any_pb2
 
 from tasuki.errors import InputError
+from tasuki.fabric import Cabling
 from tasuki.forwarding import NodeRoutes, Pipeline, SenderRule
+from tasuki.wire.directory import NodeAddresses
 
 T = TypeVar("T")
 
@@ -184,7 +186,14 @@ class PacketInOrder(_Query, frozen=True):
     wait_s: float
 
 
-Order = FillOrder | SampleOrder | PacketOutOrder | PacketInOrder
+class RecableOrder(_Query, frozen=True):
+    """Tells a node its part of a fabric that has changed, and where the added nodes are that it needs."""
+
+    cabling: Cabling
+    added: Mapping[str, NodeAddresses]
+
+
+Order = RecableOrder | FillOrder | SampleOrder | PacketOutOrder | PacketInOrder
 """These change something, though nothing that is stored. Only a node's primary controller may give one."""
 
 Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | DigestQuery | Order

@@ -38,7 +38,7 @@ async def get_endpoint(name: str, context: Context) -> api.Endpoint:
 
 @operator_router.get("/fabric")
 async def get_fabric(context: Context) -> api.Fabric:
-    """The topology. It changes only with `tasuki fabric apply`."""
+    """The topology. While it is changing, this has the parts of both the old one and the new."""
     return await asyncio.to_thread(views.fabric, context.situation.fabric)
 
 

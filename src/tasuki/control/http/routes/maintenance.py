@@ -1,6 +1,8 @@
-"""Taking switches out of service, and putting them back."""
+"""Taking switches and links out of service, and putting them back."""
 
+from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from typing import Annotated
 
 from fastapi import APIRouter, Path
@@ -8,7 +10,8 @@ from fastapi import APIRouter, Path
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.access import Context, OperatorRoute
-from tasuki.rollout import intent, reconciler
+from tasuki.rollout import Situation, State, intent, reconciler
+from tasuki.rollout.hardware.trial import Verdict
 
 router = APIRouter(prefix="/v1/maintenance", tags=["maintenance"], route_class=OperatorRoute)
 
@@ -23,12 +26,12 @@ async def list_maintenance(context: Context) -> list[api.Maintenance]:
 
 @router.put("/{name}", status_code=202)
 async def put_maintenance(name: Name, wanted: api.MaintenanceRequest, context: Context) -> api.Maintenance:
-    """Begin to drain these switches. Answered once the request is durable."""
-    switches, author = tuple(wanted.switches), context.caller.name
-    state = await context.leader.change(
-        lambda now: intent.request_maintenance(now, name, switches, author, allow_drops=wanted.allow_drops)
-    )
-    return views.maintenance(replace(context.situation, state=state), name)
+    """Begin to drain these switches and links. Answered once the request is durable."""
+    decide = _requesting(name, wanted, context)
+    if wanted.links:
+        await _try_links(context, decide, is_dry_run=False)
+        return views.maintenance(context.leader.situation(), name)
+    return views.maintenance(replace(context.situation, state=await context.leader.change(decide)), name)
 
 
 @router.post("/{name}/plan")
@@ -36,8 +39,33 @@ async def plan_maintenance(
     name: Name, wanted: api.MaintenanceRequest, context: Context
 ) -> api.MaintenancePlan:
     """Which of these switches could be drained, and whom that would move. Nothing changes."""
+    moved = (
+        await _try_links(context, _requesting(name, wanted, context), is_dry_run=True) if wanted.links else ()
+    )
     request = reconciler.DryRunDrain(name, tuple(dict.fromkeys(wanted.switches)), wanted.allow_drops)
-    return views.maintenance_plan(await context.leader.ask(request))
+    plan = views.maintenance_plan(await context.leader.ask(request))
+    return plan.model_copy(update={"moved": tuple(sorted({*plan.moved, *moved}))})
+
+
+def _requesting(name: str, wanted: api.MaintenanceRequest, context: Context) -> Callable[[Situation], State]:
+    return partial(
+        intent.request_maintenance,
+        name=name,
+        switches=tuple(wanted.switches),
+        author=context.caller.name,
+        allow_drops=wanted.allow_drops,
+        links=[(link.a, link.b) for link in wanted.links],
+    )
+
+
+async def _try_links(
+    context: Context, decide: Callable[[Situation], State], *, is_dry_run: bool
+) -> tuple[str, ...]:
+    """Return the deployments that must move off the links. If any cannot, a refusal is raised."""
+    verdict: Verdict = await context.leader.ask(reconciler.Refit(decide, is_dry_run))
+    if reasons := views.reasons(verdict.reasons):
+        raise api.RefusedError(f"These links cannot be drained. {reasons[0].message}", reasons)
+    return verdict.moved
 
 
 @router.get("/{name}")
@@ -48,5 +76,5 @@ async def get_maintenance(name: str, context: Context) -> api.Maintenance:
 
 @router.delete("/{name}", status_code=204)
 async def end_maintenance(name: str, context: Context) -> None:
-    """The switches return to service."""
+    """The switches and links return to service."""
     await context.leader.change(lambda now: intent.end_maintenance(now, name, context.caller.name))

@@ -472,6 +472,12 @@ static PyObject *loop_take_counts(Loop *self, PyObject *Py_UNUSED(nothing)) {
     return taken;
 }
 
+static PyObject *loop_set_most_carried(Loop *self, PyObject *arguments) {
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "L", &self->most_carried_bytes))
+        return NULL;
+    Py_RETURN_NONE;
+}
+
 static void drop_rule(Rule **place) {
     Rule *rule = *place;
     *place = rule->next;
@@ -556,6 +562,7 @@ PyTypeObject LoopType = {
     .tp_dealloc = (destructor)loop_dealloc,
     .tp_methods = (PyMethodDef[]){
         {"add", (PyCFunction)loop_add, METH_VARARGS, NULL},
+        {"set_most_carried", (PyCFunction)loop_set_most_carried, METH_VARARGS, NULL},
         {"remove", (PyCFunction)loop_remove, METH_O, NULL},
         {"set_sampled", (PyCFunction)set_sampled, METH_VARARGS, NULL},
         {"process", (PyCFunction)process, METH_VARARGS, NULL},

@@ -91,8 +91,8 @@ export class FabricView {
     return { status, events, routed, key, topology, node, detail };
   }
 
-  async #loadFabric({ nodes, links }) {
-    const key = `${nodes} ${links}`;
+  async #loadFabric({ nodes, links, revision }) {
+    const key = `${nodes} ${links} ${revision}`;
     if (this.#fabric?.key !== key) this.#fabric = { key, topology: Topology.ofFabric(await get(["fabric"])) };
     return this.#fabric;
   }

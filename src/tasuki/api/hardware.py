@@ -1,0 +1,114 @@
+"""Changes of the fabric, and the machines that run it."""
+
+from typing import Literal
+
+from pydantic import ConfigDict, Field
+
+from tasuki.api.base import Document, Reason
+from tasuki.api.fabric import LinkEnds
+
+
+class ModelChange(Document):
+    switch: str
+    old: str
+    new: str
+
+
+class SpeedChange(Document):
+    a: str
+    b: str
+    old_mbps: float
+    new_mbps: float
+
+
+class FabricPlan(Document):
+    """What it takes to make the present fabric into another. Links include racks' uplinks."""
+
+    summary: str
+    is_unchanged: bool
+    added_switches: tuple[str, ...]
+    retired_switches: tuple[str, ...]
+    remodelled: tuple[ModelChange, ...]
+    """Each is drained and restarted."""
+    added_racks: tuple[str, ...]
+    retired_racks: tuple[str, ...]
+    added_links: tuple[LinkEnds, ...]
+    retired_links: tuple[LinkEnds, ...]
+    resized_links: tuple[SpeedChange, ...]
+    moved: tuple[str, ...]
+    """The deployments that would be placed again."""
+    warnings: tuple[Reason, ...]
+    """Flaws that their new placements would have, such as a lack of backups."""
+    reasons: tuple[Reason, ...]
+    """Why it would be refused. None, if it would not."""
+
+
+class FabricChange(Document):
+    """How far the latest change of the fabric has come."""
+
+    state: Literal["starting", "moving", "restarting", "stopping", "done"]
+    summary: str | None = None
+    author: str | None = None
+    waiting_for: str | None = None
+    blocked: tuple[Reason, ...] = ()
+    """Why that will not come by itself. It is tried again and again, and can be undone."""
+
+
+class _Report(Document):
+    """A request of a supervisor. Unlike an `Input`, it may have keys that only a later version knows."""
+
+    model_config = ConfigDict(strict=True, defer_build=False)
+
+
+class Software(_Report):
+    """A version of Tasuki, the protocols that it speaks, and the latest schema of the store that it reads."""
+
+    version: str = Field(max_length=100)
+    protocol: int = Field(ge=0, lt=1 << 31)
+    oldest_protocol: int = Field(ge=0, lt=1 << 31)
+    store_schema: int = Field(ge=0, lt=1 << 31)
+
+
+class Machine(Document):
+    name: str
+    version: str
+    """Of its supervisor. During an upgrade, the `outdated` processes run an earlier one."""
+    outdated: tuple[str, ...]
+    is_upgrading: bool
+    waiting_for: str | None
+    """What its restarts wait for. Null if there are none."""
+    blocked: tuple[Reason, ...]
+
+
+class Home(_Report):
+    """Where a node runs that a change of the fabric has added."""
+
+    machine: str
+    device_id: int = Field(ge=0, lt=1 << 63)
+    addresses: dict[str, str]
+    """Empty until its machine has chosen them."""
+
+
+class MachineReport(_Report):
+    """What a supervisor says of its machine."""
+
+    software: Software
+    edition: int = Field(default=0, ge=0, lt=1 << 63)
+    """That of the last orders whose fabric it runs."""
+    outdated: dict[str, str] = Field(default_factory=dict)
+    """The boot of each process that runs an earlier Tasuki, or an earlier model of switch."""
+    is_upgrading: bool = False
+    homes: list[Home] = Field(default_factory=list)
+    """Those of the nodes that it is to add, with the addresses that it has chosen."""
+
+
+class MachineOrders(Document):
+    """What a supervisor is to run. `fabric` and `homes` are left out if it has this `edition` already."""
+
+    edition: int
+    fabric: str | None
+    homes: dict[str, Home]
+    restart: dict[str, str]
+    """The boots that are to end now, by process."""
+    is_busy: bool
+    """More orders are likely soon."""

@@ -1,0 +1,67 @@
+"""Changes of the fabric, and machines."""
+
+from collections.abc import Sequence
+
+from rich.text import Text
+
+from tasuki import api
+from tasuki.cli.display.words import Lines, few, plain, reasons, table
+
+
+def fabric_plan(shown: api.FabricPlan) -> Lines:
+    if shown.is_unchanged:
+        yield "The cluster has this fabric already."
+        return
+    nodes = {*shown.added_switches, *shown.added_racks, *shown.retired_switches, *shown.retired_racks}
+    rows = [
+        ("+", "switches", shown.added_switches, "green"),
+        ("+", "racks", shown.added_racks, "green"),
+        ("+", "links", _links_between_others(shown.added_links, nodes), "green"),
+        ("~", "models", [f"{each.switch} ({each.old} → {each.new})" for each in shown.remodelled], "yellow"),
+        ("~", "speeds", list(map(_speed, shown.resized_links)), "yellow"),
+        ("-", "switches", shown.retired_switches, "red"),
+        ("-", "racks", shown.retired_racks, "red"),
+        ("-", "links", _links_between_others(shown.retired_links, nodes), "red"),
+    ]
+    for sign, what, names, colour in rows:
+        if names:
+            yield plain(f"{sign} {what}: {few(names)}", colour)
+    yield plain(f"In all: {shown.summary}.", "bold")
+    if shown.reasons:
+        yield from fabric_refusal(shown.reasons)
+        return
+    yield plain(f"Placed again first: {few(shown.moved)}." if shown.moved else "No deployment has to move.")
+    yield from reasons(shown.warnings, "yellow")
+
+
+def _links_between_others(links: Sequence[api.LinkEnds], nodes: set[str]) -> list[str]:
+    """Those of a node that comes or goes need no mention."""
+    return [f"{link.a},{link.b}" for link in links if nodes.isdisjoint((link.a, link.b))]
+
+
+def _speed(link: api.SpeedChange) -> str:
+    return f"{link.a},{link.b} ({link.old_mbps:g} → {link.new_mbps:g} Mbit/s)"
+
+
+def fabric_refusal(found: Sequence[api.Reason]) -> Lines:
+    yield Text("This would break a deployment, and is refused. Nothing has changed.", "red")
+    yield from reasons(found)
+
+
+def fabric_change(shown: api.FabricChange) -> Lines:
+    if shown.state == "done":
+        yield "No change of the fabric is under way."
+        return
+    yield plain(
+        f"The fabric is changing ({shown.summary or 'almost done'}). It waits for {shown.waiting_for}."
+    )
+    if shown.blocked:
+        yield from reasons(shown.blocked)
+        yield Text("It is tried again and again. To undo it, apply the fabric from before.", "dim")
+
+
+def machines(found: Sequence[api.Machine]) -> Lines:
+    rows = ((each.name, each.version, len(each.outdated) or None, each.waiting_for) for each in found)
+    yield table(("MACHINE", "VERSION", ">TO RESTART", "WAITING FOR"), rows)
+    for each in found:
+        yield from reasons(each.blocked)

@@ -1,0 +1,219 @@
+"""A supervisor's side of its talk with the leader: it reports its machine, and carries out the orders.
+
+Orders say what should run, and not what to do. So one that is lost or repeated does no harm, and a machine
+that was away, or has started from an old cluster file, catches up with its first report.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from dataclasses import asdict, replace
+from functools import partial
+
+import httpx
+import msgspec
+import structlog
+
+from tasuki import api
+from tasuki.addresses import host_and_port
+from tasuki.cluster.layout.blueprint import PORTS_OF, Blueprint, Process
+from tasuki.cluster.processes.supervisor import Supervisor
+from tasuki.cluster.state import Role, StateFolder
+from tasuki.errors import ConflictError
+from tasuki.fabric import Fabric, dump_fabric, load_fabric
+from tasuki.software import THIS_SOFTWARE
+from tasuki.wire.directory import Address
+
+_IDLE_S, _BUSY_S = 1.0, 0.1
+_ANSWER_WITHIN_S = 3.0
+_LISTENS_WITHIN_S = 30.0
+_SOFTWARE = api.Software(**asdict(THIS_SOFTWARE))
+
+log = structlog.get_logger()
+
+NewClient = Callable[[Blueprint], httpx.AsyncClient]
+TakePort = Callable[[], int]
+"""Gives a port on this machine that nothing else has."""
+
+
+async def ask_leader(
+    client: httpx.AsyncClient, blueprint: Blueprint, method: str, path: str, body: api.Document
+) -> httpx.Response | None:
+    """Try each orchestrator once, and return the answer of the one that leads."""
+    headers = {"Authorization": f"Bearer {blueprint.operator_token}"}
+
+    async def ask(url: str) -> httpx.Response | None:
+        with suppress(httpx.HTTPError):
+            content = body.model_dump_json()
+            answer = await client.request(
+                method, url + path, content=content, headers=headers, timeout=_ANSWER_WITHIN_S
+            )
+            if answer.is_success or answer.status_code == httpx.codes.PRECONDITION_FAILED:
+                return answer
+        return None
+
+    asking = [asyncio.create_task(ask(url)) for url in blueprint.api_urls()]
+    try:
+        for first in asyncio.as_completed(asking):
+            if answer := await first:
+                return answer
+        return None
+    finally:
+        for task in asking:
+            task.cancel()
+
+
+async def check_software(client: httpx.AsyncClient, blueprint: Blueprint, machine: str) -> bool:
+    """Raise if this version cannot work in the cluster. Say whether there was a leader to ask."""
+    answer = await ask_leader(client, blueprint, "POST", f"/v1/machines/{machine}/plan", _SOFTWARE)
+    if answer is not None and not answer.is_success:
+        raise ConflictError(api.Problem.model_validate_json(answer.content).detail)
+    return answer is not None
+
+
+class Agent:
+    """`has_reported` is set once the leader has taken a report."""
+
+    def __init__(
+        self,
+        machine: str,
+        state: StateFolder,
+        supervisor: Supervisor,
+        new_client: NewClient,
+        take_port: TakePort,
+    ) -> None:
+        self.has_reported = asyncio.Event()
+        self._machine = machine
+        self._state = state
+        self._supervisor = supervisor
+        self._new_client = new_client
+        self._take_port = take_port
+        self._edition = 0
+        self._chosen: dict[int, dict[str, str]] = {}
+
+    async def run(self, *, is_checked: bool) -> None:
+        """Runs until cancelled, or until the leader says that this version cannot work with the others."""
+        while not is_checked:
+            async with self._new_client(self._supervisor.blueprint) as client:
+                is_checked = await check_software(client, self._supervisor.blueprint, self._machine)
+            await asyncio.sleep(0 if is_checked else _BUSY_S)
+        while True:
+            blueprint = self._supervisor.blueprint
+            async with self._new_client(blueprint) as client:
+                while self._supervisor.blueprint is blueprint:
+                    try:
+                        is_busy = await self._exchange(client)
+                    except Exception:  # The machine's processes must not end for it.
+                        log.exception("an order failed, and will be tried again")
+                        is_busy = False
+                    await asyncio.sleep(_BUSY_S if is_busy else _IDLE_S)
+
+    async def _exchange(self, client: httpx.AsyncClient) -> bool:
+        """Report once, and obey. Say whether to report again soon."""
+        supervisor = self._supervisor
+        report = api.MachineReport(
+            software=_SOFTWARE,
+            edition=self._edition,
+            outdated=supervisor.outdated(),
+            is_upgrading=supervisor.is_upgrading,
+            homes=[
+                api.Home(machine=self._machine, device_id=n, addresses=at) for n, at in self._chosen.items()
+            ],
+        )
+        answer = await ask_leader(
+            client, supervisor.blueprint, "PUT", f"/v1/machines/{self._machine}", report
+        )
+        if answer is None or not answer.is_success:
+            return True
+        orders = api.MachineOrders.model_validate_json(answer.content)
+        if orders.fabric is not None:
+            await self._follow_fabric(await asyncio.to_thread(load_fabric, orders.fabric.encode()), orders)
+        await self._restart(orders.restart)
+        if orders.fabric is None:
+            self.has_reported.set()
+        return orders.is_busy or orders.fabric is not None
+
+    # The fabric
+
+    async def _follow_fabric(self, fabric: Fabric, orders: api.MachineOrders) -> None:
+        """Run a fabric once every node of it has its addresses. Until then, choose those of this machine."""
+        homeless = {name: home for name, home in orders.homes.items() if not home.addresses}
+        self._chosen = {
+            home.device_id: self._chosen.get(home.device_id) or self._choose_addresses(_role(name, fabric))
+            for name, home in homeless.items()
+            if home.machine == self._machine
+        }
+        if homeless:
+            self.has_reported.set()
+            return
+        started = await self._supervisor.adopt(partial(_with_fabric, fabric=fabric, homes=orders.homes))
+        for name in started:
+            await _until_listening(self._supervisor.blueprint.address(name, "p4runtime"))
+        self._edition = orders.edition
+
+    def _choose_addresses(self, role: Role) -> dict[str, str]:
+        blueprint = self._supervisor.blueprint
+        process = Process(role, 0, self._machine, {port: self._take_port() for port in PORTS_OF[role]})
+        alone = replace(blueprint, processes={"": process})
+        addresses = {port: str(alone.address("", port)) for port in process.ports}
+        return addresses | {"process_probe": str(blueprint.process_probe(self._machine))}
+
+    # Restarts
+
+    async def _restart(self, boots: Mapping[str, str]) -> None:
+        """Nodes go together. The control plane goes one at a time, each back before the next goes."""
+        supervisor = self._supervisor
+        due = [name for name, boot in boots.items() if supervisor.boot_of(name) == boot]
+        roles = {name: supervisor.blueprint.processes[name].role for name in due}
+        await asyncio.gather(*(supervisor.restart(name) for name in due if roles[name].is_node))
+        for role, name in itertools.product((Role.CONTROLLER, Role.ORCHESTRATOR, Role.STORE), due):
+            if roles[name] is not role or (role is Role.STORE and not await self._can_spare(name)):
+                continue
+            await supervisor.restart(name)
+            await _until_listening(supervisor.blueprint.address(name, PORTS_OF[role][0]))
+
+    async def _can_spare(self, member: str) -> bool:
+        """Say whether the store's other members all answer, so that it keeps its quorum without this one."""
+        from tasuki.store import open_store
+
+        blueprint = self._supervisor.blueprint
+        async with open_store(blueprint.store_url(self._state)) as store:
+            silent = await store.silent_members(_ANSWER_WITHIN_S)
+        return set(silent) <= {str(blueprint.address(member, "client"))}
+
+
+def _role(node: str, fabric: Fabric) -> Role:
+    return Role.SWITCH if node in fabric.switches else Role.ENDPOINT
+
+
+def _with_fabric(blueprint: Blueprint, fabric: Fabric, homes: Mapping[str, api.Home]) -> Blueprint:
+    """Return a blueprint with just the nodes of a fabric. One that it has already keeps its ports."""
+    processes = {
+        name: process
+        for name, process in blueprint.processes.items()
+        if not process.role.is_node or name in fabric.neighbours
+    }
+    for name, home in homes.items():
+        if name not in processes or processes[name].number != home.device_id:
+            role = _role(name, fabric)
+            ports = {port: host_and_port(home.addresses[port])[1] for port in PORTS_OF[role]}
+            processes[name] = Process(role, home.device_id, home.machine, ports)
+    probes = {machine: blueprint.process_probe(machine) for machine in blueprint.machines}
+    return replace(
+        blueprint,
+        processes=processes,
+        fabric=msgspec.json.decode(dump_fabric(fabric)),
+        probe_ports={machine: probe.port for machine, probe in probes.items() if probe},
+    )
+
+
+async def _until_listening(address: Address) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(_LISTENS_WITHIN_S):
+            while True:
+                with suppress(OSError):
+                    _, connection = await asyncio.open_connection(address.host, address.port)
+                    connection.close()
+                    return
+                await asyncio.sleep(_BUSY_S)

@@ -1,0 +1,89 @@
+"""Changes of the fabric, and machines."""
+
+from collections.abc import Iterable
+
+from tasuki import api
+from tasuki.control.views.fabric import reasons
+from tasuki.fabric import Fabric, dump_fabric
+from tasuki.fabric.changes import Ends, difference
+from tasuki.rollout import Situation
+from tasuki.rollout.hardware import changes, machines
+from tasuki.rollout.hardware.trial import Verdict
+
+_STOPPING_S = 5.0
+"""A change is shown as done after this long, even if a machine has yet to say that it has heard."""
+
+
+def fabric_plan(old: Fabric, new: Fabric, verdict: Verdict) -> api.FabricPlan:
+    found = difference(old, new)
+    return api.FabricPlan(
+        summary=changes.summary(old, new) if old != new else "nothing",
+        is_unchanged=old == new,
+        added_switches=tuple(name for name in found.added_nodes if name in new.switches),
+        retired_switches=tuple(name for name in found.retired_nodes if name in old.switches),
+        remodelled=tuple(
+            api.ModelChange(switch=name, old=old.switches[name].model.name, new=new.switches[name].model.name)
+            for name in found.remodelled
+        ),
+        added_racks=tuple(name for name in found.added_nodes if name in new.endpoints),
+        retired_racks=tuple(name for name in found.retired_nodes if name in old.endpoints),
+        added_links=_links(found.added_links),
+        retired_links=_links(found.retired_links),
+        resized_links=tuple(
+            api.SpeedChange(a=a, b=b, old_mbps=old.capacity_mbps[a, b], new_mbps=new.capacity_mbps[a, b])
+            for a, b in found.resized
+        ),
+        moved=verdict.moved,
+        warnings=reasons(verdict.warnings),
+        reasons=reasons(verdict.reasons),
+    )
+
+
+def _links(found: Iterable[Ends]) -> tuple[api.LinkEnds, ...]:
+    return tuple(api.LinkEnds(a=a, b=b) for a, b in found)
+
+
+def fabric_change(situation: Situation) -> api.FabricChange:
+    state, topology = situation.state, situation.state.topology
+    if topology is None:
+        return api.FabricChange(state="done")
+    if topology.change is None:
+        behind = sorted(
+            name for name, machine in state.machines.items() if machine.edition != topology.edition
+        )
+        if behind and 0 <= situation.now_s - topology.ended_s < _STOPPING_S:
+            return api.FabricChange(state="stopping", waiting_for=f"machine {', '.join(behind)} to follow")
+        return api.FabricChange(state="done")
+    wait = changes.waiting_for(situation)
+    return api.FabricChange(
+        state=topology.change.step.value,
+        summary=topology.change.summary,
+        author=topology.change.author,
+        waiting_for=wait.what if wait else "its next step",
+        blocked=reasons(wait.reasons if wait else ()),
+    )
+
+
+def machine(situation: Situation, name: str) -> api.Machine:
+    shown = situation.state.machines[name]
+    return api.Machine(
+        name=name,
+        version=shown.software.version,
+        outdated=tuple(sorted(shown.outdated)),
+        is_upgrading=shown.is_upgrading,
+        waiting_for=machines.waiting_for(situation, name),
+        blocked=reasons(changes.lasting_blocks(situation, sorted(shown.outdated))),
+    )
+
+
+def machine_orders(situation: Situation, name: str, edition: int) -> api.MachineOrders:
+    state, topology = situation.state, situation.state.topology
+    news = topology if topology and topology.edition != edition else None
+    is_changing = topology is not None and topology.change is not None
+    return api.MachineOrders(
+        edition=topology.edition if topology else 0,
+        fabric=dump_fabric(news.installed()).decode() if news else None,
+        homes={node: api.Home.model_validate(home) for node, home in news.homes.items()} if news else {},
+        restart=machines.orders(situation, name),
+        is_busy=is_changing or (name in state.machines and machines.waiting_for(situation, name) is not None),
+    )

@@ -1,0 +1,126 @@
+"""Two fabrics side by side: how they differ, and the fabrics on the way from one to the other."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import astuple, dataclass, replace
+
+from tasuki.fabric.topology import Endpoint, Fabric, Link, Switch, SwitchModel
+
+Ends = tuple[str, str]
+"""A link's two nodes, in the order of their names."""
+
+
+@dataclass(frozen=True, slots=True)
+class Difference:
+    """What it takes to make one fabric into another. Links include endpoints' uplinks.
+
+    `remodelled` are the switches whose limits change, and `slowed` the links among `resized` that lose speed.
+    """
+
+    added_nodes: tuple[str, ...]
+    retired_nodes: tuple[str, ...]
+    remodelled: tuple[str, ...]
+    added_links: tuple[Ends, ...]
+    retired_links: tuple[Ends, ...]
+    resized: tuple[Ends, ...]
+    slowed: tuple[Ends, ...]
+
+
+def difference(old: Fabric, new: Fabric) -> Difference:
+    old_links, new_links = links_of(old), links_of(new)
+    remodelled = []
+    for name, switch in new.switches.items():
+        if name in old.switches and limits_of(old.switches[name].model) != limits_of(switch.model):
+            remodelled.append(name)
+    kept = sorted(old_links & new_links & old.capacity_mbps.keys() & new.capacity_mbps.keys())
+    return Difference(
+        added_nodes=tuple(name for name in new.neighbours if name not in old.neighbours),
+        retired_nodes=tuple(name for name in old.neighbours if name not in new.neighbours),
+        remodelled=tuple(remodelled),
+        added_links=tuple(sorted(new_links - old_links)),
+        retired_links=tuple(sorted(old_links - new_links)),
+        resized=tuple(link for link in kept if new.capacity_mbps[link] != old.capacity_mbps[link]),
+        slowed=tuple(link for link in kept if new.capacity_mbps[link] < old.capacity_mbps[link]),
+    )
+
+
+def links_of(fabric: Fabric) -> set[Ends]:
+    """Return every link, endpoints' uplinks included."""
+    return {(a, b) for a, neighbours in fabric.neighbours.items() for b in neighbours if a < b}
+
+
+def limits_of(model: SwitchModel) -> tuple[int, ...]:
+    """Return all of a model but its name."""
+    return astuple(model)[1:]
+
+
+def as_installed(old: Fabric, new: Fabric, *, is_remodelled: bool) -> Fabric:
+    """Return the hardware during a change: every part of both fabrics, and each link at its higher speed."""
+    mbps = {link: max(speed, old.capacity_mbps.get(link, 0)) for link, speed in new.capacity_mbps.items()}
+    models = {} if is_remodelled else _old_models(old, new)
+    return _union(old, new, models, mbps)
+
+
+def as_planned(old: Fabric, new: Fabric) -> Fabric:
+    """Return what the planner may count on during a change. All that fits it runs on either hardware.
+
+    It has every part of both fabrics, since traffic and registers still have to leave the retired ones.
+    Links that go between two nodes that stay are drained. Those of a retired switch empty along with it.
+    """
+    changes, models = difference(old, new), {}
+    for name in changes.remodelled:
+        before, after = old.switches[name].model, new.switches[name].model
+        least = SwitchModel(f"{before.name} to {after.name}", *map(min, limits_of(before), limits_of(after)))
+        models[name] = replace(least, reprogram_ms=max(before.reprogram_ms, after.reprogram_ms))
+    drained = [link for link in changes.retired_links if new.neighbours.keys() >= set(link)]
+    return replace(
+        _union(old, new, models, new.capacity_mbps),
+        drained_links=frozenset(map(frozenset, drained)),
+        slowed_links=frozenset(map(frozenset, changes.slowed)),
+    )
+
+
+def _union(old: Fabric, new: Fabric, models: Mapping[str, SwitchModel], mbps: Mapping[Ends, float]) -> Fabric:
+    """Join two fabrics. All is as in the new one, but for these models and speeds."""
+    switches: dict[str, Switch] = {}
+    for name, model in _old_models(old, new).items():
+        switches[name] = replace(old.switches[name], model=model)
+    for name, switch in new.switches.items():
+        switches[name] = replace(switch, model=models.get(name, switch.model))
+    links = [Link(link.a, link.b, mbps[link.a, link.b]) for link in new.links]
+    links += [link for link in old.links if (link.a, link.b) not in new.capacity_mbps]
+    endpoints = dict(old.endpoints)
+    for name, endpoint in new.endpoints.items():
+        earlier = old.endpoints[name].switches if name in old.endpoints else ()
+        endpoints[name] = Endpoint(name, tuple(dict.fromkeys((*endpoint.switches, *earlier))))
+    return replace(new, switches=switches, links=tuple(links), endpoints=endpoints)
+
+
+def _old_models(old: Fabric, new: Fabric) -> dict[str, SwitchModel]:
+    """Give each old switch's model, under another name if the new fabric has redefined its own."""
+    defined = {switch.model.name: switch.model for switch in new.switches.values()}
+    models = {}
+    for name, switch in old.switches.items():
+        is_redefined = defined.get(switch.model.name, switch.model) != switch.model
+        models[name] = (
+            replace(switch.model, name=f"old {switch.model.name}") if is_redefined else switch.model
+        )
+    return models
+
+
+def share_out(fabric: Fabric, placed: Mapping[str, str], machines: Sequence[str]) -> dict[str, str]:
+    """Give a machine to each node that is not yet `placed`. A domain stays on one, with most of its links."""
+    domains = defaultdict(list)
+    for switch in fabric.switches.values():
+        domains[switch.domain].append(switch.name)
+    for endpoint in fabric.endpoints.values():
+        domains[fabric.switches[endpoint.switches[0]].domain].append(endpoint.name)
+    load, chosen = Counter(placed.values()), {}
+    for domain in sorted(domains.values(), key=len, reverse=True):
+        homes = [placed[name] for name in domain if name in placed]
+        machine = homes[0] if homes else min(machines, key=load.__getitem__)
+        for name in domain:
+            if name not in placed:
+                chosen[name] = machine
+                load[machine] += 1
+    return chosen

@@ -1,0 +1,314 @@
+"""The steps from one fabric to the next. Each is stored, so a new leader just carries on.
+
+1. **Starting.** The machines start the nodes that are added, and say so.
+2. **Moving.** The planner has both fabrics in hand. Releases move off what is retired, slowed or shrunk. It
+   ends when none uses that, all routes have been laid again, and the retired switches are drained.
+3. **Restarting.** Switches whose model changes are drained and restarted, until no machine runs an old one.
+
+Only then is the new fabric stored as the present one, and only then do the machines stop what is retired.
+So nothing is taken away that a packet or a register still needs.
+
+A reconciler has one fabric for all its life. Whatever changes the planner's fabric therefore raises the
+topology's `revision`, which ends the leader's term. The next term begins on the new fabric.
+"""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, replace
+from typing import Any
+
+from tasuki.errors import ConflictError, InputError
+from tasuki.fabric import Fabric, Reason, Refusal
+from tasuki.fabric.changes import Difference, Ends, difference, links_of, share_out
+from tasuki.rollout import accounts, intent, losses
+from tasuki.rollout.hardware.misfits import conflicts, is_outdated, misfits, overloads
+from tasuki.rollout.hardware.records import RETIREMENT, FabricChange, Home, Step, Topology, pack, unpack
+from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.situation import Situation, in_words
+from tasuki.rollout.state import Maintenance, Release, Stage, State, link_ends
+
+
+@dataclass(frozen=True, slots=True)
+class Wait:
+    """What a change or a link's drain is waiting for. With `reasons`, that will not come by itself."""
+
+    what: str
+    reasons: tuple[Reason, ...] = ()
+
+
+def topology_of(situation: Situation) -> Topology:
+    """Return the stored topology, or else one for the fabric that the cluster was started with."""
+    return situation.state.topology or Topology(pack(situation.fabric))
+
+
+def _update(situation: Situation, *, revise: bool = False, **changes: Any) -> None:
+    """Store a topology that the supervisors must hear of. To `revise` it is to end the leader's term."""
+    topology, serial = topology_of(situation), situation.state.next_serial()
+    revision = serial if revise else topology.revision
+    situation.state.set_topology(replace(topology, revision=revision, edition=serial, **changes))
+
+
+# Asking for one
+
+
+def begin(given: Situation, wanted: Fabric, author: str, homes: Mapping[str, Home]) -> State | Refusal:
+    """Make a fabric the wanted one. To ask for the present one during a change is to go back to it.
+
+    `homes` says where the present nodes run.
+    """
+    situation, topology = given.draft(), topology_of(given)
+    present = unpack(topology.present)
+    if wanted == topology.wanted:
+        return situation.state
+    if topology.change and wanted != present:
+        raise ConflictError(
+            "Another change is under way. Wait for it, or apply the present fabric to undo it."
+        )
+    if given.state.is_stopped:
+        raise ConflictError("The cluster is stopped. Start it before you change its fabric.")
+    for name in sorted(
+        (present.switches.keys() & wanted.endpoints) | (present.endpoints.keys() & wanted.switches)
+    ):
+        raise InputError(f"{name} cannot turn from a switch into a rack, or back. Give it another name.")
+    reasons: list[Reason] = []
+    for release in _in_use(given.state):
+        reasons += conflicts(release.chain, topology.wanted, wanted)
+    if reasons:
+        return Refusal(tuple(dict.fromkeys(reasons)))
+
+    change = FabricChange(pack(wanted), Step.STARTING, author, summary(topology.wanted, wanted))
+    if topology.change is None:
+        _update(situation, change=change)
+        _house_added_nodes(situation, homes)
+        message = f"The fabric is to change: {change.summary}."
+    else:
+        _turn_back(situation, topology, topology.change, change)
+        message = "The change of the fabric is to be undone."
+    situation.record("fabric_requested", message, author=author)
+    return situation.state
+
+
+def _in_use(state: State) -> Iterator[Release]:
+    """Yield the releases that run, or will. A closed generation may wait for a dead rack for ever."""
+    for deployment in state.deployments.values():
+        yield from state.releases_of(deployment)
+    for generation in state.generations.values():
+        if generation.stage is not Stage.CLOSED and (release := state.release(generation.release)):
+            yield release
+
+
+def _house_added_nodes(situation: Situation, present: Mapping[str, Home]) -> None:
+    """Give each a machine, and a device id that no node has had."""
+    topology = topology_of(situation)
+    homes, placed = dict(topology.homes), {name: home.machine for name, home in present.items()}
+    device_id = max(topology.last_device_id, *(home.device_id for home in present.values()))
+    for name, machine in share_out(topology.wanted, placed, sorted(set(placed.values()))).items():
+        device_id += 1
+        homes[name] = Home(machine, device_id)
+    _update(situation, homes=homes, last_device_id=device_id)
+
+
+def _turn_back(situation: Situation, topology: Topology, under_way: FabricChange, back: FabricChange) -> None:
+    """Drop a change that the planner has not seen. Any other is undone by a change the other way."""
+    if topology.is_under_way:
+        _update(situation, revise=True, present=under_way.wanted, change=replace(back, step=Step.MOVING))
+        _drain_retired_switches(situation)
+    else:
+        added = topology.difference.added_nodes
+        _update(
+            situation, change=None, homes={n: home for n, home in topology.homes.items() if n not in added}
+        )
+
+
+def summary(old: Fabric, new: Fabric) -> str:
+    """Say in a few words what a change does."""
+    changes = difference(old, new)
+    counts = {
+        "switches added": len(new.switches.keys() - old.switches.keys()),
+        "switches retired": len(old.switches.keys() - new.switches.keys()),
+        "switches of another model": len(changes.remodelled),
+        "racks added": len(new.endpoints.keys() - old.endpoints.keys()),
+        "racks retired": len(old.endpoints.keys() - new.endpoints.keys()),
+        "links added": len(changes.added_links),
+        "links retired": len(changes.retired_links),
+        "links of another speed": len(changes.resized),
+    }
+    parts = [f"{what} {count}" for what, count in counts.items() if count]
+    if old.metadata_budget_bytes != new.metadata_budget_bytes:
+        parts.append(f"budget from {old.metadata_budget_bytes} to {new.metadata_budget_bytes} bytes")
+    if old.mtu_bytes != new.mtu_bytes:
+        parts.append(f"MTU from {old.mtu_bytes} to {new.mtu_bytes} bytes")
+    return ", ".join(parts) or "only names, domains or order"
+
+
+# Carrying it out
+
+
+def advance(situation: Situation) -> None:
+    """Take the next step, if it is safe. This comes last in the planner's step, since it may end the term."""
+    follow_drained_links(situation)
+    topology = situation.state.topology
+    if topology is None or topology.change is None:
+        return
+    if topology.is_under_way:
+        _drain_retired_switches(situation)
+    if waiting_for(situation):
+        return
+    if topology.change.step is Step.STARTING:
+        start_moving(situation, topology.change)
+    elif topology.change.step is Step.MOVING and topology.difference.remodelled:
+        _update(situation, change=replace(topology.change, step=Step.RESTARTING))
+    else:
+        _finish(situation, topology, topology.change)
+
+
+def follow_drained_links(situation: Situation) -> None:
+    """Take from the planner the links that any maintenance names, and give it back the others."""
+    state = situation.state
+    asked = frozenset(link for request in state.maintenance.values() for link in request.links)
+    if asked != (state.topology.drained_links if state.topology else frozenset()):
+        _update(situation, revise=True, drained_links=asked)
+
+
+def start_moving(situation: Situation, change: FabricChange) -> None:
+    _update(situation, revise=True, change=replace(change, step=Step.MOVING))
+    _drain_retired_switches(situation)
+
+
+def _drain_retired_switches(situation: Situation) -> None:
+    state, topology = situation.state, topology_of(situation)
+    retired = tuple(
+        name for name in unpack(topology.present).switches if name not in topology.wanted.switches
+    )
+    request = state.maintenance.get(RETIREMENT)
+    if retired != (request.switches if request else ()):
+        before = replace(state, maintenance=dict(state.maintenance))
+        if retired:
+            state.maintenance[RETIREMENT] = Maintenance(retired, False, situation.now_s)
+        else:
+            del state.maintenance[RETIREMENT]
+        intent.follow_maintenance(before, situation)
+
+
+def waiting_for(situation: Situation) -> Wait | None:
+    """Say what keeps a change in its present step."""
+    topology = situation.state.topology
+    if topology is None or topology.change is None:
+        return None
+    if topology.change.step is Step.STARTING:
+        return _waiting_for_added_nodes(situation.state, topology)
+    wait = waiting_for_traffic(situation) or _waiting_for_retired_nodes(situation, topology.difference)
+    if wait is None and topology.change.step is Step.RESTARTING:
+        return _waiting_for_restarts(situation, topology)
+    return wait
+
+
+def _waiting_for_added_nodes(state: State, topology: Topology) -> Wait | None:
+    """No machine starts any until all have their addresses, so the one that has not chosen is to blame."""
+    homes = [topology.homes[name] for name in topology.difference.added_nodes]
+    late = {home.machine for home in homes if not home.addresses}
+    current = {name for name, machine in state.machines.items() if machine.edition == topology.edition}
+    late = late or {home.machine for home in homes if home.machine not in current}
+    return Wait(f"machine {', '.join(sorted(late))} to start its new nodes") if late else None
+
+
+def waiting_for_traffic(situation: Situation) -> Wait | None:
+    """Say whose placement or routes still use what the planner's fabric has given up."""
+    state, in_the_way = situation.state, misfits(situation)
+    moving, reasons = [], list[Reason]()
+    for deployment in state.deployments.values():
+        for release in state.releases_of(deployment):
+            if reason := in_the_way.of(release):
+                moving.append(deployment.name)
+                reasons += (reason, *deployment.stuck) if deployment.is_stuck_on(release) else ()
+    if moving:
+        return Wait(f"{_few(moving)} to move", tuple(reasons))
+    for generation in state.generations.values():
+        if generation.release and generation.stage is not Stage.CLOSED and is_outdated(state, generation):
+            moving.append(state.deployments[generation.deployment].name)
+    if moving:
+        return Wait(f"new routes for {_few(moving)}")
+    if full := tuple(overloads(situation)):
+        is_at_rest = len(state.generations) <= len(state.deployments) and not situation.reprogramming()
+        return Wait("detours to leave the slowed links", full if is_at_rest else ())
+    return None
+
+
+def _waiting_for_retired_nodes(situation: Situation, changes: Difference) -> Wait | None:
+    state, retired = situation.state, set(changes.retired_nodes)
+    switches = sorted(retired.intersection(situation.fabric.switches))
+    if busy := [name for name in switches if situation.admin_state(name) is not AdminState.DRAINED]:
+        return Wait(f"{in_words(busy)} to drain", tuple(lasting_blocks(situation, busy)))
+    for generation in state.generations.values():
+        held_by = retired.intersection(generation.routing.entries)
+        if held_by and (generation.stage is not Stage.CLOSED or _may_yet_report(situation, held_by)):
+            return Wait(f"the last counts of {in_words(held_by)}")
+    return None
+
+
+def _may_yet_report(situation: Situation, retired: set[str]) -> bool:
+    """A closed generation waits for a dead endpoint's last word, which a retired one will never say."""
+    return all(situation.up(name) for name in retired if name in situation.fabric.endpoints)
+
+
+def _waiting_for_restarts(situation: Situation, topology: Topology) -> Wait | None:
+    state, remodelled = situation.state, topology.difference.remodelled
+    if behind := sorted(name for name, each in state.machines.items() if each.edition != topology.edition):
+        return Wait(f"machine {', '.join(behind)} to hear of the new models")
+    outdated = {name for machine in state.machines.values() for name in machine.outdated}
+    if left := [name for name in remodelled if name in outdated or state.node(name).is_restarting]:
+        return Wait(f"{in_words(left)} to be drained and restarted", tuple(lasting_blocks(situation, left)))
+    return None
+
+
+def lasting_blocks(situation: Situation, switches: list[str]) -> Iterator[Reason]:
+    """Yield why any of these cannot be drained, if it is under maintenance and that has long been so."""
+    for name in switches:
+        node = situation.state.node(name)
+        asked_s = [each.created_s for each in situation.state.maintenance.values() if name in each.switches]
+        if asked_s and situation.now_s > max(node.blocked_s, *asked_s) + situation.policy.blocked_after_s:
+            for reason in node.blocked:
+                yield replace(reason, message=f"{name}: {reason.message}")
+
+
+def _few(names: list[str]) -> str:
+    names = sorted(set(names))
+    return ", ".join(names) if len(names) <= 3 else f"{len(names)} deployments"
+
+
+def _finish(situation: Situation, topology: Topology, change: FabricChange) -> None:
+    """Make the wanted fabric the present one, and forget all that was said of the parts that it lacks."""
+    state, wanted = situation.state, topology.wanted
+    retired, links = set(topology.difference.retired_nodes), links_of(wanted)
+    for generation in list(state.generations.values()):
+        if not retired.isdisjoint(generation.routing.entries):
+            losses.book_losses(situation, generation)
+            del state.generations[generation.number]
+    for name in sorted(retired):
+        if name in state.tallies:
+            accounts.retire_node(state, name)
+        if name in state.nodes:
+            del state.nodes[name]
+    state.hold_downs = {k: at_s for k, at_s in state.hold_downs.items() if _ends(link_ends(k)) in links}
+    state.maintenance.pop(RETIREMENT, None)
+    for name, request in state.maintenance.items():
+        switches = tuple(switch for switch in request.switches if switch not in retired)
+        staying = tuple(link for link in request.links if link in links)
+        state.maintenance[name] = replace(request, switches=switches, links=staying)
+    for name, tenant in state.tenants.items():
+        if tenant.endpoints and not retired.isdisjoint(tenant.endpoints):
+            state.tenants[name] = replace(tenant, endpoints=tenant.endpoints - retired)
+    _update(
+        situation,
+        revise=True,
+        present=change.wanted,
+        change=None,
+        drained_links=topology.drained_links & links,
+        homes={name: home for name, home in topology.homes.items() if name not in retired},
+        ended_s=situation.now_s,
+    )
+    message = f"The fabric has changed: {change.summary}."
+    situation.record("fabric_changed", message, author=change.author)
+
+
+def _ends(link: frozenset[str]) -> Ends:
+    return min(link), max(link)

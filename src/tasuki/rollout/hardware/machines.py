@@ -1,0 +1,152 @@
+"""What each machine's supervisor reports, and what it is told in return.
+
+A supervisor says which of its processes are *outdated*: they run an earlier Tasuki than it does, or an
+earlier model of switch. The leader says when each may restart. One machine has the turn at a time. Its
+switches go first, each once it is empty, then its part of the control plane, and last its endpoints, which
+cannot be drained. An order names a boot, so it does no harm if it is late or repeated.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+
+from tasuki.rollout.hardware import restarts
+from tasuki.rollout.hardware.records import Home, Machine
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Stage, State
+from tasuki.rollout.tenancy import OPERATOR
+from tasuki.software import Software
+
+
+@dataclass(frozen=True, slots=True)
+class Report:
+    """`addresses` are those of the added nodes that the machine has started, by their device ids."""
+
+    software: Software
+    edition: int = 0
+    outdated: Mapping[str, str] = field(default_factory=dict)
+    is_upgrading: bool = False
+    addresses: Mapping[int, Mapping[str, str]] = field(default_factory=dict)
+
+
+def is_news(state: State, name: str, report: Report) -> bool:
+    known = state.machines.get(name)
+    return known is None or _as_reported(known, report) != known or _homes(state, report) != _homes(state)
+
+
+def _as_reported(known: Machine, report: Report) -> Machine:
+    """An upgrade lasts until the machine's turn has ended, which is later than its last restart."""
+    return replace(
+        known,
+        software=report.software,
+        edition=report.edition,
+        outdated=report.outdated,
+        is_upgrading=known.is_upgrading or report.is_upgrading,
+    )
+
+
+def _homes(state: State, report: Report | None = None) -> dict[str, Home]:
+    """Return the added nodes' homes, with any addresses that a report is the first to give."""
+    homes = dict(state.topology.homes) if state.topology else {}
+    for node, home in homes.items():
+        if report and not home.addresses and home.device_id in report.addresses:
+            homes[node] = replace(home, addresses=report.addresses[home.device_id])
+    return homes
+
+
+def hear(given: Situation, name: str, report: Report) -> State:
+    """Store a supervisor's report."""
+    situation = given.draft()
+    state = situation.state
+    known = state.machines.get(name, Machine(report.software))
+    state.machines[name] = replace(_as_reported(known, report), changed_s=situation.now_s)
+    if report.is_upgrading and not known.is_upgrading:
+        versions = f"from Tasuki {known.software.version} to {report.software.version}"
+        situation.record("upgrade_requested", f"Machine {name} is to go {versions}.", author=OPERATOR)
+    if state.topology and (homes := _homes(state, report)) != state.topology.homes:
+        state.set_topology(replace(state.topology, homes=homes, edition=state.next_serial()))
+    return state
+
+
+def orders(situation: Situation, name: str) -> dict[str, str]:
+    """Return the boots that are to end now, by process. A machine passes over those that are not its own."""
+    machine = situation.state.machines.get(name)
+    if machine is None:
+        return {}
+    ordered = {node: each.boot for node, each in situation.state.nodes.restarting.items()}
+    if machine.has_turn and not _outdated_switches(situation, machine):
+        ordered |= _outdated_control(situation, machine)
+    return ordered
+
+
+def advance(situation: Situation) -> None:
+    """Pass the turn on, and order the restarts that have become safe."""
+    state = situation.state
+    restarts.follow_hard_cases(situation)
+    name = next((name for name, machine in state.machines.items() if machine.has_turn), None)
+    if name is None:
+        _give_turn(situation)
+        return
+    machine = state.machines[name]
+    restarts.advance(situation)
+    if not _outdated_switches(situation, machine) and not _outdated_control(situation, machine):
+        for node, boot in machine.outdated.items():
+            if state.node(node).boot == boot != state.node(node).ended_boot:
+                situation.update_node(node, ended_boot=boot)
+    if not restarts.may_restart(state, machine) or (
+        not machine.outdated and _has_settled(situation, machine)
+    ):
+        state.machines[name] = replace(machine, has_turn=False, is_upgrading=False)
+        if machine.is_upgrading:
+            message = f"Machine {name} runs Tasuki {machine.software.version}."
+            situation.record("upgraded", message, author=OPERATOR)
+
+
+def _give_turn(situation: Situation) -> None:
+    state = situation.state
+    for name, machine in sorted(state.machines.items()):
+        if (machine.outdated or machine.is_upgrading) and restarts.may_restart(state, machine):
+            state.machines[name] = replace(machine, has_turn=True)
+            situation.record(
+                "restarting", f"Machine {name} begins to restart {len(machine.outdated)} processes."
+            )
+            return
+
+
+def _outdated_switches(situation: Situation, machine: Machine) -> list[str]:
+    return [name for name in machine.outdated if name in situation.fabric.switches]
+
+
+def _outdated_control(situation: Situation, machine: Machine) -> dict[str, str]:
+    return {name: boot for name, boot in machine.outdated.items() if name not in situation.fabric.neighbours}
+
+
+def _has_settled(situation: Situation, machine: Machine) -> bool:
+    """Say whether what was restarted carries traffic again, or has had its time to."""
+    state = situation.state
+    if situation.now_s > machine.changed_s + situation.policy.settle_after_restarts_s:
+        return True
+    if situation.reprogramming() or state.nodes.restarting:
+        return False
+    for generation in state.generations.values():
+        is_passing = generation.stage is Stage.PENDING or generation is not state.current(
+            generation.deployment
+        )
+        if is_passing or generation.routing.stranded:
+            return False
+    return True
+
+
+def waiting_for(situation: Situation, name: str) -> str | None:
+    """Say what a machine's restarts are waiting for, and None once there are none."""
+    machines = situation.state.machines
+    machine = machines[name]
+    if not (machine.outdated or machine.has_turn or machine.is_upgrading):
+        return None
+    if not machine.has_turn:
+        ahead = [other for other, each in machines.items() if each.has_turn]
+        return f"machine {ahead[0]} to finish" if ahead else "its turn"
+    if switches := _outdated_switches(situation, machine):
+        return f"{len(switches)} of its switches to be drained and restarted"
+    if control := _outdated_control(situation, machine):
+        return f"{', '.join(sorted(control))} to restart"
+    return "its racks to restart and carry traffic again"

@@ -1,0 +1,118 @@
+"""What is stored about the fabric and the machines, and the fabrics that follow from it."""
+
+import enum
+import zlib
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+from functools import lru_cache
+
+from tasuki.fabric import Fabric, dump_fabric, load_fabric
+from tasuki.fabric.changes import Difference, Ends, as_installed, as_planned, difference
+from tasuki.software import Software
+
+RETIREMENT = "fabric apply"
+"""The name of the maintenance that drains the switches which a change retires."""
+RESTART = "switch restart"
+"""The name of the maintenance for a switch that must restart, and is hard to drain."""
+
+
+class Step(enum.Enum):
+    """How far a change of the fabric has come. `changes.py` says what ends each step."""
+
+    STARTING = "starting"
+    MOVING = "moving"
+    RESTARTING = "restarting"
+
+
+@dataclass(frozen=True, slots=True)
+class FabricChange:
+    wanted: bytes
+    step: Step
+    author: str
+    summary: str
+
+
+@dataclass(frozen=True, slots=True)
+class Home:
+    """Where a node runs that a change has added. Its machine chooses its `addresses`, and reports them."""
+
+    machine: str
+    device_id: int
+    addresses: Mapping[str, str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class Topology:
+    """The fabric, once it is no longer just the one that the cluster was started with. Both are packed.
+
+    `revision` is the serial at which `planned` last changed. `edition` is that at which anything did that
+    the supervisors go by.
+    """
+
+    present: bytes
+    revision: int = 0
+    edition: int = 0
+    change: FabricChange | None = None
+    drained_links: frozenset[Ends] = frozenset()
+    homes: Mapping[str, Home] = field(default_factory=dict)
+    last_device_id: int = 0
+    ended_s: float = 0.0
+
+    @property
+    def wanted(self) -> Fabric:
+        return unpack(self.change.wanted if self.change else self.present)
+
+    @property
+    def difference(self) -> Difference:
+        return _difference(self.present, self.change.wanted if self.change else self.present)
+
+    @property
+    def is_under_way(self) -> bool:
+        """Whether the planner has both fabrics in hand."""
+        return self.change is not None and self.change.step is not Step.STARTING
+
+    def planned(self) -> Fabric:
+        """Return the fabric on which deployments are placed and routed."""
+        fabric = as_planned(unpack(self.present), self.wanted) if self.is_under_way else unpack(self.present)
+        return replace(fabric, drained_links=fabric.drained_links.union(map(frozenset, self.drained_links)))
+
+    def cabled(self) -> Fabric:
+        """Return the fabric whose links, budget and MTU the nodes are to have."""
+        return self.installed() if self.is_under_way else unpack(self.present)
+
+    def installed(self) -> Fabric:
+        """Return the fabric whose nodes the machines are to run."""
+        if self.change is None:
+            return unpack(self.present)
+        is_remodelled = self.change.step is Step.RESTARTING
+        return as_installed(unpack(self.present), self.wanted, is_remodelled=is_remodelled)
+
+
+@dataclass(frozen=True, slots=True)
+class Machine:
+    """A supervisor's last report. `edition` is that of the topology which it runs.
+
+    `outdated` has the boot of each process that runs an earlier Tasuki, or an earlier model of switch. If it
+    is the former, the machine `is_upgrading`. Only the machine that `has_turn` may restart them.
+    """
+
+    software: Software
+    edition: int = 0
+    outdated: Mapping[str, str] = field(default_factory=dict)
+    is_upgrading: bool = False
+    has_turn: bool = False
+    changed_s: float = 0.0
+
+
+def pack(fabric: Fabric) -> bytes:
+    return zlib.compress(dump_fabric(fabric))
+
+
+@lru_cache(maxsize=4)
+def unpack(packed: bytes) -> Fabric:
+    return load_fabric(zlib.decompress(packed))
+
+
+@lru_cache(maxsize=4)
+def _difference(old: bytes, new: bytes) -> Difference:
+    return difference(unpack(old), unpack(new))

@@ -1,0 +1,101 @@
+"""A switch whose process is to be replaced is drained first, just as one that is to be reprogrammed.
+
+So its copies stay where they are, and traffic uses their twins for a moment. Once no generation is left on
+it, its boot is marked as ended. It stays out of service from then until another boot has reported, so the
+order cannot meet a switch that has been taken back into use.
+
+One that traffic cannot leave so, such as the host of an only copy, is put under maintenance, and its copies
+move. During an upgrade a rack's only switch may then cut that rack off, which restarts with it anyway.
+"""
+
+from dataclasses import replace
+
+from tasuki.forwarding import Phase
+from tasuki.rollout import intent
+from tasuki.rollout.hardware.records import RESTART, Machine, Step
+from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Maintenance, Stage, State
+
+
+def may_restart(state: State, machine: Machine) -> bool:
+    """A switch's model changes only once all that it holds fits the new one."""
+    change = state.topology.change if state.topology else None
+    return machine.is_upgrading or change is None or change.step is Step.RESTARTING
+
+
+def due(situation: Situation) -> list[str]:
+    """List the switches that are to be drained for a restart."""
+    switches = []
+    for machine in situation.state.machines.values():
+        for name, boot in machine.outdated.items() if machine.has_turn else ():
+            node = situation.state.node(name)
+            if name in situation.fabric.switches and node.boot == boot and not node.is_restarting:
+                switches.append(name)
+    return switches
+
+
+def advance(situation: Situation) -> None:
+    """End the boots of those that are empty."""
+    for switch in due(situation):
+        admin_state = situation.admin_state(switch)
+        if admin_state not in (AdminState.DRAINING, AdminState.DRAINED) or _is_in_use(situation, switch):
+            continue
+        if admin_state is AdminState.DRAINING:
+            if switch in situation.state.under_maintenance():
+                continue
+            situation.transition(switch, Cause.EMPTY_FOR_RESTART)
+        situation.update_node(switch, ended_boot=situation.state.node(switch).boot)
+
+
+def _is_in_use(situation: Situation, switch: str) -> bool:
+    """A generation that needed it only to hand registers over is done with it once it has closed there."""
+    for generation in situation.state.generations.values():
+        if generation.stage is not Stage.CLOSED and switch in generation.routing.entries:
+            is_passing = generation.stage is Stage.COMMITTED and switch not in generation.routing.lasting
+            if not (is_passing and situation.reached(switch, generation, Phase.CLOSED)):
+                return True
+    return False
+
+
+def to_claim(situation: Situation) -> list[str]:
+    """List those that may begin to drain now, the ones that have not been blocked first."""
+    if not (switches := list(filter(situation.in_service, due(situation)))):
+        return []
+    switches = sorted(set(switches) - situation.state.requested())
+    switches.sort(key=lambda name: situation.state.node(name).blocked_s)
+    return switches[: max(0, situation.policy.restarts_at_once - len(situation.reprogramming()))]
+
+
+def follow_hard_cases(situation: Situation) -> None:
+    """Put one blocked switch at a time under maintenance, once no other can go, and end that afterwards."""
+    state, switches = situation.state, due(situation)
+    request = state.maintenance.get(RESTART)
+    if request is None and not switches:
+        return
+    before = replace(state, maintenance=dict(state.maintenance))
+    if request is None:
+        free = [name for name in switches if name not in state.requested()]
+        if free and not situation.reprogramming() and all(state.node(name).blocked for name in free):
+            switch = min(free, key=lambda name: state.node(name).blocked_s)
+            if situation.now_s > state.node(switch).blocked_s + situation.policy.move_after_s:
+                state.maintenance[RESTART] = Maintenance((switch,), False, situation.now_s)
+    elif not any(name in switches or state.node(name).is_restarting for name in request.switches):
+        del state.maintenance[RESTART]
+    elif all(_is_needed_only_by_its_own_racks(situation, name) for name in request.switches):
+        state.maintenance[RESTART] = replace(request, allow_drops=True)
+    if state.maintenance != before.maintenance:
+        intent.follow_maintenance(before, situation)
+
+
+def _is_needed_only_by_its_own_racks(situation: Situation, switch: str) -> bool:
+    """Say whether all that blocks a switch is being the only one of racks that are about to restart."""
+    racks = set()
+    for machine in situation.state.machines.values():
+        for name in machine.outdated if machine.has_turn else ():
+            if name in situation.fabric.endpoints and situation.fabric.endpoints[name].switches == (switch,):
+                racks.add(name)
+    reasons = situation.state.node(switch).blocked
+    if not reasons or switch in situation.fabric.cut_switches:
+        return False
+    return all(reason.code == "no_path" and not racks.isdisjoint(reason.subjects) for reason in reasons)

@@ -1,0 +1,227 @@
+"""Tries a change of the fabric on a copy of the state, before anything is stored.
+
+The deployments that are in the way are moved by the real placer, through the real gate and rehearsal. Each is
+then routed on what will be left, without the switches that are away now. It runs in a worker, and may be out
+of date when it ends. A change that no longer fits by then waits and says why, and still breaks nothing.
+"""
+
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from functools import partial
+
+from tasuki.errors import ConflictError
+from tasuki.fabric import Reason, Refusal
+from tasuki.forwarding import Pipeline
+from tasuki.place import Network, Outage, Placement, first_limits, lacks_room
+from tasuki.place.network import View
+from tasuki.rollout import intent
+from tasuki.rollout.admission import Admission, Move
+from tasuki.rollout.hardware import changes
+from tasuki.rollout.hardware.misfits import misfits
+from tasuki.rollout.jobs import CallJob, Compiled, ForJob, Procedure, RouteJob, commit, run_here
+from tasuki.rollout.policy import Policy
+from tasuki.rollout.room import charges_of, wanted_by
+from tasuki.rollout.routes import harm
+from tasuki.rollout.situation import Observed, Situation
+from tasuki.rollout.state import Build, Deployment, Release, State
+from tasuki.rollout.upkeep import wanted_moves
+from tasuki.split import Limits
+
+
+@dataclass(frozen=True, slots=True)
+class Verdict:
+    """Who would be `moved`, and the flaws that their new placements would have. With `reasons` it fails.
+
+    `to_split` are the deployments that lacked room on smaller switches, with limits for another split.
+    """
+
+    moved: tuple[str, ...] = ()
+    warnings: tuple[Reason, ...] = ()
+    reasons: tuple[Reason, ...] = ()
+    to_split: Mapping[str, Limits] = field(default_factory=dict)
+
+
+def try_and_commit(
+    now: Callable[[], Situation],
+    admission: Admission,
+    decide: Callable[[Situation], State | Refusal],
+    *,
+    dry: bool,
+) -> Procedure[Verdict]:
+    """Try what `decide` does to the fabric, and store that unless it fails or the run is `dry`."""
+    before = now()
+    asked = decide(before)
+    if isinstance(asked, Refusal):
+        return Verdict(reasons=asked.reasons)
+    if not asked.changed_tables(before.state):
+        return Verdict()
+    needed = replace(asked, events={}, receipts={}, tallies={}, totals={})
+    needed.set_topology(changes.topology_of(replace(before, state=asked)))
+    attempt = partial(_try, needed, before.observed, before.now_s, before.policy)
+    builds: dict[str, Build] = {}
+    verdict: Verdict = yield ForJob(CallJob(partial(attempt, builds)))
+    while unsplit := {name: limits for name, limits in verdict.to_split.items() if name not in builds}:
+        for name, limits in unsplit.items():
+            deployment = needed.deployments[name]
+            compiled = yield from admission.split_again(None, deployment, limits)
+            builds[name] = (
+                compiled.build if isinstance(compiled, Compiled) else needed.target(deployment).build
+            )
+        verdict = yield ForJob(CallJob(partial(attempt, builds)))
+    if dry or verdict.reasons:
+        return verdict
+
+    def decide_on_the_same_fabric(situation: Situation) -> State | Refusal:
+        if _links_and_fabric(situation.state) != _links_and_fabric(before.state):
+            raise ConflictError("The fabric changed while this was being tried. Ask again.")
+        return decide(situation)
+
+    outcome = yield from commit(decide_on_the_same_fabric)
+    return Verdict(reasons=outcome.reasons) if isinstance(outcome, Refusal) else verdict
+
+
+def _links_and_fabric(state: State) -> object:
+    links = {link for request in state.maintenance.values() for link in request.links}
+    return links, state.topology and (state.topology.revision, state.topology.change)
+
+
+def _try(
+    state: State, observed: Observed, now_s: float, policy: Policy, builds: Mapping[str, Build]
+) -> Verdict:
+    draft = _under_way(state, observed, now_s, policy)
+    before = {name: draft.state.current(name) for name in draft.state.deployments}
+    verdict = _move_misfits(draft, builds)
+    if verdict.reasons:
+        return verdict
+    reasons, slowed_links = list(_needed_for_ever(draft)), draft.fabric.slowed_links
+    for deployment in draft.state.deployments.values():
+        current, release = before[deployment.id], draft.state.next_release(deployment)
+        if current and release:
+            routing = _job_afterwards(draft, deployment, release).run(draft.network, charges_of(draft.state))
+            # What a slowed link carries now is no excuse for it.
+            load = {k: mbps for k, mbps in current.routing.load.items() if frozenset(k) not in slowed_links}
+            reasons += _about(deployment, harm(replace(current.routing, load=load), routing)[:1])
+    return replace(verdict, reasons=tuple(reasons))
+
+
+def _under_way(state: State, observed: Observed, now_s: float, policy: Policy) -> Situation:
+    """Return a draft in which the planner has the new fabric in hand, and the added nodes are up."""
+    topology = state.topology
+    if topology is None:
+        raise RuntimeError("There is no change to try.")
+    draft = Situation(Network(topology.installed()), state.draft(), observed, now_s, policy)
+    changes.follow_drained_links(draft)
+    if topology.change and not topology.is_under_way:
+        changes.start_moving(draft, topology.change)
+    return replace(draft, network=Network(changes.topology_of(draft).planned()))
+
+
+def _move_misfits(draft: Situation, builds: Mapping[str, Build]) -> Verdict:
+    """Move them one at a time. One that finds no room is tried again, once another has left some.
+
+    Those in `builds` have been split again.
+    """
+    moved, warnings, to_split = set(), list[Reason](), {}
+    failures: dict[str, list[Reason]] = {}
+    while found := _next_misfit(draft, skipping=failures):
+        deployment, move, why = found
+        is_target = move.old.serial == deployment.target
+        new = _place(draft, deployment, move, builds.get(deployment.id) if is_target else None)
+        if isinstance(new, Refusal):
+            failures[deployment.id] = [why, *_about(deployment, new.reasons)]
+            if is_target and lacks_room(new) and misfits(draft).full_switches:
+                to_split[deployment.id] = first_limits(draft.network, move.old.chain.service, move.avoid)
+        elif still := misfits(draft).of(new):
+            failures[deployment.id] = [replace(still, message=f"{still.message} It has no other way.")]
+        else:
+            had = {warning.code for warning in move.old.placement.warnings}
+            warnings += _about(deployment, tuple(w for w in new.placement.warnings if w.code not in had)[:1])
+            _suppose_moved(draft, deployment, move.old, new)
+            moved.add(deployment.name)
+            failures, to_split = {}, {}
+    reasons = tuple(reason for each in failures.values() for reason in each)
+    return Verdict(tuple(sorted(moved)), tuple(warnings), reasons, to_split)
+
+
+def _next_misfit(
+    draft: Situation, skipping: dict[str, list[Reason]]
+) -> tuple[Deployment, Move, Reason] | None:
+    for name, move in wanted_moves(draft).items():
+        if name not in skipping and (why := misfits(draft).of(move.old)):
+            return draft.state.deployments[name], move, why
+    return None
+
+
+def _place(draft: Situation, deployment: Deployment, move: Move, build: Build | None) -> Release | Refusal:
+    build = build or move.old.build
+
+    def decide(situation: Situation, placement: Placement) -> State | Refusal:
+        return intent.rearrange(situation, move.old, build, placement, "")
+
+    placing = Admission(lambda: draft, 1).place(deployment.id, build.chain, decide, move=move, dry=True)
+    outcome = run_here(placing, draft.network)
+    return outcome if isinstance(outcome, Refusal) else outcome.releases[max(outcome.releases)]
+
+
+def _suppose_moved(draft: Situation, deployment: Deployment, old: Release, new: Release) -> None:
+    """Edit the draft as if the rollout of a new release had ended, and left the old one's room."""
+    state = draft.state
+    release = replace(new, serial=state.next_serial(), detour_load={})
+    state.releases[release.serial] = release
+    if old.serial == deployment.target:
+        draft.update_deployment(deployment, target=release.serial)
+    if old is not state.next_release(deployment):
+        return
+    draft.update_deployment(deployment, interim=None, serving=release.serial, stuck=(), stuck_release=None)
+    for generation in state.generations_of(deployment.id):
+        del state.generations[generation.number]
+    for switch, segment in wanted_by(None, release):
+        pipeline = state.node(switch).pipeline
+        draft.update_node(switch, pipeline=Pipeline(pipeline.number, (*pipeline.segments, segment)))
+
+
+def _job_afterwards(draft: Situation, deployment: Deployment, release: Release) -> RouteJob:
+    """Describe routing a release on the new fabric, while what is drained or down now is still away."""
+    state = draft.state
+    away = state.under_maintenance().intersection(state.nodes.out_of_service).union(draft.observed.down)
+    away |= misfits(draft).retired_switches
+    hosts = tuple(
+        tuple(copy.switch for copy in copies if copy.switch not in away)
+        for copies in release.placement.copies
+    )
+    outage = Outage(away)
+    return RouteJob(
+        deployment.id, release.chain, hosts, release.placement.routes, outage, {}, with_backups=False
+    )
+
+
+def _needed_for_ever(draft: Situation) -> Iterator[Reason]:
+    """Yield the switches that must restart to change their model, and that traffic can never leave."""
+    topology = changes.topology_of(draft)
+    remodelled = set(topology.difference.remodelled) - draft.state.under_maintenance()
+    if not remodelled:
+        return
+    drained = [link for link in draft.fabric.drained_links if topology.wanted.neighbours.keys() >= link]
+    left = Network(replace(topology.wanted, drained_links=frozenset(drained)))
+    suspects = set(left.fabric.cut_switches)
+    for name in left.fabric.endpoints:
+        if len(uplinks := left.without(Outage()).beside(name)) == 1:
+            suspects |= uplinks
+    for switch in sorted(suspects & remodelled):
+        for name in _cut_off(draft.state, left.without(Outage(frozenset([switch])))):
+            message = f"{switch} must restart to change its model, and {name} has no path without it."
+            remedy = f"Add a switch beside it, or first run `tasuki drain {switch} --allow-drops`."
+            yield Reason("no_path", message, subjects=(name, switch), remedy=remedy)
+
+
+def _cut_off(state: State, view: View) -> Iterator[str]:
+    """Yield the deployments whose ports do not all reach one connected part of a network."""
+    for deployment in state.deployments.values():
+        if release := state.next_release(deployment):
+            uplinks = [view.beside(port.endpoint) for port in release.chain.service.ports]
+            if not set.intersection(*({view.island(name) for name in names} for names in uplinks)):
+                yield deployment.name
+
+
+def _about(deployment: Deployment, reasons: tuple[Reason, ...]) -> list[Reason]:
+    return [replace(reason, message=f"{deployment.name}: {reason.message}") for reason in reasons]

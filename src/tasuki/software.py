@@ -1,0 +1,49 @@
+"""Which versions of Tasuki can run side by side in one cluster.
+
+The *protocol* is all that one process says to another: on links, to and from controllers, and between a
+supervisor and the leader or its own successor. A message may gain a field that has a default without notice.
+Any other change raises `PROTOCOL`, and `OLDEST_PROTOCOL` follows once the older form is no longer spoken.
+What is stored has a *schema* of its own, in `control/schema.py`.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from tasuki import __version__
+from tasuki.errors import IncompatibleError
+
+PROTOCOL = 1
+OLDEST_PROTOCOL = 1
+SCHEMA = 3
+
+INCOMPATIBLE_EXIT_CODE = 78
+"""A process that ends so would only end so again, and is not restarted."""
+
+
+@dataclass(frozen=True, slots=True)
+class Software:
+    """One version of Tasuki. It speaks each protocol from its oldest on, and reads no later schema."""
+
+    version: str
+    protocol: int
+    oldest_protocol: int
+    store_schema: int
+
+    def require_fit(self, peers: Mapping[str, "Software"], *, store_schema: int = 0) -> None:
+        """Raise unless it can work with each of its peers, which are named by where they run, and a store."""
+        for where, peer in peers.items():
+            if self.oldest_protocol > peer.protocol or peer.oldest_protocol > self.protocol:
+                raise IncompatibleError(
+                    f"Tasuki {self.version} speaks protocols {self.oldest_protocol} to {self.protocol}, and "
+                    f"{where} runs Tasuki {peer.version}, which speaks {peer.oldest_protocol} to "
+                    f"{peer.protocol}. Go by way of a version that speaks both."
+                )
+        if store_schema > self.store_schema:
+            raise IncompatibleError(
+                f"The store has schema {store_schema}, and Tasuki {self.version} reads up to "
+                f"{self.store_schema}. Run the newer Tasuki that wrote it, or restore a backup from before "
+                "the upgrade."
+            )
+
+
+THIS_SOFTWARE = Software(__version__, PROTOCOL, OLDEST_PROTOCOL, SCHEMA)

@@ -1,0 +1,146 @@
+"""Changes of the fabric and restarts, step by step, with packets flowing all the while."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki.errors import ConflictError
+from tasuki.fabric import Endpoint, Fabric
+from tasuki.rollout import AdminState, intent
+from tasuki.rollout.hardware import changes
+from tasuki.rollout.hardware.records import Step, unpack
+from tasuki.rollout.hardware.trial import Verdict
+from tests.rollout.scenario import Scenario, small_clos
+from tests.simulator.refits import RefittingWorld
+from tests.simulator.tenants import MODEL
+from tests.support.fabrics import without
+
+
+class Refit(Scenario, RefittingWorld):
+    """Its leader's term ends with each new fabric, so there are moments without one."""
+
+    def until(self, reached, within_s: float = 60) -> None:
+        super().until(lambda: self.leader and reached(), within_s)
+
+    def ask_for(self, wanted: Fabric) -> Verdict:
+        self.until(lambda: True)
+        leader, ticket = self.leader, self.apply(wanted)
+        self.until(lambda: ticket in leader.answers)
+        return leader.answers[ticket]
+
+    def change_to(self, wanted: Fabric) -> Verdict:
+        verdict = self.ask_for(wanted)
+        assert not verdict.reasons
+        self.until(lambda: self.fabric == wanted and not self.leader.state.topology.change)
+        return verdict
+
+    def holders(self, name: str) -> set[str]:
+        return {node for nodes in self.leader.state.current(name).routing.holders.values() for node in nodes}
+
+
+@pytest.fixture
+def cluster() -> Refit:
+    cluster = Refit(small_clos(racks=1, spines=3))
+    cluster.deploy("a", "Ab")
+    return cluster
+
+
+def test_a_retired_switch_hands_its_registers_over_before_it_is_stopped(cluster):
+    gone = next(iter(sorted(cluster.holders("a"))))
+    wanted = without(cluster.fabric, gone)
+    assert cluster.change_to(wanted).moved == ("a",)
+    cluster.expect_nothing_lost()
+    assert gone not in cluster.wiring.processes
+    assert gone not in {*cluster.leader.state.nodes, *cluster.leader.state.tallies}
+
+
+def test_a_dead_switch_and_a_dead_rack_can_be_retired():
+    cluster = Refit(small_clos(spines=3))
+    cluster.deploy("a", "ab", racks=(0, 1))
+    for name in ("pod0-rack1", "pod0-agg0"):
+        cluster.fail_node(name, "kill", 1000)
+    cluster.wait(3)
+    assert cluster.submit("a", "ab", racks=(0, 2)) is None
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    cluster.wait(1)
+    cluster.change_to(without(cluster.fabric, "pod0-rack1", "pod0-agg0"))
+
+
+def test_copies_leave_a_switch_before_it_shrinks(cluster):
+    host = min(cluster.leader.state.target(cluster.deployment("a")).switches)
+    switches = {
+        **cluster.fabric.switches,
+        host: replace(cluster.fabric.switches[host], model=replace(MODEL, name="relay", stages=0)),
+    }
+    assert cluster.change_to(replace(cluster.fabric, switches=switches)).moved == ("a",)
+    assert cluster.wiring.processes[host].fabric.switches[host].model.stages == 0
+    cluster.expect_nothing_lost()
+
+
+def test_every_switch_gets_a_larger_model_and_nothing_moves(cluster):
+    assert not cluster.change_to(small_clos(racks=1, spines=3, model=replace(MODEL, stages=4))).moved
+    assert {
+        p.fabric.switches[n].model.stages for n, p in cluster.wiring.processes.items() if "rack" not in n
+    } == {4}
+    cluster.expect_nothing_lost()
+
+
+def test_traffic_leaves_a_link_before_it_is_slowed(cluster):
+    a, b = max(load := cluster.leader.state.current("a").routing.load, key=load.get)
+    links = tuple(replace(k, mbps=0.001) if {k.a, k.b} == {a, b} else k for k in cluster.fabric.links)
+    assert cluster.change_to(replace(cluster.fabric, links=links)).moved == ("a",)
+    cluster.expect_nothing_lost()
+
+
+def test_a_slowed_link_that_only_a_detour_needs_is_refused():
+    cluster = Refit(small_clos(racks=1, spines=1))
+    cluster.deploy("a", "a")
+    used = next(name for name in cluster.leader.state.current("a").routing.carrying if "spine" in name)
+    cluster.change(intent.request_maintenance, "m", (used,), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.situation.admin_state(used) is AdminState.DRAINED)
+    is_other = lambda link: "spine" in link.b and link.b != used  # noqa: E731
+    links = tuple(replace(link, mbps=0.001) if is_other(link) else link for link in cluster.fabric.links)
+    assert cluster.ask_for(replace(cluster.fabric, links=links)).reasons
+
+
+def test_a_switch_that_the_same_change_leaves_as_the_only_way_cannot_get_another_model():
+    cluster = Refit(small_clos(racks=1))
+    cluster.deploy("a", "a")
+    wanted = without(small_clos(racks=1, model=replace(MODEL, stages=4)), "plane0-spine0", "plane0-spine1")
+    assert "must restart" in cluster.ask_for(wanted).reasons[0].message
+    assert cluster.leader.state.topology is None
+
+
+def test_an_edit_must_fit_the_fabric_that_is_coming(cluster):
+    spare = Endpoint("spare", ("pod0-leaf0", "pod1-leaf0"))
+    cluster.change_to(replace(cluster.fabric, endpoints={**cluster.fabric.endpoints, "spare": spare}))
+    first = cluster.fabric
+    cluster.out_of_reach.add("pod0-rack0")  # It keeps the change from ending.
+    assert not cluster.ask_for(without(first, "spare")).reasons
+    cluster.until(
+        lambda: cluster.leader.state.topology.is_under_way and not cluster.leader.reconciler.is_superseded
+    )
+    assert "new fabric lacks" in cluster.submit("b", "a", racks=(0, 2)).reasons[0].message
+
+
+def test_a_change_is_undone_by_applying_the_present_fabric_and_no_third_one_gets_in(cluster):
+    first = cluster.fabric
+    wanted = without(small_clos(racks=1, spines=4), min(cluster.holders("a")))
+    assert not cluster.ask_for(wanted).reasons
+    cluster.until(lambda: cluster.fabric != first)
+    assert cluster.leader.state.topology.change.step is Step.MOVING
+    assert isinstance(cluster.ask_for(small_clos(racks=1)), ConflictError)
+    cluster.change_to(first)
+    cluster.expect_nothing_lost()
+    assert unpack(cluster.leader.state.topology.present) == first
+    assert changes.waiting_for(cluster.situation) is None
+    assert cluster.wiring.processes.keys() == first.neighbours.keys()
+
+
+def test_an_upgrade_moves_an_only_copy_and_loses_nothing():
+    cluster = Refit(small_clos(racks=1))
+    cluster.deploy("a", "Ab", copies=1)
+    cluster.inherited = {p.boot for name, p in cluster.wiring.processes.items() if "rack" not in name}
+    cluster.until(lambda: cluster.inherited.isdisjoint(p.boot for p in cluster.wiring.processes.values()))
+    cluster.expect_nothing_lost()
+    assert not cluster.leader.state.maintenance
