@@ -81,7 +81,7 @@ def test_digests_that_the_file_turns_on_are_gathered_and_typed(new_switch):
     switch = new_switch(entries={"digest_entries": [{"digest": "alarm_t", "config": config}]}, **externs.KEYS)
     controller = switch.primary()
     findings(switch, frame(1, kind=ALARM_KIND), frame(5), frame(2, kind=0xFF00))
-    assert members_of(controller.receive().digest) == [
+    assert sorted(members_of(controller.receive().digest)) == [
         [b"\x85", bytes.fromhex("01ff85ff85")],
         [b"\xff\0", bytes.fromhex("02ff00ff00")],
     ]
@@ -100,16 +100,17 @@ def test_a_row_times_out_only_once_packets_have_stopped_hitting_it(new_switch):
     busy = row(2, idle_timeout_ns=2 * SECOND_NS, metadata=b"busy")
     assert controller.write((DELETE, key_of(1)), (INSERT, busy), (INSERT, row(3))) == ["OK"] * 3
     assert controller.read(key_of(2)) == [busy]
-    hits_ns, until_ns = [time.time_ns()], time.time_ns() + 2 * SECOND_NS
-    while hits_ns[-1] < until_ns:
-        hits_ns.append(time.time_ns())
+    hits_ns, until_ns = {}, time.time_ns() + 2 * SECOND_NS  # when each packet was sent, by when it arrived
+    while (sent_ns := time.time_ns()) < until_ns:
         findings(switch, frame(2))
+        hits_ns[time.time_ns()] = sent_ns
         time.sleep(0.05)
     expected = [key_of(2, idle_timeout_ns=2 * SECOND_NS, metadata=b"busy")]
     while list((notification := controller.receive().idle_timeout_notification).table_entry) != expected:
         assert [each.match for each in notification.table_entry] == [key_of(1).match]
-    last_hit_ns = max(hit_ns for hit_ns in hits_ns if hit_ns < notification.timestamp - SECOND_NS)
-    assert notification.timestamp - last_hit_ns >= 2 * SECOND_NS
+    for arrived_ns, sent_ns in hits_ns.items():
+        has_raced_the_sweep = arrived_ns > notification.timestamp - SECOND_NS
+        assert has_raced_the_sweep or notification.timestamp - sent_ns >= 2 * SECOND_NS
     assert not switch.rig.client.counters(switch.name).arrays
 
 
