@@ -54,6 +54,13 @@ def test_an_ingress_clone_has_the_headers_that_arrived_and_only_the_preserved_me
     assert (clone.port, clone.frame[1], out_of(clone)) == (2, 4, 40)
 
 
+def test_an_ingress_clone_reads_0_in_an_unemitted_header_that_only_ingress_had_filled():
+    bridged = p4.Field("saved[0]", "value")
+    ingress = [request(CLONE), p4.SetValid(bridged.header), Assign(bridged, Const(9))]
+    outcomes = switch(ingress, [Assign(OUT, bridged)]).process_copies(1, frame())
+    assert list(map(out_of, outcomes)) == [9, 0]
+
+
 @pytest.mark.parametrize("in_egress", [False, True])
 def test_a_session_cuts_its_clones_short_and_not_the_original(in_egress):
     asking = [Assign(SESSION, Const(1)), once(request(CLONE))]

@@ -276,6 +276,17 @@ class _Rewriter:
             twin = f"{ADDED_PREFIX}parsed.{name}"
             self._added_headers[twin] = Header(twin, headers[name].fields)
             yield CopyHeader(twin, name), CopyHeader(name, twin)
+        for field in filter(self._is_read_like_metadata, changed):
+            if field.header in whole:  # To copy an invalid header would leave ingress's value in it.
+                note = self._spare("parsed", field)
+                yield Assign(note, field), Assign(field, note)
+
+    def _is_read_like_metadata(self, field: Field) -> bool:
+        """Programs pass values to egress in headers that are never emitted, and read them even if invalid."""
+        program = self._program
+        is_unemitted = not program.headers[field.header].metadata and field.header not in program.deparser
+        is_a_number = field.name != VALID and not program.type_of(field).varbit
+        return is_unemitted and is_a_number and field in self._read_in_egress
 
     def _forgetting_metadata(self) -> list[Statement]:
         headers = self._program.headers
