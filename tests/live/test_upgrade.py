@@ -65,7 +65,7 @@ def expect_registers_whole(client, stream: Stream) -> None:
 
 
 @needs_etcd
-def test_machines_take_turns_and_only_a_rack_that_restarts_loses_packets(tmp_path):
+def test_machines_take_turns_and_only_the_hosts_of_a_restarting_rack_lose_what_they_send(tmp_path):
     new = Version(tmp_path, "99.0", protocols=(PROTOCOL, PROTOCOL + 1), schema=SCHEMA + 1)
     with running_machines(pods(3), tmp_path) as (machines, client), ExitStack() as stack:
         home = {rack: name for name, machine in machines.items() for rack in machine.processes()}
@@ -90,8 +90,8 @@ def test_machines_take_turns_and_only_a_rack_that_restarts_loses_packets(tmp_pat
 
         for stream in streams:
             expect_registers_whole(client, stream)
-            own = [windows[home[rack]] for rack in stream.racks]
-            assert all(any(start < at_s < end for start, end in own) for at_s in stream.lost_s())
+            began_s, ended_s = windows[home[stream.racks[0]]]
+            assert [at_s for at_s in stream.lost_s() if not began_s < at_s < ended_s] == []
         assert [event.kind for event in client.events(audited=True)].count("upgraded") == len(machines)
 
 

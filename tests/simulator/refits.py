@@ -284,3 +284,6 @@ class RefittingWorld(World):
         self._unplugged = set(map(frozenset, links_of(before) - links_of(fabric))) | self._unplugged
         self._unplugged -= set(map(frozenset, links_of(fabric)))
         self.wiring.cut |= self._unplugged
+        for process in self.wiring.processes.values():
+            for session in (s for n, s in process.sessions.items() if {process.name, n} in self._unplugged):
+                session.queues[process.name].clear()  # What was on an unplugged link never arrives.

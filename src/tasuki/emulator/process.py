@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import os
 import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -15,12 +16,15 @@ from tasuki.emulator.node import FENCE_S
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Fabric
 from tasuki.wire.directory import Directory
+from tasuki.wire.process_probe import LEAVE_SIGNAL
 
 # While a thread works, the packet loop waits this long for the interpreter after each system call.
 _THREAD_SWITCH_INTERVAL_S = 0.0002
 # A lost gRPC connection is garbage that only a full collection finds, and by default the first of those
 # comes after 85,000 more objects. Python still spaces them out as what is alive grows.
 _COLLECTION_THRESHOLDS = (300, 0, 0)
+# A node that leaves has this long to send its last counts. Whatever it has not reported is taken for lost.
+_LAST_REPORT_S = 0.02
 
 
 def run_switch(
@@ -33,7 +37,7 @@ def run_switch(
     boot: str | None = None,
     code_folder: Path | None = None,
 ) -> None:
-    """Starts empty, and runs until it is killed or hangs. A neighbour silent for `fence_s` counts as dead.
+    """Starts empty, and runs until it is killed, hangs or is told to leave. Silence for `fence_s` is death.
 
     With `exact_timing` no batches are gathered, and links keep next to no unused capacity.
     Its segments are compiled to machine code if it has a `code_folder`, which other switches may share.
@@ -109,4 +113,10 @@ async def _serve_for_ever(
         boot=boot,
     ) as device:
         with dying_if_hung(device.node.exclusive):
-            await asyncio.Event().wait()
+            told_to_leave = asyncio.Event()
+            asyncio.get_running_loop().add_signal_handler(LEAVE_SIGNAL, told_to_leave.set)
+            await told_to_leave.wait()
+            await device.node.leave()
+            device.reporter.state_changed()
+            await asyncio.sleep(_LAST_REPORT_S)
+            os._exit(0)  # Whatever it did to close in order would only keep its successor waiting.

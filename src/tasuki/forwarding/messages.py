@@ -86,4 +86,11 @@ class Writes(_Message, frozen=True):
     replace: bool
 
 
+class Goodbye(_Message, frozen=True):
+    """Nothing more follows on this session. A node that is about to end says so, and is answered alike.
+
+    It is for the links, and no forwarding machine sees it.
+    """
+
+
 Message = Bind | Unbind | Recall | Invite | Rebind | Claim | Commit | Close | Confirm | Writes

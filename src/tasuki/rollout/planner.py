@@ -10,7 +10,7 @@ from itertools import islice
 
 from tasuki.forwarding import Pipeline
 from tasuki.rollout import accounts, buffering, generations, losses, routes, stopping, switches, upkeep
-from tasuki.rollout.hardware import changes, machines
+from tasuki.rollout.hardware import changes, machines, restarts
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.routes import Need
@@ -36,7 +36,7 @@ def step(given: Situation) -> Procedure[State]:
     repairs = {name: need for name, need in _needs(situation, only_repairs=True) if need is Need.REPAIR}
     yield from routes.renew(situation, repairs)
     buffering.sweep(situation)
-    if not has_news and not _is_repairing(situation):
+    if not (has_news or _is_repairing(situation) or restarts.awaiting_a_rack(situation)):
         situation = yield from switches.claim(situation)
         switches.advance(situation)
         yield from routes.renew(situation, dict(islice(_needs(situation), given.policy.renewals_in_a_step)))
@@ -154,7 +154,7 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tupl
     """Yield the deployments that need new routes, and might get them. Those with the oldest go first."""
     state = situation.state
     newest = {name: generation.number for name, generation in state.newest_generations().items()}
-    waiting = _first_versions_that_wait(situation)
+    waiting = _first_versions_that_wait(situation) | restarts.awaiting_a_rack(situation)
     for deployment in sorted(state.deployments.values(), key=lambda each: newest.get(each.id, 0)):
         if deployment.id in waiting:
             continue

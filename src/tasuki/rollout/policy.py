@@ -120,6 +120,8 @@ class Policy:
     """No switch is drained for a restart while so many are out of service for a moment."""
     blocked_after_s: float = 15.0
     """A change is reported as blocked once a switch has been impossible to drain for this long."""
+    rack_restarts_within_s: float = 5.0
+    """Routes to a rack that was told to restart stay as they are for this long, and buffer its packets."""
     settle_after_restarts_s: float = 15.0
     """The next machine waits this long, at most, for the last one's racks to carry traffic again."""
 

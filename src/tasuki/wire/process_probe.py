@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import enum
 import math
+import signal
 import socket
 import struct
 import time
@@ -17,6 +18,9 @@ from pathlib import Path
 
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.keyring import PROOF_BYTES, Keyring
+
+LEAVE_SIGNAL = signal.SIGUSR2
+"""From a supervisor to a node, which then says goodbye to its neighbours and ends."""
 
 # A node's device id, when it was asked about by the asker's clock, and a `ProcessState`.
 _REPORT = struct.Struct("!QdB")

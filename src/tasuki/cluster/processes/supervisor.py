@@ -22,6 +22,7 @@ from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.fabric import load_fabric
 from tasuki.fabric.changes import limits_of
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
+from tasuki.wire.process_probe import LEAVE_SIGNAL
 
 if TYPE_CHECKING:
     from tasuki.cluster.etcd import Member
@@ -106,10 +107,14 @@ class Supervisor:
                 await child.wait()
 
     async def restart(self, name: str) -> None:
-        """Replace a process that is running."""
+        """Replace a process that is running. An endpoint cannot be drained, and first says goodbye."""
         async with self._turns[name]:
             if (child := self._latest[name]).running:
                 self._stopped.add(name)
+                if self._share[name].role is Role.ENDPOINT:
+                    child.signal(LEAVE_SIGNAL)
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(child.wait(), _DYING_TAKES_S)
                 child.signal(signal.SIGKILL)
                 await child.wait()
                 await self._launch(name, _FIRST_RESTART_DELAY_S)

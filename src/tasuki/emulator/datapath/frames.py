@@ -1,13 +1,14 @@
 """The byte stream of a session: frames of a kind and a length."""
 
 import struct
+from collections.abc import Sequence
 
 import msgspec
 
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding import Batch, Message
-from tasuki.forwarding.messages import Stamp, Writes
+from tasuki.forwarding.messages import Goodbye, Stamp, Writes
 from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
 
 PACKETS, MESSAGE, PROBE, ALIVE, WRITES = range(5)
@@ -20,11 +21,11 @@ _LARGEST_FRAME_BYTES = 1 << 28
 
 PROBE_FRAME, ALIVE_FRAME = HEADER.pack(PROBE, 0), HEADER.pack(ALIVE, 0)
 _encode = msgspec.msgpack.Encoder().encode
-_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+_decoder: msgspec.msgpack.Decoder[Message | Goodbye] = msgspec.msgpack.Decoder(Message | Goodbye)
 _writes_decoder = msgspec.msgpack.Decoder(tuple[int, str, Stamp, bytes, bool])
 
 
-def encode(items: list[Batch | Message]) -> tuple[bytes, int]:
+def encode(items: Sequence[Batch | Message | Goodbye]) -> tuple[bytes, int]:
     """The frames, and how many bytes a real link would carry for them: it needs no lengths."""
     parts: list[bytes] = []
     charged_bytes = 0
@@ -42,7 +43,7 @@ def encode(items: list[Batch | Message]) -> tuple[bytes, int]:
     return b"".join(parts), charged_bytes
 
 
-def decode_message(body: bytes) -> Message:
+def decode_message(body: bytes) -> Message | Goodbye:
     try:
         return _decoder.decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:

@@ -44,6 +44,7 @@ from tasuki.wire.directory import Directory, NodeAddresses
 
 # How often a lost neighbour is dialled again.
 RETRY_S = 0.2
+_GOODBYE_POLL_S = 0.002
 _LONGEST_SAMPLING_S = 15.0
 
 
@@ -121,6 +122,14 @@ class Node:
             self.cpu_ports.close()
             if self._hosts:
                 self._hosts.close()
+
+    async def leave(self) -> None:
+        """Returns once it has dealt with the last packet from each neighbour. Those keep the later ones."""
+        while True:
+            with self.exclusive():
+                if self._links.say_goodbye():
+                    return
+            await asyncio.sleep(_GOODBYE_POLL_S)
 
     @contextlib.contextmanager
     def exclusive(self) -> Iterator[None]:

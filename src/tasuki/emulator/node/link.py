@@ -4,12 +4,14 @@ Packets go only to a neighbour heard from within a fifth of the fence time, so a
 takes at most that much traffic with it. The datapath keeps that rule, and tells how much may be sent.
 """
 
+import contextlib
 import socket
 from collections.abc import Callable
 
 from tasuki.emulator.datapath import Datapath, frames
 from tasuki.emulator.node.capacity import Backlog, Capacity
 from tasuki.forwarding import Batch, NodeMachine, Outbox
+from tasuki.forwarding.messages import Goodbye
 
 FENCE_S = 0.9
 
@@ -28,7 +30,7 @@ class Link:
         self.number = machine.link_numbers[neighbour]
         self.session: socket.socket | None = None
         self.taps: list[Tap] = []
-        self.watched = False
+        self.watched = self.has_said_goodbye = self.has_heard_goodbye = False
         self._machine = machine
         self._datapath = datapath
         self._capacity = capacity
@@ -44,7 +46,16 @@ class Link:
 
     def begin(self, session: socket.socket) -> None:
         self.session, self._backlog = session, Backlog()
+        self.has_said_goodbye = self.has_heard_goodbye = False
         self._datapath.set_session(self.number, session.fileno())
+
+    def say_goodbye(self) -> None:
+        """Sends nothing more on this session. Packets stay in the outbox, to be buffered when it ends."""
+        if self.session and not self.has_said_goodbye:
+            self.has_said_goodbye = True
+            self._datapath.set_queue(self.number, True, 0)
+            with contextlib.suppress(OSError):
+                self._datapath.write(self.number, *frames.encode([Goodbye()]))
 
     def end(self) -> None:
         if self.session:
@@ -65,6 +76,9 @@ class Link:
 
         Returns how long until capacity allows more, or 0 if it is no obstacle.
         """
+        if self.has_said_goodbye:
+            self._datapath.set_queue(self.number, True, outbox.packet_bytes)
+            return 0
         credit_bytes, usable_bytes, has_room = self._datapath.allowance(self.number)
         keep_bytes = min(max(credit_bytes, 0) + self._capacity.queue_bytes, self._backlog.most_bytes(now))
         if outbox.packet_bytes > keep_bytes:

@@ -20,6 +20,7 @@ from tasuki.emulator.node.load import MachineLoad
 from tasuki.errors import InputError
 from tasuki.fabric import Cabling
 from tasuki.forwarding import Message, NodeMachine
+from tasuki.forwarding.messages import Goodbye
 from tasuki.wire.directory import Directory
 from tasuki.wire.listener import Listener
 from tasuki.wire.peers import Origin
@@ -93,6 +94,14 @@ class Links:
         for neighbour in self.by_neighbour:
             self.hang_up(neighbour)
 
+    def say_goodbye(self) -> bool:
+        """Takes no new session. Says whether each neighbour has answered, and so has sent its last packet."""
+        self.in_service = False
+        links = [link for link in self.by_neighbour.values() if link.session]
+        for link in links:
+            link.say_goodbye()
+        return all(link.has_heard_goodbye for link in links)
+
     def hang_up(self, neighbour: str) -> None:
         """Closes the link, and leaves the machine alone."""
         if dial := self._dials.pop(neighbour, None):
@@ -124,9 +133,13 @@ class Links:
         elif kind == Upcall.HEARD:
             self._silent_checks.pop(link, None)
 
-    def _receive(self, link: Link, decode: Callable[[bytes], Message], body: bytes) -> None:
+    def _receive(self, link: Link, decode: Callable[[bytes], Message | Goodbye], body: bytes) -> None:
         try:
-            self._machine.receive(link.neighbour, decode(body))
+            if isinstance(message := decode(body), Goodbye):
+                link.has_heard_goodbye = True
+                link.say_goodbye()
+            else:
+                self._machine.receive(link.neighbour, message)
         except InputError as error:
             self._fail(link, error)
 

@@ -99,3 +99,18 @@ def _is_needed_only_by_its_own_racks(situation: Situation, switch: str) -> bool:
     if not reasons or switch in situation.fabric.cut_switches:
         return False
     return all(reason.code == "no_path" and not racks.isdisjoint(reason.subjects) for reason in reasons)
+
+
+def awaiting_a_rack(situation: Situation) -> set[str]:
+    """Return the deployments with a port at a rack that is restarting by order, and is due back.
+
+    Its switches buffer the packets for it. New routes would give it up as silent, and drop them.
+    """
+    state, recently_s = situation.state, situation.now_s - situation.policy.rack_restarts_within_s
+    racks = {name for name in state.nodes.restarting if situation.observed.down.get(name, 0) > recently_s}
+    waiting = set()
+    for deployment in state.deployments.values() if racks else ():
+        serving = state.release(deployment.serving)
+        if serving and any(port.endpoint in racks for port in serving.chain.service.ports):
+            waiting.add(deployment.id)
+    return waiting
