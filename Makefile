@@ -63,8 +63,8 @@ sanitize: install
 		src/tasuki/emulator/engine/native/*.c -o $(SANITIZED)/tasuki/emulator/engine/_native.*.so
 	LD_PRELOAD="$$($(CC) -print-file-name=libasan.so) $$($(CC) -print-file-name=libstdc++.so)" \
 		ASAN_OPTIONS=detect_leaks=0 PYTHONMALLOC=malloc PYTHONPATH=$(SANITIZED) TASUKI_FUZZ=$(FUZZ) \
-		$(BIN)/pytest --capture=sys --numprocesses auto --maxprocesses 4 tests/emulator/engine tests/emulator/datapath \
-		tests/emulator/node tests/emulator/traffic
+		$(BIN)/pytest --capture=sys --numprocesses auto --maxprocesses 4 --dist worksteal \
+		tests/emulator/engine tests/emulator/datapath tests/emulator/node tests/emulator/traffic
 
 # With STAY=1 the fabric stays up afterwards.
 demo: install

@@ -72,6 +72,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Bounding the work for one packet, and ending a switch that hangs](work-for-one-packet.md)
 - [When a node wakes up](batching.md)
 - [Taking Python off the packet's path](datapath.md)
+- [Reading trains, and still counting every datagram](trains.md)
 - [Who loses when there is too much traffic](excess-and-overload.md)
 - [Kestrel under its real load](line-rate.md)
 - [Loading a large bank while the switch forwards](loading-a-bank.md)

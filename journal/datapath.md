@@ -16,7 +16,7 @@ Final figures are in [results.md](../docs/results.md#packets).
   packets, and the thread could make one between the look and the send.
 - *A thread that does only what needs no decision, and one lock.* Chosen. Whatever it cannot send at once stays in
   the loop's outlet, where the machine always looked. So the machine needed no new state, and the simulator still runs
-  all of it. The price is that packets stand still during Python's turns, and that the turn to a backup takes one.
+  all of it. The price is that packets stand still during Python's turns. At first the turn to a backup took one too.
 
 A message holds up the packets behind it, since a `Commit` must be seen first. Register writes come twenty times a
 second and need not, so they have a kind of frame of their own.
@@ -47,9 +47,26 @@ and 1.5 to read the pieces on another core.
 ## Trains at the endpoints
 
 With `UDP_GRO` on the endpoints' sockets (`trains=True` in `intake.py`), that cost nearly goes: reading fell from 4.2
-cores to 0.5, and the senders' part from 3.8 to 0.7. It is still off. The kernel counts a dropped train as one
-datagram, so an endpoint that was paused under load could not say what it had lost. No way round that was found: a
-socket filter has neither a clock nor state, so it cannot tell that the reader has stopped. It is the one large saving left.
+cores to 0.5, and the senders' part from 3.8 to 0.7. At first it stayed off. The kernel counts a dropped train as one
+datagram, so an endpoint that was paused under load could not say what it had lost. A
+socket filter has neither a clock nor state, so it cannot tell that the reader has stopped. [The supervisor can](trains.md).
+
+## Turning to a backup
+
+A dead link's packets used to stand until Python had had a core, and had then sent them on one by one.
+
+- *Look at the link's state for each packet.* That is a branch on every packet for an event of once a day, and what already
+  waits for the link would still need moving.
+- *Move the link's outlet to the backups at the end of the round.* Chosen. An exit lists its group's live hops, and each
+  packet's origin says which group it took. It costs nothing until a session ends, and only until Python has heard.
+
+Python can never disagree, since it chooses from the same list. If it holds earlier packets for that link, the thread leaves
+the later ones alone, or they would overtake.
+
+**The old figure measured something else.** It was the longest delay in the second after a kill. A trace of holds and turns
+showed the leader's new routes arriving within 0.1 to 0.4 s, and their flip holding packets for 50 to 150 ms at each owner of
+registers. The benchmark now also times the packets that are sent at the instant of the kill. On `medium` at 0.1 Mpps, on a
+loaded machine, the slowest of those took 30 ms at the median of ten kills, and 32 ms with no kill. The old figure was 101 ms.
 
 ## Scheduling
 

@@ -49,12 +49,41 @@ Every shed packet made a register slip, each slip sent a batch to Python in the 
 stalls of 100 ms are common, so tenants stayed shed for minutes. Now only a queue that has stood for 400 ms lowers that
 limit. Such a queue also slashes the excess, which at 8% a step would not have been gone before the 2 s were up.
 
+## When the whole machine is full
+
+At first only the deployments that crossed an overloaded node were told. But nodes share cores evenly, so the one that falls
+behind is the busiest, whoever filled the machine. Its tenant was shed after 2 s though it kept to its demand.
+
+- *Have endpoints limit excess whenever their machine is busy.* Other programs would then cut a deployment with no `demand`
+  to nothing, with no queue anywhere.
+- *A page of memory that a machine's nodes share.* Endpoints on other machines would not see it, and all would have to poll.
+- *Have each overloaded node tell every endpoint.* That is hundreds times hundreds of datagrams, a dozen times a second.
+- *Have it tell its supervisor, which tells every endpoint once.* Chosen. A node does so only if it gets under three quarters of
+  a core, so one hot switch on an idle machine limits nobody else.
+
+On `medium`, held to five cores of a loaded machine, eight tenants sent twelve times their demand and four kept to theirs. The four
+lost nothing either way, since the flood's own switches fell behind too. Their p99 was 2.1 s without the relay and 0.74 s with it,
+and the flood got a third less through. One run each.
+
+At first the relay woke all 420 endpoints, and each checked the proof of every notice. That took 1.3 cores of the 8 that the
+cluster then had. Now only endpoints with ports listen, and a notice that says nothing new is not checked.
+
+## Coming back after a queue has drained
+
+A queue stands until it is empty, so notices go on long after the limit is low enough. It then took seconds to climb back,
+and overshot. But between two moments when a queue is empty, the node has carried exactly what was let in, and at its full speed. So
+the mean rate over the episode measures the capacity, and the limit now returns straight to 98% of it. From there it rises with the square of time.
+
+In the model, offered twice what it carries, of which 30% is within demand, with notices one step late:
+
+| returns to | raised by, in the k-th step | carried | longest delay |
+|---|---|---|---|
+| 95% | 0.04% × k² | 94% | 43 ms |
+| 98% | 0.04% × k² | 96% | 36 ms |
+| 98% (chosen) | 0.02% × k² | 97% | 23 ms |
+| 100% | 0.02% × k² | 97% | 28 ms |
+
 ## What remains
 
-The targets for overload are missed. Offered 4.5 Mpps, a machine that carries 2.5 delivered 2.1 after 30 s, at a median of 3 s.
-The generator was itself overflowing, so part of that delay is its own. An earlier run, before the change above, had
-reached 2.4 to 2.8 Mpps at 90 to 260 ms by then. They were on different hosts, so it is not known whether the change did harm.
-Shedding is not free either: sending and reading a datagram costs 2.7 µs before any policer sees it.
-
-Only the deployments that cross an overloaded node are told. If one tenant's excess fills the whole machine, and it is
-another's switch that falls behind, the other is shed after 2 s though it is within its demand.
+The order of shedding rests on time. Excess is gone about 1.5 s after a queue begins to stand, and traffic within demand is limited
+after 2 s. A node that its demand alone nearly fills may take longer than that to drain what the excess left.

@@ -160,6 +160,15 @@ def describe(account: Account) -> list[str]:
     ]
 
 
+def describe_overflows(exercise: Exercise, account: Account) -> list[str]:
+    """Says where the packets went that the generator had no room for, since it counts a train as one."""
+    if not account.report.overflowed:
+        return []
+    total = account.report.total
+    unread = sum(each.delivered for each in exercise.client.deployments()) - total.right - total.wrong
+    return [f"of those unexplained, {unread:,} were delivered, and found the generator's sockets full"]
+
+
 def run(options: argparse.Namespace, cluster: RunningCluster, exercise: Exercise) -> bool:
     started = time.monotonic()
     refused = exercise.deploy()
@@ -176,6 +185,7 @@ def run(options: argparse.Namespace, cluster: RunningCluster, exercise: Exercise
             lines = hold(options, exercise, traffic, meter, load)
         lines.append(f"cores: {whole_run.line()}")
         account = exercise.finish(traffic)
+        lines += describe_overflows(exercise, account)
     print(f"load: {load}", *lines, *describe(account), sep="\n")
     total = account.report.total
     return not (refused or total.wrong or total.miscounted or account.lost or account.unexplained)

@@ -41,7 +41,8 @@ class Host:
         return self.command(sys.executable, *arguments)
 
     def shell(self, script):
-        return _output(self.command("sh", "-ec", script))
+        """Runs without any preloaded sanitizer, which finds faults in `ip` itself."""
+        return _output(self.command("env", "-u", "LD_PRELOAD", "sh", "-ec", script))
 
     def tcp_counters(self):
         """By the kernel's names, as `nstat` shows them less its prefix."""

@@ -62,13 +62,15 @@ def take_notices(directory: Directory, sock: socket.socket) -> dict[str, float]:
     with contextlib.suppress(OSError):
         for _ in range(_MOST_AT_ONCE):
             datagram = sock.recv(_LARGEST_DATAGRAM_BYTES)
-            notice = datagram[PROOF_BYTES:]
-            if not directory.keyring.accepts(datagram[:PROOF_BYTES], b"overload", notice):
+            proof, notice = datagram[:PROOF_BYTES], datagram[PROOF_BYTES:]
+            if len(notice) < _NOTICE.size:
                 continue
             sent_at, stood_s = _NOTICE.unpack_from(notice)
-            deployment = notice[_NOTICE.size :].decode()
-            if abs(time.time() - sent_at) < _GOOD_FOR_S:
-                notices[deployment] = max(stood_s, notices.get(deployment, 0))
+            deployment = notice[_NOTICE.size :].decode(errors="replace")
+            # Most repeat what another node has said, and are not worth checking when cores are short.
+            is_news = stood_s > notices.get(deployment, 0) and abs(time.time() - sent_at) < _GOOD_FOR_S
+            if is_news and directory.keyring.accepts(proof, b"overload", notice):
+                notices[deployment] = stood_s
     return notices
 
 
