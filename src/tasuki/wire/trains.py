@@ -114,7 +114,9 @@ class TrainGuard:
         except OSError:
             fallback, descriptors, flags = b"", [], 0
         watched = self._watched[connection]
-        watched.sockets += [socket.socket(fileno=descriptor) for descriptor in descriptors]
+        for descriptor in descriptors:
+            os.set_inheritable(descriptor, False)
+            watched.sockets.append(socket.socket(fileno=descriptor))
         if not fallback or flags & socket.MSG_CTRUNC:
             self._end(connection)
             return
