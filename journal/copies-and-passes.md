@@ -76,3 +76,20 @@ Carried bytes, and after the plus the envelope. One search of 2 s each on a load
 
 switch.p4's 133 is not all that its clones need. An egress clone can come with any set of headers, so the compiler may no longer take
 IPv4 and IPv6 to exclude each other.
+
+## A stash, for envelopes that cannot fit
+
+fabric-tna with UPF and INT was accepted only with its egress clones left out, and so made no INT report. Its envelope is 76 bytes.
+
+| option | bytes | |
+|---|---|---|
+| Sharper liveness | about 60, by hand | Padding and constants would go. The report's own values are more than the budget. |
+| Run the clone's egress again inside the last switch | 0 | That segment would have to be all of egress as written, and the packet loop would need passes of its own. Not built. |
+| **Leave the values in a register, and send a ticket** | 13, and 6 carried | Chosen. Only the loader knows of it: owners, hand-overs and drains were there already. |
+
+It is tried only after a refusal, since it makes every packet visit one switch. The ticket was first to be a counter alone. A standby that
+takes over may lack the last 50 ms of writes, and would then give the same tickets out again, so the ticket has a CRC of the cell.
+
+Holding it against `simple_switch` found an older fault. An ingress clone kept what ingress had put in a header that is invalid again in the
+clone, and fabric-tna reads its bridged metadata from one such. On `simple_switch` those fields hold whatever an earlier packet left, so the
+comparison clears them there, as it already did on arrival.

@@ -3,6 +3,7 @@
 import json
 from dataclasses import replace
 
+import pytest
 from finsy.proto import p4r
 
 from tasuki import p4
@@ -63,16 +64,22 @@ def test_groups_and_sessions_are_written_read_and_met(new_switch):
     assert controller.write(*faulty) == ["ALREADY_EXISTS", "NOT_FOUND", *["INVALID_ARGUMENT"] * 2]
 
 
-def test_a_session_still_serves_ingress_where_the_clones_from_egress_are_left_out(new_switch):
-    """Egress reads a header that is not emitted, and is too wide for any envelope."""
-    wide = samples.header("wide", bits=512)
+@pytest.mark.parametrize(
+    ("bits", "warning", "instance_types"),
+    [(512, "clones_stashed", [0, 1, 2, 2]), (4096, "clones_left_out", [0, 1])],
+)
+def test_clones_that_no_envelope_can_hold_are_stashed_or_else_left_out(
+    new_switch, bits, warning, instance_types
+):
+    """Egress reads a wide header that is not emitted. The session serves ingress either way."""
+    wide = samples.header("wide", bits=bits)
     ingress = [Assign(p4.EGRESS_SPEC, Const(2)), Assign(SESSION, Const(1)), request(CLONE)]
     shown = op("|", op("<<", p4.INSTANCE_TYPE, 8), p4.Field("wide", "bits"))
-    source = replicating.simple_program(ingress, [Assign(OUT, shown), request(CLONE)])
+    source = replicating.simple_program(
+        ingress, [Assign(OUT, shown), Assign(SESSION, Const(1)), request(CLONE)]
+    )
     program = json.loads(replicating.document(replace(source, headers={**source.headers, "wide": wide})))
     switch = new_switch(program=program, p4info=None, cpu_port=None)
-    assert [each.code for each in switch.rig.client.deployment(switch.name).warnings][:1] == [
-        "clones_left_out"
-    ]
+    assert [each.code for each in switch.rig.client.deployment(switch.name).warnings][:1] == [warning]
     assert switch.primary().write((INSERT, session(1, 3))) == ["OK"]
-    assert copies(switch, 2) == {(0, 0), (1, 0)}
+    assert copies(switch, len(instance_types)) == {(each, 0) for each in instance_types}

@@ -9,17 +9,19 @@ from random import Random
 import pytest
 
 from tasuki import p4
+from tasuki.emulator.engine import Segment
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason, Refusal
-from tasuki.p4 import Assign
-from tasuki.split import ALL_PASSES, Limits, Split, split, split_with_what_fits
+from tasuki.p4 import Assign, op
+from tasuki.split import ALL_PASSES, Limits, Split, split, split_with_what_fits, tables_left_out
 from tasuki.workload import RMT
-from tests.support.chains import differences, on_simple_switch, split_at_random
+from tests.support.chains import differences, loaded, on_simple_switch, split_at_random, through_engines
 from tests.support.programs import replicating
-from tests.support.programs.drawing import draw
+from tests.support.programs.drawing import MOST_PASSES, draw
 from tests.support.programs.ordinary import ordinary_program
+from tests.support.programs.replicating import WIDE_FIELDS
 from tests.support.programs.reshaping import reshaping_program
-from tests.support.programs.samples import OUT, SCRATCH
+from tests.support.programs.samples import OUT, SCRATCH, A, frame, out_of
 from tests.support.simple_switch import interpret, needs_simple_switch, run_document
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -109,3 +111,55 @@ def test_with_no_group_or_session_the_segments_run_on_a_stock_switch(seed):
         interpret(program, p4.Entries(), packets)
     )
     assert sorted(on_simple_switch(program, chain, entries, packets, range(4))) == sorted(expected) != []
+
+
+def stashing() -> tuple[p4.Program, p4.Program]:
+    """Returns a program whose egress clones keep some wide fields, with whole envelopes and with a stash."""
+    return tuple(
+        p4.load_program(replicating.everything(WIDE_FIELDS), without=each)
+        for each in ((), [p4.WHOLE_ENVELOPES])
+    )
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_clones_whose_values_wait_in_a_stash_come_out_the_same_at_any_cuts(seed):
+    whole, stashed = stashing()
+    assert p4.envelope_bytes(stashed) < p4.envelope_bytes(whole)
+    entries, packets = draw(whole, seed, groups=True)
+    expected = interpret(whole, entries, packets, max_passes=MOST_PASSES)
+    assert interpret(stashed, entries, packets, max_passes=MOST_PASSES) == expected
+    chain = split_at_random(stashed, Random(seed), ALL_PASSES)
+    segments = [(Segment(part), bank) for part, bank in loaded(stashed, chain, entries)]
+    runners = [segment.bind(segment.load_bank(bank)) for segment, bank in segments]
+    found = [each for sent in packets for each in through_engines(runners, *sent, MOST_PASSES)]
+    assert sorted(found) == sorted(expected)
+
+
+def cloning_wide_fields(without=()) -> tuple[p4.Program, p4.Entries]:
+    """The original notes `a` in two wide fields, and its clone shows their sum."""
+    first, second = WIDE_FIELDS[:2]
+    original = (Assign(first, A), Assign(second, A), replicating.request(replicating.CLONE))
+    body = p4.If(op("==", p4.INSTANCE_TYPE, 0), original, (Assign(OUT, op("+", first, second)),))
+    program = p4.load_program(
+        replicating.document(replicating.simple_program([], [body]), [first, second]), without=without
+    )
+    session = {"clone_session_id": 0, "replicas": [{"egress_port": 2}]}
+    return program, p4.load_entries({"clone_session_entries": [session]}, program)
+
+
+def test_a_clone_whose_cell_was_lost_is_dropped_and_never_gets_another_packets_values():
+    switch = p4.Interpreter(*cloning_wide_fields([p4.WHOLE_ENVELOPES]))
+    _, first = switch.process_copies(1, frame(a=3))
+    switch.state.registers.clear()
+    assert switch.process(p4.PASS_PORT, first.frame).dropped
+    _, second = switch.process_copies(1, frame(a=4))
+    assert switch.process(p4.PASS_PORT, first.frame).dropped
+    assert out_of(switch.process(p4.PASS_PORT, second.frame)) == 8
+
+
+def test_a_program_whose_envelope_is_too_long_gets_a_stash_and_keeps_it_through_an_edit():
+    budget_bytes = p4.envelope_bytes(cloning_wide_fields()[0]) - 1
+    program, _, first = split_with_what_fits(cloning_wide_fields, partial(split_within, budget_bytes), None)
+    assert [warning.code for warning in first.warnings] == ["clones_stashed"]
+    assert cloning_wide_fields(tables_left_out(first.warnings))[0] == program
+    assert split_with_what_fits(cloning_wide_fields, partial(split_within, 999), first)[0] == program

@@ -115,6 +115,7 @@ from tasuki.p4.program import (
 from tasuki.p4.replication.envelopes import envelope_bytes
 from tasuki.p4.replication.groups import CloneSession, MulticastGroup, Replica, entity_in, rows_for
 from tasuki.p4.replication.rewriting import SESSION_TRUNCATION
+from tasuki.p4.replication.stash import WHOLE_ENVELOPES
 from tasuki.p4.runtime import (
     RowReader,
     WrittenRow,
@@ -185,6 +186,7 @@ __all__ = [
     "SESSION_TRUNCATION",
     "STANDARD_METADATA",
     "VALID",
+    "WHOLE_ENVELOPES",
     "Action",
     "ActionProfile",
     "Advance",

@@ -1,7 +1,8 @@
-"""Leaves out a program's clones, where they alone keep it from fitting and its entries ask for none.
+"""Makes a program fit in spite of its clones, which can need far more on a link than the packet itself.
 
-A clone can need far more on a link than the packet itself. Many programs have one for a feature that is
-never turned on, and to refuse them would help nobody. Those from egress go first, since they need most.
+First what an egress clone needs is kept on its switch, and not sent along. If that is not enough, and the
+entries ask for no clone, they are left out. Many programs have one for a feature that is never turned on, and
+to refuse them would help nobody. Those from egress go first, since they need most.
 """
 
 from collections.abc import Callable, Iterable
@@ -11,7 +12,7 @@ from tasuki import p4
 from tasuki.fabric import Reason, Refusal
 from tasuki.split.result import Split
 
-_CODE = "clones_left_out"
+_LEFT_OUT, _STASHED = "clones_left_out", "clones_stashed"
 _PIPELINES = {p4.EGRESS_SESSIONS: "egress", p4.INGRESS_SESSIONS: "ingress"}
 
 
@@ -20,33 +21,57 @@ def split_with_what_fits(
     split_program: Callable[[p4.Program], Split | Refusal],
     previous: Split | None,
 ) -> tuple[p4.Program, p4.Entries, Split] | Refusal:
-    """`load` is given the tables of sessions to leave out.
+    """`load` is given what to do without: whole envelopes, or tables of sessions.
 
-    What `previous` left out is not tried again until there is a session, so that an edit is split only once.
+    What `previous` did without is not tried again, so that an edit is split only once. But a session brings
+    back the clones.
     """
     program, entries = load(())
     tables = program.tables()
-    optional = [tables[name] for name in _PIPELINES if name in tables]
-    if any(entries.of(table.name).rows for table in optional):
-        optional = []
-    earlier = {each.subjects[0]: each for each in previous.warnings if each.code == _CODE} if previous else {}
-    left_out = {table.name: earlier[table.name] for table in optional if table.name in earlier}
+    sessions = [name for name in _PIPELINES if name in tables]
+    optional = [p4.WHOLE_ENVELOPES] if p4.EGRESS_SESSIONS in tables else []
+    if not any(entries.of(name).rows for name in sessions):
+        optional += sessions
+    earlier = _warnings_by_subject(previous.warnings if previous else ())
+    left_out = {name: earlier[name] for name in optional if name in earlier}
+    refusal: Refusal | None = None
     while True:
+        last_tried = program
         if left_out:
             program, entries = load(tuple(left_out))
-        found = split_program(program)
+        # A stash that would not shorten an envelope is not made, and then there is nothing new to try.
+        found = refusal if refusal and program == last_tried else split_program(program)
         if isinstance(found, Split):
+            if p4.EGRESS_SESSIONS in left_out:
+                left_out.pop(p4.WHOLE_ENVELOPES, None)
             return program, entries, replace(found, warnings=tuple(left_out.values()))
-        reason = found.reasons[0]
-        table = next((table for table in optional if table.name not in left_out), None)
-        if table is None or (reason.proven and reason.code != "metadata_budget"):
+        refusal, reason = found, found.reasons[0]
+        name = next((name for name in optional if name not in left_out), None)
+        if name is None or (reason.proven and reason.code != "metadata_budget" and not left_out):
             return found
-        left_out[table.name] = _warning(table, reason)
+        is_stash = name == p4.WHOLE_ENVELOPES
+        left_out[name] = (
+            _stash_warning(tables[p4.EGRESS_SESSIONS], reason) if is_stash else _warning(tables[name], reason)
+        )
 
 
 def tables_left_out(warnings: Iterable[Reason]) -> tuple[str, ...]:
-    """Return the tables of sessions that a split with these warnings lacks."""
-    return tuple(each.subjects[0] for each in warnings if each.code == _CODE)
+    """Return what the program of a split with these warnings was loaded without."""
+    return tuple(_warnings_by_subject(warnings))
+
+
+def _warnings_by_subject(warnings: Iterable[Reason]) -> dict[str, Reason]:
+    return {each.subjects[0]: each for each in warnings if each.code in (_LEFT_OUT, _STASHED)}
+
+
+def _stash_warning(sessions: p4.Table, refusal: Reason) -> Reason:
+    message = (
+        f"What its clones from egress ({sessions.source}) need waits in a register, so all its packets "
+        f"visit one switch, whose crash drops the clones under way. Else it is refused: {refusal.message}"
+    )
+    return Reason(
+        _STASHED, message, subjects=(p4.WHOLE_ENVELOPES,), remedy="Have egress read less of a clone."
+    )
 
 
 def _warning(sessions: p4.Table, refusal: Reason) -> Reason:
@@ -54,4 +79,4 @@ def _warning(sessions: p4.Table, refusal: Reason) -> Reason:
         f"Its clones from {_PIPELINES[sessions.name]} ({sessions.source}) are left out, and a session "
         f"that is written later will not bring them back. With them it is refused: {refusal.message}"
     )
-    return Reason(_CODE, message, subjects=(sessions.name,), remedy="Have egress read less of a clone.")
+    return Reason(_LEFT_OUT, message, subjects=(sessions.name,), remedy="Have egress read less of a clone.")

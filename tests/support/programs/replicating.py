@@ -5,6 +5,7 @@ is put into their JSON.
 """
 
 import json
+from collections.abc import Sequence
 from dataclasses import replace
 from random import Random
 
@@ -17,6 +18,7 @@ GROUP, RID = Field(p4.STANDARD_METADATA, "mcast_grp"), Field(p4.STANDARD_METADAT
 _MARKER, _ROUNDS, SESSION = Field("asked", "marker"), Field("asked", "rounds"), Field("asked", "session")
 _PRIMITIVES = ("clone_ingress_pkt_to_egress", "resubmit", "recirculate")
 CLONE, RESUBMIT, RECIRCULATE = range(3)
+WIDE_FIELDS = [Field("asked", "wide"), Field("asked", "signed")]
 
 
 def request(kind: int, field_list: int = 1) -> p4.Statement:
@@ -34,7 +36,9 @@ def document(program: p4.Program, *lists: list[Field]) -> bytes:
     fields = {**standard.fields, GROUP.name: FieldType(16), RID.name: FieldType(16)}
     added = [
         replace(standard, fields=fields),
-        samples.header("asked", metadata=True, marker=8, rounds=2, session=2),
+        samples.header(
+            "asked", metadata=True, marker=8, rounds=2, session=2, wide=70, signed=FieldType(64, signed=True)
+        ),
     ]
     aliases = {**program.aliases, **{f"intrinsic_metadata.{field.name}": field for field in (GROUP, RID)}}
     headers = {**program.headers, **{header.name: header for header in added}}
@@ -63,13 +67,18 @@ def simple_program(ingress: list[p4.Statement], egress: list[p4.Statement]) -> p
     return replace(program, parser=p4.Parser("start", states), deparser=deparser)
 
 
-def everything() -> bytes:
+def everything(kept_too: Sequence[Field] = ()) -> bytes:
     """Each pipeline has three tables that may ask for anything. The frame shows all that a copy can see."""
     colour, x, hidden = Field("m", "colour"), Field("extra", "x"), Field("saved[0]", "value")
     seen = [p4.INSTANCE_TYPE, p4.INGRESS_PORT, p4.PACKET_LENGTH, SCRATCH, colour, samples.PARSER_ERROR]
-    seen += [Field(p4.STANDARD_METADATA, "checksum_error"), op("?", valid(hidden.header), hidden, 200)]
+    seen += [
+        Field(p4.STANDARD_METADATA, "checksum_error"),
+        op("?", valid(hidden.header), hidden, 200),
+        *kept_too,
+    ]
+    noting = (Assign(field, op("-", A, op("<<", B, 50))) for field in kept_too)
     common = {
-        "remember": (Assign(SCRATCH, op("+", A, Param(0))), Assign(colour, B)),
+        "remember": (Assign(SCRATCH, op("+", A, Param(0))), Assign(colour, B), *noting),
         "edit": (Assign(A, op("^", A, Param(0))), p4.Count("seen", op("&", B, 3))),
         "add": (p4.SetValid("extra"), Assign(x, Param(0))),
         "hide": (p4.CopyHeader(hidden.header, samples.LABELS[0]), Assign(hidden, Param(0))),
@@ -106,7 +115,7 @@ def everything() -> bytes:
         egress=nodes("out", common | in_egress, [*seen, p4.EGRESS_PORT, RID, GROUP]),
         checksums=(checksum,),
     )
-    return document(program, [SCRATCH], [p4.INGRESS_PORT, colour])
+    return document(program, [SCRATCH, *kept_too], [p4.INGRESS_PORT, colour])
 
 
 def with_requests(program: p4.Program, random: Random) -> bytes:

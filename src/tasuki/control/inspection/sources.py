@@ -7,7 +7,7 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.control.leader import Leader
 from tasuki.rollout import Deployment, State, version_key
-from tasuki.split import CarriedValue, Split, stable_names
+from tasuki.split import CarriedValue, Split, stable_names, tables_left_out
 
 _REPLICATION = {
     p4.MULTICAST_GROUPS: "multicast groups",
@@ -25,9 +25,9 @@ async def document_of(leader: Leader, state: State, deployment: Deployment, numb
 
 
 def sessions_left_out(split: Split) -> set[str]:
-    """Name the tables of clone sessions that no segment has, so as to load the source as it really runs."""
+    """Name what the source must be loaded without, to be as it really runs."""
     held = {table for segment in split.segments for table in segment.tables}
-    return {p4.INGRESS_SESSIONS, p4.EGRESS_SESSIONS} - held
+    return {p4.INGRESS_SESSIONS, p4.EGRESS_SESSIONS, *tables_left_out(split.warnings)} - held
 
 
 class SourceNames:

@@ -42,7 +42,8 @@ def load_program(
     """Raises `InputError` with the place at fault, or `UnsupportedError` with the feature's name.
 
     `entries` gives the `Settings`, which say what is to be rewritten.
-    `without` names tables of clone sessions to leave out, as if they would always be empty.
+    `without` names tables of clone sessions to leave out, as if they would always be empty. It may also
+    have `WHOLE_ENVELOPES`.
     """
     settings = read_settings(entries)
     with Place("program"):

@@ -10,7 +10,7 @@ egress. An egress clone skips ingress on its next pass. All that is added is glu
 fan out and the truncation. The compiler sees through glue, so a noted header costs no bytes on a link.
 """
 
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 
 from tasuki.errors import UnsupportedError
@@ -48,6 +48,7 @@ from tasuki.p4.replication.requests import (
     lists_asked_for,
     source_of_request,
 )
+from tasuki.p4.replication.stash import TICKET, WHOLE_ENVELOPES, Stash
 from tasuki.p4.statements import Assign, CopyHeader, Drop, If, SetInvalid, SetValid, Statement, Truncate
 
 FieldLists = Sequence[tuple[Field, ...]]
@@ -125,6 +126,12 @@ class _Rewriter:
         self._spare_fields: dict[str, FieldType] = {}
         with Place("at", source_of_request(CLONE, egress)):
             framed = self._framed() if self._egress_clones else ()
+        self._stash = self._new_stash() if WHOLE_ENVELOPES in without else None
+        if self._stash:
+            header, arrays = self._stash.header(), {**program.arrays, **self._stash.arrays()}
+            program = self._program = replace(
+                program, headers={**program.headers, header.name: header}, arrays=arrays
+            )
         self._envelopes = Envelopes(program, list(self._ways()), framed)
         if self._resubmissions:
             with Place("at", source_of_request(RESUBMIT, ingress)):
@@ -170,13 +177,21 @@ class _Rewriter:
         )
 
     def _egress_clone_way(self, number: int) -> Way:
-        """It keeps its headers. What egress reads of those that are not in its frame goes in the envelope."""
+        from_the_session = [_PORT, _CLONE_BYTES, *([_RID] if self._rid in self._read_in_egress else [])]
+        kept = TICKET if self._stash else self._kept_by_egress_clone(number)
+        return Way(Instance.EGRESS_CLONE, (*from_the_session, *kept))
+
+    def _kept_by_egress_clone(self, number: int) -> list[Field]:
+        """It keeps its headers. So it needs the preserved fields, and what egress reads outside its frame."""
         program, read = self._program, self._read_in_egress - _SET_BY_THE_QUEUE
         in_headers = {field for field in read if not program.headers[field.header].metadata}
         unframed = sorted(field for field in in_headers if field.header not in program.deparser)
-        preserved = self._preserved(number, read - in_headers - {self._rid})
-        from_the_session = [_PORT, _CLONE_BYTES, *([_RID] if self._rid in read else [])]
-        return Way(Instance.EGRESS_CLONE, (*from_the_session, *preserved, *unframed))
+        return [*self._preserved(number, read - in_headers - {self._rid}), *unframed]
+
+    def _new_stash(self) -> Stash | None:
+        kept = {field for number in self._egress_clones for field in self._kept_by_egress_clone(number)}
+        stash = Stash({field: self._program.type_of(field) for field in sorted(kept)})
+        return stash if stash.is_of_use else None
 
     def _framed(self) -> list[str]:
         """Return the headers that are emitted and can be valid."""
@@ -255,13 +270,8 @@ class _Rewriter:
 
     def _receive_egress_clone(self, editor: PipelineEditor, way: Way) -> str | None:
         received = self._envelopes.received(way)
-        unpacking = [Assign(field, source) for field, source in received.items() if field.name != VALID]
-        body = [*self._forgetting_metadata(), *unpacking, *self._addressing_clone(Instance.EGRESS_CLONE)]
-        start = editor.do(body, None)
-        for field, source in received.items():
-            if field.name == VALID:
-                start = editor.do_if(source, [SetValid(field.header)], start)
-        return start
+        addressing = editor.do(self._addressing_clone(Instance.EGRESS_CLONE), None)
+        return editor.do(self._forgetting_metadata(), _restoring(editor, received, addressing))
 
     def _notes(self) -> Iterator[tuple[Statement, Statement]]:
         """Yield how to note each thing in the headers that ingress may change, and how to restore it."""
@@ -308,6 +318,10 @@ class _Rewriter:
         editor = PipelineEditor("egress")
         ending = self._clone_in_egress(editor, self._recirculate(editor, self._truncate(editor)))
         start = editor.embed(self._program.egress, self._replace_statement, _LEFT_EGRESS, ending)
+        if self._stash:
+            restored = _restoring(editor, self._stash.fetched(), start)
+            checked = editor.branch(self._stash.is_intact(), restored, editor.do([Drop()], None))
+            start = editor.branch(_is(Instance.EGRESS_CLONE), editor.do(self._stash.fetch(), checked), start)
         if self._clones_measure_themselves:
             is_clone = op("or", _is(Instance.INGRESS_CLONE), _is(Instance.EGRESS_CLONE))
             start = editor.do_if(is_clone, [Assign(PACKET_LENGTH, _ARRIVAL_BYTES)], start)
@@ -351,6 +365,11 @@ class _Rewriter:
             way = self._egress_clone_way(number)
             values = [_NEXT_CLONE_BYTES if field == _CLONE_BYTES else field for field in way.fields]
             start = editor.do_if(op("==", CLONE, number), self._envelopes.pack(way, values), start)
+        if self._stash:
+            start = editor.do(self._stash.put(), start)
+            for number in self._egress_clones:
+                gathering = self._stash.gather(self._kept_by_egress_clone(number))
+                start = editor.do_if(op("==", CLONE, number), [gathering], start)
         start = editor.do([_send_to(0), Assign(_SKIPS_CHECKSUMS, Const(1))], start)
         return _looking_up_session(editor, EGRESS_SESSIONS, self._program.egress, start, otherwise)
 
@@ -377,6 +396,19 @@ class _Rewriter:
 
     def _fields_of(self, header: str) -> list[Field]:
         return self._program.headers[header].all_fields()
+
+
+def _restoring(
+    editor: PipelineEditor, values: Mapping[Field, Expression], following: str | None
+) -> str | None:
+    """Give an egress clone's fields their values. Headers are made valid first, since that clears them."""
+    start = editor.do(
+        [Assign(field, value) for field, value in values.items() if field.name != VALID], following
+    )
+    for field, value in values.items():
+        if field.name == VALID:
+            start = editor.do_if(value, [SetValid(field.header)], start)
+    return start
 
 
 def _looking_up_session(
