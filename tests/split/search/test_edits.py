@@ -3,7 +3,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from tasuki.split.search import Start, Unit, Value
+from tasuki.split.search import Problem, Start, Unit, Value
 from tests.split.search.problems import check, random_problem, search, ticks
 
 
@@ -61,11 +61,24 @@ def test_the_split_of_quite_another_program_is_a_valid_start(seed):
     check(problem, search(problem, start=start, time_limit_s=0.05 * seed))
 
 
+def test_a_new_reader_gets_its_own_run_of_a_table_whose_result_is_carried_to_older_ones():
+    units = [Unit("classify", 4, repeatable=True)]
+    for i, blocks in enumerate((60, 64, 64, 64, 8)):
+        units.append(Unit(f"t{i}", blocks, after=((0, 1),) * (i == 1), follows=(i,) * (i > 0)))
+    problem = Problem(tuple(units), (Value("class", 8, (0,), (2,)),))
+    first = search(problem)
+    newcomer = Unit("new", 8, after=((0, 1),), follows=(5,))
+    grown = Problem((*units, newcomer), (Value("class", 8, (0,), (2, 6)),))
+    second = search(grown, start=replace(first.restart, edited=frozenset({"new"})))
+    check(grown, second)
+    assert (sum(second.cut_bits), changed_segments(first, second)) == (8, 1)
+
+
 def test_a_poor_start_is_improved_on_request():
     problem = random_problem(3, 60, passes=False)
     poor = search(problem, solver="hermes")
     assert search(problem, start=poor.restart).segments == poor.segments
     assert (
-        search(problem, start=replace(poor.restart, usual_bits=0, usual_bytes=0)).worst_bytes
+        search(problem, start=replace(poor.restart, usual_bits=0, usual_bytes=0, carried_bytes=0)).worst_bytes
         < poor.worst_bytes
     )

@@ -28,6 +28,14 @@ def test_recutting_gives_a_valid_split_that_is_no_worse(seed):
     assert recut(problem, before.segment_of).worst_bits <= graph.solution(before).worst_bits
 
 
+def test_joining_two_segments_brings_in_no_table_that_ran_in_neither():
+    readers = (Unit("reader", 20, after=((0, 1),)), Unit("other", 20))
+    problem = Problem((Unit("large", 40, repeatable=True), *readers), (Value("v", 8, (0,), (1,)),))
+    graph = Graph(problem, SMALL)
+    with_an_unused_rerun = Assignment((0, 1, 2), (0b100, 0, 0))
+    check(problem, graph.solution(Recutter(graph).improved(with_an_unused_rerun, closed={0})))
+
+
 def test_a_long_chain_of_glue_is_deferred_whole_though_no_part_of_it_pays():
     steps = [glue(f"step{i}", i) for i in range(40)]
     units = (Unit("first", 40), *steps, Unit("last", 40, after=((40, 1),)))

@@ -59,6 +59,17 @@ def test_a_search_with_no_time_at_all_still_gets_under_an_easy_budget():
     assert search(problem, budget=budget, time_limit_s=0).worst_bytes <= budget
 
 
+def test_a_search_with_no_time_goes_on_while_its_split_is_just_over_the_budget():
+    measured = []
+
+    def measure(solution):
+        measured.append(solution)
+        return 11 if len(measured) < 4 else 10
+
+    problem = random_problem(2, 80)
+    assert search(problem, budget=10, time_limit_s=0, measure=measure).carried_bytes == 10
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_more_time_never_carries_more_even_where_the_estimate_misleads(seed):
     def measure(solution):

@@ -18,6 +18,7 @@ _FEW = 8
 
 Integers = NDArray[np.int64]
 Floats = NDArray[np.float64]
+Flags = NDArray[np.bool_]
 
 
 class Classes:
@@ -27,25 +28,44 @@ class Classes:
         self.whole_bits = np.array([value.bits for value in values], np.int64)
         rows = {classes: row for row, classes in enumerate(dict.fromkeys(value.classes for value in values))}
         self._row_of = np.array([rows[value.classes] for value in values], np.int64)
-        self._counts_in = _as_matrix(list(rows), len(self.overhead_bits))
+        self._counts_in = _as_matrix(list(rows), len(self.overhead_bits)).astype(np.float32)
         # One more unit stands for the start, and is the writer of the values that have none.
         self._writers = _Lists([value.writers or (len(problem.units),) for value in values])
         self._readers = _Lists([value.readers or (len(problem.units),) for value in values])
+        self._has_one_writer = np.array([len(value.writers) == 1 for value in values], bool)
 
-    def cut_bits(self, last_runs: Integers, cuts: int) -> Integers:
-        """A row for each cut, with a column for each class. `last_runs` has each unit's last segment."""
-        last_runs = np.append(last_runs, 0)
-        first = self._writers.reduced(np.minimum, last_runs)
-        stop = self._readers.reduced(np.maximum, last_runs)
-        live_bits = np.zeros((cuts, len(self._counts_in)), np.float32)
-        for cut in range(cuts):
-            crossing = self.whole_bits * ((first <= cut) & (cut < stop))
-            live_bits[cut] = np.bincount(self._row_of, crossing, len(self._counts_in))
+    def cut_bits(self, runs: Sequence[int], segments: Sequence[int]) -> Integers:
+        """A row for the cut after each of the segments but the last, with a column for each class.
+
+        It works from the last segment back. A value is live before a segment that reads it or passes it on,
+        unless that segment makes it anew. Of several writers, only the first does.
+        """
+        does_run = _as_matrix([*runs, 1 << segments[0]], segments[-1] + 1)[:, segments]
+        is_read, is_written = self._readers.any_of(does_run), self._writers.any_of(does_run)
+        first_written = is_written.argmax(axis=1)
+        is_live = np.zeros(len(self.whole_bits), bool)
+        crossing = np.zeros((len(segments) - 1, len(is_live)), bool)
+        for k in reversed(range(1, len(segments))):
+            is_made = (is_written[:, k] & self._has_one_writer) | (first_written >= k)
+            crossing[k - 1] = is_live = (is_live | is_read[:, k]) & ~is_made
+        return self._bits_of(crossing)
+
+    def _bits_of(self, crossing: Flags) -> Integers:
+        live_bits = np.zeros((len(crossing), len(self._counts_in)), np.float32)
+        for cut, is_live in enumerate(crossing):
+            live_bits[cut] = np.bincount(self._row_of, self.whole_bits * is_live, len(self._counts_in))
         live_rows = np.flatnonzero(live_bits.any(axis=0))
         # einsum stays on one thread, where a product of matrices would take them all.
         sums = np.einsum("cr,rk->ck", live_bits[:, live_rows], self._counts_in[live_rows])
         by_class: Integers = sums.astype(np.int64) + self.overhead_bits
         by_class[by_class < 0] = 0
+        return by_class
+
+    def bits_before(self, runs_after: Flags) -> Integers:
+        """For each class, the bits of a cut after which just these units run."""
+        runs_after = np.append(runs_after, False)
+        crossing = self._readers.any_of(runs_after) & self._writers.any_of(~runs_after)
+        by_class: Integers = self._bits_of(crossing[np.newaxis])[0]
         return by_class
 
     def mean_bits(self, shares: Floats) -> Floats:
@@ -84,13 +104,14 @@ class _Lists:
         self._units = np.array(list(chain(*lists)), np.int64)
         self._starts = np.array(list(accumulate(map(len, lists), initial=0))[:-1], np.int64)
 
-    def reduced(self, operation: np.ufunc, by_unit: Integers) -> Integers:
-        found: Integers = operation.reduceat(by_unit[self._units], self._starts)
+    def any_of(self, by_unit: Flags) -> Flags:
+        """For each list, whether the flag is set for any of its units. Flags may have further columns."""
+        found: Flags = np.logical_or.reduceat(by_unit[self._units], self._starts)
         return found
 
 
-def _as_matrix(sets: Sequence[int], columns: int) -> NDArray[np.float32]:
+def _as_matrix(sets: Sequence[int], columns: int) -> Flags:
     width = -(-columns // 8)
     packed = b"".join((each % (1 << columns)).to_bytes(width, "little") for each in sets)
     rows = np.frombuffer(packed, np.uint8).reshape(-1, width)
-    return np.unpackbits(rows, axis=1, count=columns, bitorder="little").astype(np.float32)
+    return np.unpackbits(rows, axis=1, count=columns, bitorder="little").astype(bool)

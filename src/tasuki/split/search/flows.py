@@ -13,16 +13,13 @@ leads from there to its writer, and so is cut exactly where the value must be ca
 
 import numpy as np
 import rustworkx
-from numpy.typing import NDArray
 
-from tasuki.split.search.classes import Floats, Integers
+from tasuki.split.search.classes import Flags, Floats, Integers
 from tasuki.split.search.graph import Graph
 
 _SOURCE, _SINK = 0, 1
 _FIXED_POINT = 1024
 _UNCUTTABLE = 1 << 40
-
-Flags = NDArray[np.bool_]
 
 
 class Network:

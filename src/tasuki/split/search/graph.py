@@ -7,7 +7,6 @@ from functools import cached_property, reduce
 from itertools import pairwise
 from operator import or_
 
-import numpy as np
 import rustworkx
 
 from tasuki.fabric import Needs, SwitchModel, TableNeed, pack
@@ -16,26 +15,26 @@ from tasuki.fabric.packing import chain_stages, least_stages
 from tasuki.split.search.classes import Classes, Integers
 from tasuki.split.search.problem import Problem, Solution, Start, Value
 
-ANYWHERE = 63
-"""The home of a unit that runs in every segment that reads it, so that its results never cross a cut."""
+ANYWHERE = -1
+"""The set of all segments. A unit that may run again in all of them never has its results carried."""
 
 
 @dataclass(frozen=True, slots=True)
 class Assignment:
-    """Each unit's segment, and its *home*, which is the last segment that may run it.
+    """Each unit's segment, and the set of later segments in which it may run again.
 
-    For most units the two are the same. One with a later home is *repeated*: up to there it runs in each
-    segment that reads it, and from there on its results are carried. Its segment only upholds the order.
+    A reader takes a unit's results from the last of those segments up to its own, and the unit runs only in
+    those from which some reader does. So where it is not read, a unit's segment only upholds the order.
     """
 
     segment_of: tuple[int, ...]
-    homes: tuple[int, ...]
+    reruns: tuple[int, ...]
 
     @staticmethod
     def of(segment_of: Sequence[int], repeated: Container[int] = ()) -> "Assignment":
-        """Return the assignment in which the `repeated` units run anywhere, and all others once."""
-        homes = [ANYWHERE if unit in repeated else segment for unit, segment in enumerate(segment_of)]
-        return Assignment(tuple(segment_of), tuple(homes))
+        """Return the assignment in which the `repeated` units run wherever they are read, and others once."""
+        reruns = [ANYWHERE if unit in repeated else 0 for unit in range(len(segment_of))]
+        return Assignment(tuple(segment_of), tuple(reruns))
 
 
 class Graph:
@@ -137,10 +136,12 @@ class Graph:
         arrays = {array.name: array for index in waits for array in self.units[index].arrays}
         return Needs(tables, tuple(arrays[name] for name in sorted(arrays)))
 
-    def fits(self, units: Iterable[int]) -> bool:
+    def fits(self, units: Iterable[int], *, thorough: bool = False) -> bool:
+        """Say whether these units are found to pack into a switch. The first answer for them is final."""
         key = tuple(sorted(units))
         if key not in self._fits:
-            self._fits[key] = self._is_within_totals(key) and pack(self.needs(key), self.model) is not None
+            is_possible = self._is_within_totals(key)
+            self._fits[key] = is_possible and pack(self.needs(key), self.model, thorough=thorough) is not None
         return self._fits[key]
 
     def _is_within_totals(self, units: Sequence[int]) -> bool:
@@ -165,34 +166,32 @@ class Graph:
 
     def runs(self, assignment: Assignment) -> list[int]:
         """For each unit, the set of segments in which it runs."""
-        homes, consumers = assignment.homes, self.consumers
         runs = [1 << segment for segment in assignment.segment_of]
         for unit in reversed(range(len(runs))):
-            if homes[unit] > assignment.segment_of[unit]:
-                home, read_in = 1 << homes[unit], union_of(runs, consumers[unit])
-                runs[unit] = read_in if read_in < home else read_in % home | home
+            if reruns := assignment.reruns[unit]:
+                own = runs[unit]
+                runs[unit] = sources_of(union_of(runs, self.consumers[unit]), own | reruns & -own)
         return runs
 
-    def live_cuts(self, runs: Sequence[int]) -> list[range]:
-        """For each value, the cuts that it crosses."""
+    def live_cuts(self, runs: Sequence[int]) -> list[int]:
+        """For each value, the set of cuts that it crosses."""
         return [_live_cuts(value, runs) for value in self.problem.values]
 
     def bits_by_class(self, assignment: Assignment) -> Integers:
         """A row for the cut after each occupied segment but the last, with a column for each class."""
         runs = self.runs(assignment)
-        occupied = occupied_segments(runs)
-        return self.classes.cut_bits(np.searchsorted(occupied, last_runs(runs)), len(occupied) - 1)
+        return self.classes.cut_bits(runs, occupied_segments(runs))
 
     def solution(self, assignment: Assignment) -> Solution:
         """Segments in which nothing runs are left out. Its bytes are the estimate, until it is measured."""
         runs = self.runs(assignment)
         occupied = occupied_segments(runs)
-        segments = tuple(tuple(u for u, where in enumerate(runs) if where >> s & 1) for s in occupied)
+        segments = tuple(units_in(segment, runs) for segment in occupied)
         live_cuts = self.live_cuts(runs)
-        cut_bits = tuple(self.bits_by_class(assignment).max(axis=1).tolist())
+        cut_bits = tuple(self.classes.cut_bits(runs, occupied).max(axis=1).tolist())
         carried = tuple(values_on(cut, live_cuts) for cut in occupied[:-1])
         worst_bits = max(cut_bits, default=0)
-        repeated = [unit for unit, home in enumerate(assignment.homes) if home == ANYWHERE]
+        repeated = [unit for unit, reruns in enumerate(assignment.reruns) if reruns == ANYWHERE]
         restart = Start(
             segments=tuple(tuple(self.units[unit].name for unit in segment) for segment in segments),
             carried=tuple(frozenset(self.problem.values[v].name for v in values) for values in carried),
@@ -207,13 +206,25 @@ def occupied_segments(runs: Iterable[int]) -> list[int]:
     return sorted(members(reduce(or_, runs, 0))) or [0]
 
 
-def last_runs(runs: Iterable[int]) -> Integers:
-    """For each unit, the last segment in which it runs."""
-    return np.array([where.bit_length() - 1 for where in runs])
+def first_of(segments: int) -> int:
+    """Return the first of a set of segments, or -1 if it is empty."""
+    return (segments & -segments).bit_length() - 1
 
 
-def values_on(cut: int, live_cuts: Sequence[range]) -> tuple[int, ...]:
-    return tuple(value for value, live in enumerate(live_cuts) if cut in live)
+def sources_of(readers: int, sites: int) -> int:
+    """For each segment of `readers`, take the last of `sites` up to it. All three are sets."""
+    sources = readers & sites
+    for reader in members(readers & ~sites):
+        sources |= 1 << (sites % (1 << reader)).bit_length() - 1
+    return sources
+
+
+def units_in(segment: int, runs: Sequence[int]) -> tuple[int, ...]:
+    return tuple([unit for unit, where in enumerate(runs) if where >> segment & 1])
+
+
+def values_on(cut: int, live_cuts: Sequence[int]) -> tuple[int, ...]:
+    return tuple(value for value, live in enumerate(live_cuts) if live >> cut & 1)
 
 
 def union_of(runs: Sequence[int], units: Iterable[int]) -> int:
@@ -230,7 +241,12 @@ def _digraph(nodes: int, edges: list[tuple[int, int]]) -> "rustworkx.PyDiGraph[i
     return graph
 
 
-def _live_cuts(value: Value, runs: Sequence[int]) -> range:
-    first = min((runs[writer].bit_length() - 1 for writer in value.writers), default=0)
-    last = union_of(runs, value.readers).bit_length() - 1
-    return range(first, last)
+def _live_cuts(value: Value, runs: Sequence[int]) -> int:
+    written_in = union_of(runs, value.writers) or 1
+    if len(value.writers) > 1:
+        written_in &= -written_in
+    cuts = 0
+    for reader in members(union_of(runs, value.readers) & ~written_in):
+        if earlier := written_in % (1 << reader):
+            cuts |= (1 << reader) - (1 << earlier.bit_length() - 1)
+    return cuts

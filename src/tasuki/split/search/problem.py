@@ -21,10 +21,9 @@ class Unit:
     nothing about stages. Neither needs to be transitively reduced. Units that share an array share
     a segment.
 
-    The search may *repeat* a `repeatable` unit: run it anew in each segment that reads what it writes,
-    up to some last one, so that till then its inputs are carried instead of its results. Such a unit has no
-    side effects, is its values' only writer, and is waited for only by their readers. What it reads is never
-    overwritten.
+    The search may *repeat* a `repeatable` unit: run it anew in later segments, so that its inputs are
+    carried there instead of its results. Such a unit has no side effects, is its values' only writer, and is
+    waited for only by their readers. What it reads is never overwritten.
     """
 
     name: str
@@ -39,7 +38,7 @@ class Unit:
 
 @dataclass(frozen=True, slots=True)
 class Value:
-    """Bits that cross every cut between their first writer and their last reader, counted once.
+    """Bits that cross every cut between their writer's latest run and a reader, counted once.
 
     With no `writers` the value is there from the start. It counts only in the classes of packet whose bits
     are set in `classes`, so values of different classes overlay.
@@ -76,7 +75,8 @@ class Start:
     used to do by themselves.
     `usual_bytes` is the least that has been carried since the last split from scratch, and `usual_bits` the
     least estimate. The search will change a few more segments to get back there, so that bytes do not creep.
-    With 0 it looks for any gain that is worth its changes.
+    But where the old cuts still fit and carry no more than `carried_bytes`, it changes none. With all three
+    at 0 it looks for any gain that is worth its changes.
     """
 
     segments: tuple[tuple[str, ...], ...]
@@ -85,6 +85,7 @@ class Start:
     usual_bits: int
     usual_bytes: int = 0
     edited: frozenset[str] = frozenset()
+    carried_bytes: int = 0
 
 
 @dataclass(frozen=True, slots=True)

@@ -9,15 +9,25 @@ worst class of packet does, so each solution is for a mix of the classes that we
 segments must pack, so a table pays a *toll* to change sides, which rises whenever its new segment does not.
 """
 
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 
-from tasuki.split.search.classes import Floats, Integers
-from tasuki.split.search.flows import Cut, Flags, Network
-from tasuki.split.search.graph import ANYWHERE, Assignment, Graph, last_runs, occupied_segments, union_of
+from tasuki.split.search.classes import Flags, Floats, Integers
+from tasuki.split.search.flows import Cut, Network
+from tasuki.split.search.graph import (
+    ANYWHERE,
+    Assignment,
+    Graph,
+    first_of,
+    occupied_segments,
+    union_of,
+    units_in,
+)
 
-_MOST_SOLUTIONS = 12
+_MOST_SOLUTIONS = 8
 _NEAR_WORST_BITS = 8
 """A class that is this far below the worst gets about a third of the worst's share in the mix."""
 _LEAST_SHARE = 0.01
@@ -31,19 +41,17 @@ _MINOR_CUT_BITS = 8
 
 @dataclass(frozen=True, slots=True)
 class _Split:
-    """`homes` has each unit's last segment, and `bits` a row for each cut with a column for each class."""
+    """`bits` has a row for the cut after each of the `segments` but the last, and a column for each class."""
 
+    assignment: Assignment
+    segments: list[int]
     runs: list[int]
-    homes: Integers
     bits: Integers
 
     @property
     def cost(self) -> list[int]:
         """The bits of its cuts, the worst first."""
         return sorted(self.bits.max(axis=1).tolist(), reverse=True)
-
-    def units_in(self, segment: int) -> list[int]:
-        return [unit for unit, where in enumerate(self.runs) if where >> segment & 1]
 
 
 class Recutter:
@@ -54,26 +62,43 @@ class Recutter:
         self._is_table = np.array([unit.staged for unit in graph.units])
         self._is_repeatable = np.array(graph.repeatable)
 
-    def improved(self, assignment: Assignment) -> Assignment:
-        """Work on each cut once, the worst first, until those that are left are minor."""
-        runs = self._graph.runs(assignment)
-        occupied = occupied_segments(runs)
-        cuts = len(occupied) - 1
-        split = first = self._split(np.searchsorted(occupied, last_runs(runs)), cuts)
-        cuts_left = set(range(cuts))
+    def improved(self, assignment: Assignment, closed: Container[int] = ()) -> Assignment:
+        """Drop the cuts that are needless, and work on the rest, the worst first, while that gains anything.
+
+        The cuts beside a `closed` segment are left alone.
+        """
+        assignment = self._merged(assignment, closed)
+        segments = occupied_segments(self._graph.runs(assignment))
+        split = self._split(assignment, segments)
+        cuts_left = {cut for cut, ends in enumerate(pairwise(segments)) if not any(s in closed for s in ends)}
         while cuts_left:
             cut_bits = split.bits.max(axis=1)
             cut = max(cuts_left, key=cut_bits.__getitem__)
             if cut_bits[cut] <= max(_MINOR_CUT_BITS, _MINOR_CUT_SHARE * cut_bits.max()):
                 break
             cuts_left.remove(cut)
-            split = self._with_better_cut(split, cut)
-        return assignment if split is first else self._assignment(split, assignment, occupied)
+            better = self._with_better_cut(split, cut)
+            if better is split:
+                break
+            split = better
+        return split.assignment
+
+    def _merged(self, assignment: Assignment, closed: Container[int]) -> Assignment:
+        """Join neighbouring segments that fit one switch together."""
+        runs = self._graph.runs(assignment)
+        for one, other in pairwise(occupied_segments(runs)):
+            if one in closed or other in closed:
+                continue
+            if self._graph.fits({*units_in(one, runs), *units_in(other, runs)}):
+                moved = [where & ~(1 << other) | 1 << one if where >> other & 1 else where for where in runs]
+                return self._merged(_running_in(moved, assignment.reruns), closed)
+        return assignment
 
     def _with_better_cut(self, split: _Split, cut: int) -> _Split:
         classes, best = self._graph.classes, split
-        is_after = split.homes > cut
-        is_late = np.array([where % (2 << cut) == 0 for where in split.runs])
+        behind = 1 << split.segments[cut + 1]
+        is_after = np.array([where >= behind for where in split.runs])
+        is_late = np.array([where % behind == 0 for where in split.runs])
         is_pinned = self._pinned(split, cut, is_late)
         choice = Cut(
             self._network, np.flatnonzero(is_pinned & is_late), np.flatnonzero(is_pinned & ~is_after)
@@ -85,15 +110,14 @@ class Recutter:
             value_bits = classes.mean_bits(mix / solutions) + _UNSEEN_SHARE * classes.whole_bits
             after_gains = np.where(is_after, tolls * self._is_repeatable, -tolls)
             after = choice.cheapest(value_bits, after_gains, late_gains=tolls * is_late)
-            bits = classes.cut_bits(after.astype(np.int64), 1)[0]
+            bits = classes.bits_before(after)
 
             # No cut is cheaper than this one for the mix, and so none can be for its worst class.
             if bits @ mix / solutions > best.bits[cut].max() - 1:
                 break
             if bits.max() >= best.bits[cut].max():
                 continue
-            homes = np.where(after, np.maximum(split.homes, cut + 1), np.minimum(split.homes, cut))
-            candidate = self._split(homes, len(split.bits))
+            candidate = self._with_sides_changed(split, cut, np.flatnonzero(after != is_after).tolist())
             if blamed := self._blamed(split, candidate):
                 tolls[blamed] = np.maximum(_TOLL_GROWTH * tolls[blamed], _FIRST_TOLL_BITS)
             elif candidate.cost < best.cost:
@@ -106,27 +130,53 @@ class Recutter:
         They are those of segments away from the cut, and the tables whose chain would then be too long.
         """
         graph = self._graph
-        near = [unit for unit, where in enumerate(split.runs) if where >> cut & 0b11]
+        beside = 1 << split.segments[cut] | 1 << split.segments[cut + 1]
+        near = [unit for unit, where in enumerate(split.runs) if where & beside]
         ending_at, beginning_at = _chain_stages(graph, near)
-        is_pinned: Flags = ~self._is_repeatable & ((split.homes < cut) | (split.homes > cut + 1))
+        is_pinned: Flags = ~self._is_repeatable
         for unit in near:
             stages = ending_at[unit] if is_late[unit] else beginning_at[unit]
             is_pinned[unit] = graph.units[unit].staged and stages > graph.model.stages
         return is_pinned
 
-    def _split(self, homes: Integers, cuts: int) -> _Split:
-        segment_of = np.where(self._is_repeatable, 0, homes)
-        runs = self._graph.runs(Assignment(tuple(segment_of.tolist()), tuple(homes.tolist())))
-        homes = last_runs(runs)
-        return _Split(runs, homes, self._graph.classes.cut_bits(homes, cuts))
+    def _split(self, assignment: Assignment, segments: list[int]) -> _Split:
+        runs = self._graph.runs(assignment)
+        return _Split(assignment, segments, runs, self._graph.classes.cut_bits(runs, segments))
+
+    def _with_sides_changed(self, split: _Split, cut: int, units: list[int]) -> _Split:
+        """Have each of these units run last just before the cut if it ran after it, and else just after it.
+
+        One that can be repeated also runs in any earlier segment that reads it. If its results then cross no
+        cut, it may as well run wherever it is read from now on.
+        """
+        graph = self._graph
+        before, behind = split.segments[cut : cut + 2]
+        segment_of = [first_of(where) for where in split.runs]
+        reruns = [0] * len(segment_of)
+        for unit, where in enumerate(split.runs):
+            if split.assignment.reruns[unit] == ANYWHERE:
+                segment_of[unit], reruns[unit] = 0, ANYWHERE
+            elif graph.repeatable[unit]:
+                # It may run before its present first segment, for a reader that has come forward.
+                segment_of[unit], reruns[unit] = 0, where | (1 << min(segment_of[unit], before + 1)) - 1
+        for unit in units:
+            last = before if split.runs[unit] >> behind else behind
+            segment_of[unit], reruns[unit] = (0, (2 << last) - 1) if graph.repeatable[unit] else (last, 0)
+
+        runs = graph.runs(Assignment(tuple(segment_of), tuple(reruns)))
+        for unit in units:
+            if graph.repeatable[unit] and runs[unit] == union_of(runs, graph.consumers[unit]):
+                reruns[unit] = ANYWHERE
+        assignment = _running_in(runs, reruns)
+        return _Split(assignment, split.segments, runs, graph.classes.cut_bits(runs, split.segments))
 
     def _blamed(self, old: _Split, new: _Split) -> list[int]:
         """List the units that have come into segments which do not pack: the tables, and what needs them."""
         gained = [now & ~before for before, now in zip(old.runs, new.runs, strict=True)]
         blamed: set[int] = set()
         for segment in occupied_segments(gained):
-            newcomers = [unit for unit, where in enumerate(gained) if where >> segment & 1]
-            if not newcomers or self._graph.fits(new.units_in(segment)):
+            newcomers = units_in(segment, gained)
+            if not newcomers or self._graph.fits(units_in(segment, new.runs)):
                 continue
             guilty: set[int] = set()
             for unit in newcomers:
@@ -135,18 +185,12 @@ class Recutter:
             blamed.update(guilty or newcomers)
         return sorted(blamed)
 
-    def _assignment(self, split: _Split, earlier: Assignment, slots: list[int]) -> Assignment:
-        """Put the segments back in their slots.
 
-        A unit that runs wherever it is read goes on doing so, if it did before or now runs twice.
-        """
-        segment_of = [slots[(where & -where).bit_length() - 1] for where in split.runs]
-        homes = [slots[home] for home in split.homes.tolist()]
-        for unit, where in enumerate(split.runs):
-            is_repeated = earlier.homes[unit] == ANYWHERE or where.bit_count() > 1
-            if is_repeated and where == union_of(split.runs, self._graph.consumers[unit]):
-                homes[unit] = ANYWHERE
-        return Assignment(tuple(segment_of), tuple(homes))
+def _running_in(runs: Sequence[int], reruns: Sequence[int]) -> Assignment:
+    """Return the assignment with just these runs. A unit that `reruns` lets run anywhere still may."""
+    later_runs = [where & where - 1 for where in runs]
+    later_runs = [ANYWHERE if old == ANYWHERE else new for old, new in zip(reruns, later_runs, strict=True)]
+    return Assignment(tuple(map(first_of, runs)), tuple(later_runs))
 
 
 def _worst_classes(bits: Integers) -> Floats:

@@ -5,8 +5,8 @@
 #include <stdint.h>
 #include <string.h>
 
-enum { MAX_SLOTS = 63, MAX_CLASSES = 32, MAX_STAGES = 64, MEMO_SIZE = 1 << 12, NO_CUT = -1, ANYWHERE = 63 };
-enum { RELUCTANCE = 32, RELUCTANCE_LEVELS = 6, SIZE_LEVELS = 4, SMALLEST_GROUP = 16, GROUP_LEVELS = 4, EJECTIONS = 2, TOTAL_RANK_BITS = 20 };
+enum { MAX_SLOTS = 63, MAX_CLASSES = 32, MAX_STAGES = 64, MEMO_SIZE = 1 << 12, NO_CUT = -1, ANYWHERE = -1, SEED_TRIES = 64 };
+enum { RELUCTANCE = 32, RELUCTANCE_LEVELS = 6, SIZE_LEVELS = 4, SMALLEST_GROUP = 16, GROUP_LEVELS = 4, EJECTIONS = 2, MOVE_KINDS = 8, TOTAL_RANK_BITS = 20 };
 typedef uint64_t Slots;
 /* Row i of a ragged table t is t[t[i]] up to t[t[i + 1]]. */
 typedef const int32_t *Ragged;
@@ -16,12 +16,12 @@ typedef const int32_t *Ragged;
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define BIT(n) ((Slots)1 << (n))
+#define LAST(set) (63 - __builtin_clzll(set))
 
 typedef struct { int32_t stages, tables, sram, tcam, arrays; } Model;
 typedef struct { int32_t sram, tcam, span, total_sram, repeatable; } Unit;
 typedef struct { int32_t sram, tcam, units; uint64_t signature; } Load;
-typedef struct { int32_t slot, home; Slots runs; } Place;
-typedef struct { int32_t first, last; } Life;
+typedef struct { int64_t slot, reruns; Slots runs; } Place;
 typedef struct { int64_t cost, rank, worst_bits; } Score;
 typedef struct { int64_t cost, rank; } Kept;
 /* A set of units or values is known by its signature: the exclusive or of each one's `mix`. */
@@ -45,7 +45,7 @@ typedef struct {
     /* Where the walk is. A class's bits on a cut are the sum of its steps up to there. */
     uint64_t random, move;
     Place *place;
-    Life *life;
+    Slots *life;
     Load load[MAX_SLOTS];
     int32_t steps[MAX_SLOTS + 1][MAX_CLASSES];
     uint64_t signature_steps[MAX_SLOTS + 1];
@@ -53,7 +53,7 @@ typedef struct {
     uint64_t *stale, *unit_seen, *value_seen;
     int32_t *changed, *changed_values, changes, value_changes;
     Place *old_place;
-    Life *old_life;
+    Slots *old_life;
     Load old_load[MAX_SLOTS];
     /* Scratch, and whether the sets of units with these signatures pack, in the lowest bit. */
     int32_t *queue, *members, *order, *stage;
@@ -76,7 +76,7 @@ static int scale_length(Scale scale) { return scale.bytes / sizeof(int64_t); }
 static int64_t read_scale(Scale scale, int index) { return scale.at[MIN(index, scale_length(scale) - 1)]; }
 static int row_length(Ragged table, int row) { return table[row + 1] - table[row]; }
 
-static int is_repeated(const Walk *w, int u) { return w->place[u].home > w->place[u].slot; }
+static int is_repeated(const Walk *w, int u) { return w->place[u].reruns == ANYWHERE; }
 
 static Slots runs_of(const Walk *w, Ragged table, int row) {
     Slots runs = 0;
@@ -101,21 +101,26 @@ static void add_load(Walk *w, int u, Slots runs, int sign) {
     }
 }
 
-static void add_life(Walk *w, int v, Life life, int sign) {
-    if (life.first >= life.last) return;
-    w->signature_steps[life.first] ^= mix(v), w->signature_steps[life.last] ^= mix(v);
+/* A value's life is the set of cuts that it crosses. Each stretch of it is a step up and a step down. */
+static void add_life(Walk *w, int v, Slots life, int sign) {
     const int32_t *restrict bits = w->bits + v * w->classes;
-    int32_t *restrict up = w->steps[sign > 0 ? life.first : life.last];
-    int32_t *restrict down = w->steps[sign > 0 ? life.last : life.first];
-    for (int class = 0, classes = w->classes; class < classes; class++) up[class] += bits[class], down[class] -= bits[class];
+    EACH_SLOT(slot, life ^ life << 1) {
+        int32_t *restrict steps = w->steps[slot];
+        if (sign > 0) for (int class = 0, classes = w->classes; class < classes; class++) steps[class] += bits[class];
+        else for (int class = 0, classes = w->classes; class < classes; class++) steps[class] -= bits[class];
+        w->signature_steps[slot] ^= mix(v);
+        sign = -sign;
+    }
 }
 
-static Life life_of(const Walk *w, int v) {
-    int first = row_length(w->writers, v) ? ANYWHERE : 0;
-    EACH(writer, w->writers, v, 1) first = MIN(first, w->place[*writer].home);
-    if (first == ANYWHERE) return (Life){0, 0};
-    int last = 63 - __builtin_clzll(runs_of(w, w->readers, v) | 1);
-    return (Life){first, last};
+static Slots life_of(const Walk *w, int v) {
+    int writers = row_length(w->writers, v);
+    if (writers && is_repeated(w, w->writers[w->writers[v]])) return 0;
+    Slots written = writers ? runs_of(w, w->writers, v) : BIT(0), life = 0;
+    if (writers > 1) written &= -written;
+    EACH_SLOT(reader, runs_of(w, w->readers, v) & ~written & -(written & -written))
+        life |= BIT(reader) - BIT(LAST(written & (BIT(reader) - 1)));
+    return life;
 }
 
 static void remember(Walk *w, int u) {
@@ -134,27 +139,34 @@ static void refresh_runs(Walk *w) {
         int u = 64 * word + 63 - __builtin_clzll(w->stale[word]);
         w->stale[word] ^= BIT(u % 64);
         Place *place = &w->place[u];
-        Slots home = BIT(place->home), runs = is_repeated(w, u) ? runs_of(w, w->consumers, u) : home;
-        if (runs >= home) runs = (runs & (home - 1)) | home;
+        Slots runs = BIT(place->slot);
+        if (place->reruns) {
+            Slots sites = runs | (place->reruns & -runs), readers = runs_of(w, w->consumers, u);
+            runs = readers & sites;
+            EACH_SLOT(reader, readers & ~sites) runs |= BIT(LAST(sites & (BIT(reader) - 1)));
+        }
         if (runs == place->runs) continue;
         remember(w, u);
         add_load(w, u, place->runs & ~runs, -1);
         add_load(w, u, runs & ~place->runs, 1);
         place->runs = runs;
-        EACH(earlier, w->predecessors, u, 1) if (is_repeated(w, *earlier)) mark_stale(w, *earlier);
+        EACH(earlier, w->predecessors, u, 1) if (w->place[*earlier].reruns) mark_stale(w, *earlier);
     }
 }
 
 static void refresh_lives(Walk *w) {
-    for (int i = 0; i < w->changes; i++) EACH(v, w->touches, w->changed[i], 1) {
-        if (w->value_seen[*v] == w->move) continue;
-        w->value_seen[*v] = w->move;
-        Life old = w->life[*v], life = life_of(w, *v);
-        if (life.first == old.first && life.last == old.last) continue;
-        w->changed_values[w->value_changes++] = *v;
-        w->old_life[*v] = old;
-        add_life(w, *v, old, -1);
-        add_life(w, *v, w->life[*v] = life, 1);
+    for (int i = 0; i < w->changes; i++) {
+        int u = w->changed[i];
+        if (w->place[u].runs != w->old_place[u].runs) EACH(v, w->touches, u, 1) {
+            if (w->value_seen[*v] == w->move) continue;
+            w->value_seen[*v] = w->move;
+            Slots old = w->life[*v], life = life_of(w, *v);
+            if (life == old) continue;
+            w->changed_values[w->value_changes++] = *v;
+            w->old_life[*v] = old;
+            add_life(w, *v, old, -1);
+            add_life(w, *v, w->life[*v] = life, 1);
+        }
     }
 }
 
@@ -270,7 +282,6 @@ static int overfull(const Walk *w, int slot) {
 
 static void join(Walk *w, int u, int target, int *queued) {
     remember(w, u);
-    w->place[u].home = is_repeated(w, u) ? MAX(w->place[u].home, target) : target;
     w->place[u].slot = target;
     w->queue[(*queued)++] = u;
 }
@@ -316,28 +327,47 @@ static int choose_target(Walk *w, int u) {
     return w->place[u].slot + step;
 }
 
-static void toggle(Walk *w, int u) {
+static void set_reruns(Walk *w, int u, int64_t reruns) {
     remember(w, u);
     Place *place = &w->place[u];
     if (is_repeated(w, u)) {
         place->slot = w->slots;
         EACH(later, w->successors, u, 1) place->slot = MIN(place->slot, w->place[*later].slot);
-        place->home = place->slot;
-    } else place->home = ANYWHERE;
+        reruns &= place->runs;
+    }
+    place->reruns = reruns;
     mark_stale(w, u);
     refresh_runs(w);
 }
 
-static int propose(Walk *w) {
-    int u = w->seed[draw(w, w->seeds)], source = w->place[u].slot;
-    if (is_repeated(w, u) || (w->unit[u].repeatable && !draw(w, 8))) {
-        toggle(w, u);
-        while (is_repeated(w, u) && row_length(w->predecessors, u) && draw(w, 2)) {
-            u = w->predecessors[w->predecessors[u] + draw(w, row_length(w->predecessors, u))];
-            if (w->unit[u].repeatable && !is_repeated(w, u)) toggle(w, u);
-        }
-        return 1;
+static int random_input(Walk *w, int u) {
+    int inputs = row_length(w->predecessors, u);
+    return inputs ? w->predecessors[w->predecessors[u] + draw(w, inputs)] : u;
+}
+
+static void add_reruns(Walk *w, int u, int64_t reruns) {
+    for (;; u = random_input(w, u)) {
+        if (w->unit[u].repeatable && !is_repeated(w, u)) set_reruns(w, u, w->place[u].reruns | reruns);
+        if (draw(w, 2)) return;
     }
+}
+
+static int toggle_input(Walk *w, int reader) {
+    int u = random_input(w, reader);
+    Slots here = BIT(LAST(w->place[reader].runs));
+    if (u == reader || !w->unit[u].repeatable || w->place[u].runs == here) return 0;
+    if (w->place[u].runs & here) set_reruns(w, u, w->place[u].reruns & ~here);
+    else add_reruns(w, u, here);
+    return 1;
+}
+
+static int propose(Walk *w) {
+    int u = w->seed[draw(w, w->seeds)];
+    for (int n = 0; n < SEED_TRIES && w->kept[LAST(w->place[u].runs)].cost; n++) u = w->seed[draw(w, w->seeds)];
+    int source = w->place[u].slot, kind = draw(w, MOVE_KINDS);
+    if (kind == 0) return toggle_input(w, u);
+    if (is_repeated(w, u)) return set_reruns(w, u, 0), 1;
+    if (kind == 1 && w->unit[u].repeatable) return add_reruns(w, u, ANYWHERE), 1;
     if (w->kept[source].cost || !shift(w, u, choose_target(w, u))) return 0;
     for (int n = 0; n < EJECTIONS && overfull(w, w->place[u].slot); n++) {
         int crowded = w->place[u].slot;
@@ -379,11 +409,11 @@ static int try_move(Walk *w, Score *current) {
     return 1;
 }
 
-static void save(const Walk *w, int32_t *state) {
-    for (int u = 0; u < w->units; u++) state[u] = w->place[u].slot, state[w->units + u] = w->place[u].home;
+static void save(const Walk *w, int64_t *state) {
+    for (int u = 0; u < w->units; u++) state[u] = w->place[u].slot, state[w->units + u] = w->place[u].reruns;
 }
 
-static Score walk(Walk *w, const int32_t *start, long moves, int32_t *last, int32_t *best, Score *best_score) {
+static Score walk(Walk *w, const int64_t *start, long moves, int64_t *last, int64_t *best, Score *best_score) {
     for (int u = 0; u < w->units; u++) w->place[u] = (Place){start[u], start[w->units + u], 0};
     for (int slot = 0; slot < w->slots; slot++)
         w->was[slot] = (Signatures){
@@ -409,7 +439,7 @@ static Score walk(Walk *w, const int32_t *start, long moves, int32_t *last, int3
 
 static PyObject *run(PyObject *Py_UNUSED(module), PyObject *args) {
     Walk w = {0};
-    const int32_t *start;
+    const int64_t *start;
     Py_ssize_t unit_bytes, seed_bytes, value_bytes, overhead_bytes, kept_bytes, ignored;
     long moves;
 #define ROWS(name) &w.name, &ignored
@@ -437,12 +467,12 @@ static PyObject *run(PyObject *Py_UNUSED(module), PyObject *args) {
     w.life = (void *)column[4], w.old_life = (void *)column[5], w.changed = (void *)column[6];
     w.changed_values = (void *)column[7], w.queue = (void *)column[8], w.order = (void *)column[9];
     w.stage = (void *)column[10], w.members = (void *)column[11], w.stale = (void *)column[14];
-    int32_t *last = (void *)column[12], *best = (void *)column[13];
+    int64_t *last = (void *)column[12], *best = (void *)column[13];
     Score at_last, at_best;
     Py_BEGIN_ALLOW_THREADS
     at_last = walk(&w, start, moves, last, best, &at_best);
     Py_END_ALLOW_THREADS
-    Py_ssize_t size = 2 * w.units * sizeof(int32_t);
+    Py_ssize_t size = 2 * w.units * sizeof(int64_t);
     PyObject *result = Py_BuildValue("y#Ly#LL", last, size, (long long)at_last.worst_bits,
         best, size, (long long)at_best.worst_bits, (long long)at_best.rank);
     free(column);

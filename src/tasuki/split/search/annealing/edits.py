@@ -6,13 +6,21 @@ one slot, or several if it no longer fits a switch.
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
 from tasuki.split.search.annealing.prices import CHANGE_RANK, NO_CUT, STATEFUL_CHANGE_RANK, Kept
-from tasuki.split.search.graph import ANYWHERE, Assignment, Graph, union_of, values_on
-from tasuki.split.search.orders import parts_that_fit, with_repeats
+from tasuki.split.search.graph import (
+    ANYWHERE,
+    Assignment,
+    Graph,
+    first_of,
+    occupied_segments,
+    union_of,
+    units_in,
+    values_on,
+)
+from tasuki.split.search.orders import parts_that_fit
 from tasuki.split.search.problem import Start
-
-_Block = tuple[int, ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,44 +33,63 @@ class Mended:
 
 
 def mend(graph: Graph, start: Start) -> Mended:
+    """Keep units running where they ran. Where that no longer packs, run each only once."""
     old_runs, repeated = _where_units_ran(graph, start)
-    if not all(graph.fits(with_repeats(graph, block, repeated)) for block in _blocks_using(graph, repeated)):
-        repeated = set()
-
+    was = _old_segments(graph, start, old_runs)
+    # A walk does not pack a segment again that has only lost units, and a quick look may then miss its fit.
+    for segment in was:
+        graph.fits(segment.units, thorough=True)
     # Where the last unit follows all others, it must not keep new tables from going behind the old ones.
     has_grown = any(unit.staged and not runs for unit, runs in zip(graph.units, old_runs, strict=True))
     is_free = has_grown and not graph.units[-1].staged
-    place_of = _places(graph, [*old_runs[:-1], 0] if is_free else old_runs, 2 * len(start.segments))
-    was = _old_segments(graph, start, old_runs, repeated)
-    slot_of = [0] * len(graph.units)
+    place_of = _places(graph, [*old_runs[:-1], 0] if is_free else old_runs, 2 * len(was))
+
+    old_reruns = [runs & runs - 1 if graph.repeatable[unit] else 0 for unit, runs in enumerate(old_runs)]
+    no_reruns = [0] * len(old_runs)
+    for reruns, anywhere in ((old_reruns, repeated), (no_reruns, repeated), (no_reruns, set())):
+        assignment, kept = _in_slots(graph, was, place_of, reruns, anywhere)
+        runs = graph.runs(assignment)
+        occupied = occupied_segments(runs)
+        if all(graph.fits(units_in(slot, runs)) for slot in occupied):
+            break
+    old_segments = [units_in(number, old_runs) for number in range(len(was))]
+    return Mended(assignment, kept, intact=[units_in(slot, runs) for slot in occupied] == old_segments)
+
+
+def changed_slots(graph: Graph, state: Assignment, kept: Sequence[Kept], *, counting_cuts: bool) -> set[int]:
+    """Find the segments that have other units than before the edit or, if that counts, other cuts."""
+    runs = graph.runs(state)
+    slots = occupied_segments(runs)
+    changed = {slot for slot in slots if units_in(slot, runs) != kept[slot].units}
+    if counting_cuts:
+        live_cuts = graph.live_cuts(runs)
+        cuts = [NO_CUT, *(values_on(slot, live_cuts) for slot in slots[:-1]), NO_CUT]
+        for slot, both_cuts in zip(slots, pairwise(cuts), strict=True):
+            if both_cuts != (kept[slot].values_in, kept[slot].values_out):
+                changed.add(slot)
+    return changed
+
+
+def _in_slots(
+    graph: Graph, was: Sequence[Kept], place_of: Sequence[int], old_reruns: Sequence[int], repeated: set[int]
+) -> tuple[Assignment, tuple[Kept, ...]]:
+    """Make one slot of each place, or as many as it takes to hold its units."""
+    slot_of, reruns = [0] * len(graph.units), [0] * len(graph.units)
     kept: list[Kept] = []
-    old_slots = []
     for place in range(2 * len(was) + 1):
-        if place % 2:
-            old_slots.append(len(kept))
+        is_old = place % 2 == 1
         blocks = [b for b in graph.blocks if place_of[b[0]] == place and b[0] not in repeated]
-        for number, part in enumerate(parts_that_fit(graph, blocks, repeated)):
-            for unit in part:
+        ran_again = units_in(place // 2, old_reruns) if is_old else ()
+        copies = tuple(unit for unit in ran_again if place_of[unit] < place and unit not in repeated)
+        for unit in copies:
+            reruns[unit] |= 1 << len(kept)
+        for number, part in enumerate(parts_that_fit(graph, [copies] * bool(copies) + blocks, repeated)):
+            for unit in set(part).difference(copies):
                 slot_of[unit] = len(kept)
-            kept.append(was[place // 2] if place % 2 and not number else Kept(rank=CHANGE_RANK))
+            kept.append(was[place // 2] if is_old and not number else Kept(rank=CHANGE_RANK))
     for unit in sorted(repeated, reverse=True):
-        slot_of[unit] = min(slot_of[reader] for reader in graph.consumers[unit])
-
-    homes = list(slot_of)
-    for unit in repeated:
-        read_in = union_of(old_runs, graph.consumers[unit])
-        was_carried = graph.units[unit].name not in start.repeated and old_runs[unit] != read_in
-        old_home = old_slots[old_runs[unit].bit_length() - 1]
-        homes[unit] = max(slot_of[unit], old_home) if was_carried else ANYWHERE
-
-    assignment = Assignment(tuple(slot_of), tuple(homes))
-    runs = graph.runs(assignment)
-    occupied = [slot for slot in range(len(kept)) if any(where >> slot & 1 for where in runs)]
-    intact = len(occupied) == len(was) and all(
-        old == sum(1 << number for number, slot in enumerate(occupied) if now >> slot & 1)
-        for old, now in zip(old_runs, runs, strict=True)
-    )
-    return Mended(assignment, tuple(kept), intact)
+        slot_of[unit], reruns[unit] = min(slot_of[reader] for reader in graph.consumers[unit]), ANYWHERE
+    return Assignment(tuple(slot_of), tuple(reruns)), tuple(kept)
 
 
 def _where_units_ran(graph: Graph, start: Start) -> tuple[list[int], set[int]]:
@@ -77,7 +104,7 @@ def _where_units_ran(graph: Graph, start: Start) -> tuple[list[int], set[int]]:
         if graph.repeatable[index] and not runs[index] and unit.name not in start.edited:
             runs[index] = union_of(runs, graph.consumers[index])
             repeated.add(index)
-        elif graph.repeatable[index] and (unit.name in start.repeated or runs[index].bit_count() > 1):
+        elif graph.repeatable[index] and unit.name in start.repeated:
             repeated.add(index)
     return runs, repeated
 
@@ -86,7 +113,7 @@ def _places(graph: Graph, old_runs: Sequence[int], last_place: int) -> list[int]
     """Old units stay, unless they must now follow a later one. New ones go as late as they can."""
     place_of = [0] * len(graph.units)
     for block in graph.blocks:
-        old_places = [2 * (old_runs[u] & -old_runs[u]).bit_length() - 1 for u in block]
+        old_places = [2 * first_of(old_runs[u]) + 1 for u in block]
         place = max(0, *old_places, *(place_of[a] for unit in block for a in graph.predecessors[unit]))
         for unit in block:
             place_of[unit] = place
@@ -103,12 +130,12 @@ def _places(graph: Graph, old_runs: Sequence[int], last_place: int) -> list[int]
     return place_of
 
 
-def _old_segments(graph: Graph, start: Start, old_runs: Sequence[int], repeated: set[int]) -> list[Kept]:
-    live_cuts = _old_live_cuts(graph, start, old_runs, repeated)
+def _old_segments(graph: Graph, start: Start, old_runs: Sequence[int]) -> list[Kept]:
+    live_cuts = _old_live_cuts(graph, start, old_runs)
     cuts = [NO_CUT, *(values_on(cut, live_cuts) for cut in range(len(start.carried))), NO_CUT]
     segments = []
     for number, names in enumerate(start.segments):
-        units = tuple(unit for unit, runs in enumerate(old_runs) if runs >> number & 1)
+        units = units_in(number, old_runs)
         if start.edited.intersection(names):
             segments.append(Kept())
         else:
@@ -117,23 +144,18 @@ def _old_segments(graph: Graph, start: Start, old_runs: Sequence[int], repeated:
     return segments
 
 
-def _old_live_cuts(graph: Graph, start: Start, old_runs: Sequence[int], repeated: set[int]) -> list[range]:
+def _old_live_cuts(graph: Graph, start: Start, old_runs: Sequence[int]) -> list[int]:
     """A value that a new unit reads may have lasted longer than its old readers show: to the output, say.
 
     If it is there from the start and was on no cut, it rode all the way in its header.
     """
     live_cuts = graph.live_cuts(old_runs)
-    for number, (value, live) in enumerate(zip(graph.problem.values, live_cuts, strict=True)):
-        if value.writers and not union_of(old_runs, value.writers):
-            live_cuts[number] = range(0)
-        elif repeated.isdisjoint(value.writers) and not all(old_runs[reader] for reader in value.readers):
+    for number, value in enumerate(graph.problem.values):
+        written_in = union_of(old_runs, value.writers)
+        if value.writers and not written_in:
+            live_cuts[number] = 0
+        elif written_in.bit_count() <= 1 and not all(old_runs[reader] for reader in value.readers):
             ends = [cut + 1 for cut, names in enumerate(start.carried) if value.name in names]
-            live_cuts[number] = range(
-                live.start, max(ends, default=0 if value.writers else len(start.carried))
-            )
+            end = max(ends, default=0 if value.writers else len(start.carried))
+            live_cuts[number] = (1 << end) - 1 & -(written_in or 1)
     return live_cuts
-
-
-def _blocks_using(graph: Graph, repeated: set[int]) -> list[_Block]:
-    readers = {reader for unit in repeated for reader in graph.consumers[unit]} - repeated
-    return [block for block in graph.blocks if readers.intersection(block)]

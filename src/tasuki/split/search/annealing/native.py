@@ -19,7 +19,7 @@ class NativeWalk:
         self._encoded = lru_cache(maxsize=1)(self._encode_classes)
 
     def __call__(self, prices: Prices, start: Assignment, moves: int, seed: int) -> Walked:
-        state = _flat(start.segment_of, start.homes)
+        state = array("q", start.segment_of + start.reruns).tobytes()
         last, last_worst_bits, best, best_worst_bits, best_rank = _walk.run(
             self._adjacency,
             self._encoded(tuple(sorted(prices.classes))),
@@ -36,7 +36,7 @@ class NativeWalk:
 
 
 def _assignment(state: bytes) -> Assignment:
-    numbers = array("i", state)
+    numbers = array("q", state)
     units = len(numbers) // 2
     return Assignment(tuple(numbers[:units]), tuple(numbers[units:]))
 

@@ -14,11 +14,11 @@ from tasuki.split.search.graph import ANYWHERE, Assignment, Graph, occupied_segm
 from tasuki.split.search.problem import Start
 from tasuki.split.search.recutting import Recutter
 
-_COLD = 1.0
+_COLD = 1.5
 _GLUE_PER_TABLE = 8
 _MOVES_PER_STRETCH = 6000
 _LEAST_STRETCHES = 6
-_BIT_WEIGHT, _MOST_BIT_WEIGHT = 0.1, 1.5
+_BIT_WEIGHT, _MOST_BIT_WEIGHT = 0.04, 1.5
 _ORDINARY_CUT_BITS = 100
 """The temperatures suit cuts of up to about so many bits. Wider ones have higher walls to climb."""
 _MILD_POWERS, _FIERCE_POWERS = (0.5, 0.0), (1.35, 1.5)
@@ -58,14 +58,12 @@ class Runner:
         self.cost_model = CostModel(graph, limits, len(set(origin.segment_of)), start)
         self._walk = NativeWalk(adjacency_of(graph))
         self._recutter = Recutter(graph)
-        self._recut: dict[Assignment, Assignment] = {}
+        self._recut: dict[tuple[Assignment, frozenset[int]], Assignment] = {}
         self._watchlist = Watchlist(graph.classes)
-        staged = sum(unit.staged for unit in graph.units)
-        self._tables = staged + (len(graph.units) - staged) // _GLUE_PER_TABLE
 
     def run(self, state: Assignment, run: Run, kept: Slots | None) -> Found:
         """Anneal from `state`, and return the best split of the coldest stretch."""
-        moves = int(run.moves_per_table * self._tables)
+        moves = int(run.moves_per_table * self._open_tables(state, kept))
         stretches = max(_LEAST_STRETCHES, moves // _MOVES_PER_STRETCH)
         worst_bits = self._worst_bits(state)
         scale = max(1.0, (self.best.worst_bits or worst_bits) / _ORDINARY_CUT_BITS)
@@ -85,10 +83,11 @@ class Runner:
 
     def recut(self, state: Assignment, kept: Slots | None) -> Found:
         """Improve the worst cuts of `state` by minimum cuts."""
-        if state not in self._recut:
-            improved = self._recutter.improved(state)
-            self._recut[state] = self._recut[improved] = improved
-        return self.ranked(self._recut[state], kept)
+        closed = frozenset(slot for slot, was in enumerate(kept or ()) if was.cost)
+        if (state, closed) not in self._recut:
+            improved = self._recutter.improved(state, closed)
+            self._recut[state, closed] = self._recut[improved, closed] = improved
+        return self.ranked(self._recut[state, closed], kept)
 
     def ranked(self, state: Assignment, kept: Slots | None) -> Found:
         """Give a split its rank, by a walk of no moves."""
@@ -97,6 +96,14 @@ class Runner:
         prices = self.cost_model.prices(worst_bits, _COLD, Weights(1, 0), slots, self._watchlist.watched)
         walked = self._walk(prices, spaced, 0, 0)
         return self._noted(Found(state, walked.best_rank, walked.best_worst_bits))
+
+    def _open_tables(self, state: Assignment, kept: Slots | None) -> float:
+        """Count the tables that are in no closed slot, and a little for such glue."""
+        tables = 0.0
+        for unit, slot in zip(self.graph.units, state.segment_of, strict=True):
+            if not (kept and kept[slot].cost):
+                tables += 1 if unit.staged else 1 / _GLUE_PER_TABLE
+        return tables
 
     def _noted(self, found: Found) -> Found:
         """Keep a split if it is the best. The walk has ranked it only by the classes that it watches."""
@@ -118,10 +125,13 @@ class Runner:
         """Put an empty slot around each segment, where a new one can form, or else only behind the last."""
         occupied = occupied_segments(self.graph.runs(state))
         is_spaced = 2 * len(occupied) < MAX_SLOTS
-        new_slot = [ANYWHERE] * (ANYWHERE + 1)
-        for slot in range(occupied[-1] + 1):
-            segment = bisect_left(occupied, slot)
-            new_slot[slot] = 2 * segment + 1 if is_spaced else segment
-        segment_of = tuple([new_slot[slot] for slot in state.segment_of])
-        homes = tuple([new_slot[slot] for slot in state.homes])
-        return Assignment(segment_of, homes), (Kept(),) * min(MAX_SLOTS, 2 * len(occupied) + 1)
+        segments = [bisect_left(occupied, slot) for slot in range(occupied[-1] + 1)]
+        new_slot = [2 * segment + 1 if is_spaced else segment for segment in segments]
+        new_reruns = {ANYWHERE: ANYWHERE}
+        for reruns in set(state.reruns) - {ANYWHERE}:
+            new_reruns[reruns] = sum(1 << new_slot[slot] for slot in occupied if reruns >> slot & 1)
+        spaced = Assignment(
+            tuple([new_slot[slot] for slot in state.segment_of]),
+            tuple([new_reruns[reruns] for reruns in state.reruns]),
+        )
+        return spaced, (Kept(),) * min(MAX_SLOTS, 2 * len(occupied) + 1)

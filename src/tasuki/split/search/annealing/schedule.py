@@ -6,10 +6,10 @@ it would really be laid out, and the answer is the best that has been measured. 
 than its estimate, its worst packet is priced from then on.
 
 The length of a run is a number of moves, and the clock decides only how many rounds there are. So for a given
-seed, more time never gives a worse answer.
+seed, more time never gives a worse answer. While nothing fits, the clock is not asked at all.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import count
@@ -18,31 +18,35 @@ from random import Random
 
 from tasuki.split.result import Limits
 from tasuki.split.search.annealing.adjacency import MAX_SLOTS, MAX_STAGES
-from tasuki.split.search.annealing.edits import Mended, mend
-from tasuki.split.search.annealing.prices import TOTAL_RANK_BITS, Kept, closed
+from tasuki.split.search.annealing.edits import Mended, changed_slots, mend
+from tasuki.split.search.annealing.prices import TOTAL_RANK_BITS, closed
 from tasuki.split.search.annealing.runs import Found, Run, Runner, Slots
 from tasuki.split.search.graph import Assignment, Graph, occupied_segments
 from tasuki.split.search.orders import cut_source_order, fill_deferring, fill_in_order
 from tasuki.split.search.problem import Problem, Solution, Start
 
-_HOT, _WARM = 18.0, 6.0
+_HOT, _WARM = 60.0, 10.0
 _FIRST_MOVES_PER_TABLE = 150
 _MOST_MOVES_PER_TABLE = 2400
 _GROWTH = 1.6
-_MOVES_PER_TABLE_IN_A_WINDOW = 100
-_WINDOW_WIDTHS = (0, 1, 2, 3, 5)
-_FEW_CHANGES = 2
 _PATIENCE_ROUNDS = 4
-_ROUNDS_BEFORE_A_REFUSAL = 2
+_ROUNDS_BEFORE_A_REFUSAL = 5
+_HOPELESS_TIMES_THE_BUDGET = 1.5
 _FAR_OFF_BYTES = 3
-_SEGMENT_WEIGHTS = (1.0, 0.3, 0.5, 1.0, 2.0, 0.3)
+_HOT_SEGMENT_WEIGHTS = (0.4, 1.0, 0.2)
+_WARM_SEGMENT_WEIGHTS = (1.0, 1.0, 2.0)
+"""What runs pay for a segment, round by round. A hot run finds better orders if it has room to spare."""
 _WEIGHT_IF_TOO_LONG = 16
 _WEIGHT_IF_OVER_BUDGET = 1 / 8
+_MENDING = Run(moves_per_table=300, heat=_WARM)
+_FEW_CHANGES = 2
+_WIDENINGS_WHATEVER_THE_TIME = 3
+_MOST_WIDENINGS = 6
 
 
 @dataclass(frozen=True, slots=True)
 class Effort:
-    """The search ends by `deadline_s`, or at a perfect split.
+    """A search that has a split within the limits ends by `deadline_s`.
 
     `measure` gives a solution's real bytes, and `reprice` a truer problem if those have taught it anything.
     """
@@ -56,78 +60,78 @@ class Effort:
 
     def measured(self, solution: Solution) -> Solution:
         carried_bytes = self.measure(solution)
-        restart = replace(solution.restart, usual_bytes=carried_bytes)
+        restart = replace(solution.restart, carried_bytes=carried_bytes, usual_bytes=carried_bytes)
         return replace(solution, carried_bytes=carried_bytes, restart=restart)
 
 
 def anneal(graph: Graph, limits: Limits, effort: Effort, start: Start | None = None) -> Solution:
-    """With a `start`, the search prefers splits that leave its segments as they are."""
+    """With a `start`, the search prefers splits that leave its segments as they are, if any of those fits."""
     if graph.model.stages > MAX_STAGES:
         return effort.measured(graph.solution(cut_source_order(graph, limits.max_segments)))
     if start and start.segments:
         mended = mend(graph, start)
         if len(mended.kept) <= MAX_SLOTS and (mended.intact or any(slot.units for slot in mended.kept)):
-            return _after_edit(graph, limits, effort, start, mended)
+            solution = _with_few_changes(graph, limits, effort, start, mended)
+            if within(limits, solution):
+                return _remembering_the_least(solution, start)
     origin = fill_in_order(graph)
     if max(origin.segment_of) >= MAX_SLOTS:
         return effort.measured(graph.solution(cut_source_order(graph, limits.max_segments)))
     return _Search(graph, limits, effort, origin).run_until_stale(kept=None)
 
 
-def _after_edit(graph: Graph, limits: Limits, effort: Effort, start: Start, mended: Mended) -> Solution:
-    """What is usual only ever falls, so that each edit tries to get back to the best that there has been."""
-    solution = _with_few_changes(graph, limits, effort, start, mended)
-    usual_bytes = min(start.usual_bytes or solution.carried_bytes, solution.carried_bytes)
-    usual_bits = min(start.usual_bits or solution.worst_bits, solution.worst_bits)
-    return replace(
-        solution, restart=replace(solution.restart, usual_bytes=usual_bytes, usual_bits=usual_bits)
-    )
-
-
-def _with_few_changes(graph: Graph, limits: Limits, effort: Effort, start: Start, mended: Mended) -> Solution:
-    """Opens ever more neighbouring segments to change, until the worst cut is back to what it was."""
-
-    def is_settled(solution: Solution) -> bool:
-        return solution.carried_bytes <= start.usual_bytes and within(limits, solution)
-
-    if mended.intact and is_settled(solution := effort.measured(graph.solution(mended.assignment))):
-        return solution
-    search = _Search(graph, limits, effort, mended.assignment, start)
-    for width in _WINDOW_WIDTHS:
-        for kept in _windows(mended.kept, width):
-            search.runner.run(
-                mended.assignment, Run(_MOVES_PER_TABLE_IN_A_WINDOW * max(1, width), _WARM), kept
-            )
-        solution = search.measure_best()
-        is_as_short = width or len(solution.segments) <= len(start.segments)
-        is_small = width >= _FEW_CHANGES or _changes(start, solution.restart) <= _FEW_CHANGES
-        if is_settled(solution) and is_as_short and is_small:
-            return solution
-        if effort.clock() >= effort.deadline_s and within(limits, solution):
-            return solution
-    return search.run_until_stale(mended.kept)
-
-
-def _changes(before: Start, after: Start) -> int:
-    """How many segments have other units than before, or other values on either side."""
-
-    def outlines(split: Start) -> set[tuple[object, ...]]:
-        return set(zip(split.segments, (None, *split.carried), (*split.carried, None), strict=True))
-
-    return len(outlines(after) - outlines(before))
-
-
 def within(limits: Limits, solution: Solution) -> bool:
+    """Say whether a measured solution keeps to the budget and to the limit on segments."""
     short_enough = limits.max_segments is None or len(solution.segments) <= limits.max_segments
     return short_enough and solution.carried_bytes <= limits.carried_budget_bytes
 
 
-def _windows(kept: tuple[Kept, ...], width: int) -> Iterator[tuple[Kept, ...]]:
-    """Each way to close all old segments but `width` neighbours."""
-    old = [slot for slot, was in enumerate(kept) if was.units]
-    for first in range(len(old) - width + 1 if width else 1):
-        shut = set(old) - set(old[first : first + width])
-        yield tuple(closed(was) if slot in shut else was for slot, was in enumerate(kept))
+def _remembering_the_least(solution: Solution, start: Start) -> Solution:
+    """What is usual only ever falls, so that each edit tries to get back to the best that there has been."""
+    usual_bytes = min(start.usual_bytes or solution.carried_bytes, solution.carried_bytes)
+    usual_bits = min(start.usual_bits or solution.worst_bits, solution.worst_bits)
+    restart = replace(solution.restart, usual_bytes=usual_bytes, usual_bits=usual_bits)
+    return replace(solution, restart=restart)
+
+
+def _with_few_changes(graph: Graph, limits: Limits, effort: Effort, start: Start, mended: Mended) -> Solution:
+    """Open ever more segments to change, until the worst cut is back to what is usual.
+
+    At first those are the segments whose units the edit has changed. Next come those that change anyway for
+    what crosses their cuts, and then, again and again, those nearest to the worst cut.
+    """
+    if mended.intact:
+        solution = effort.measured(graph.solution(mended.assignment))
+        if solution.carried_bytes <= start.carried_bytes and within(limits, solution):
+            return solution
+    search = _Search(graph, limits, effort, mended.assignment, start)
+    state = mended.assignment
+    open_slots = changed_slots(graph, state, mended.kept, counting_cuts=False)
+    for widenings in range(_MOST_WIDENINGS):
+        kept = tuple(
+            closed(was) if was.units and slot not in open_slots else was
+            for slot, was in enumerate(mended.kept)
+        )
+        solution = search.mend(state, kept)
+        state = search.runner.best.assignment
+        changed = changed_slots(graph, state, mended.kept, counting_cuts=True)
+        if within(limits, solution):
+            is_usual = solution.carried_bytes <= start.usual_bytes
+            if is_usual and (widenings or len(changed) <= _FEW_CHANGES):
+                return solution
+            if widenings >= _WIDENINGS_WHATEVER_THE_TIME and effort.clock() >= effort.deadline_s:
+                return solution
+        open_slots |= changed - open_slots or _nearest_to_the_worst_cut(graph, state, open_slots)
+    return search.run_until_stale(mended.kept) if within(limits, solution) else solution
+
+
+def _nearest_to_the_worst_cut(graph: Graph, state: Assignment, open_slots: Collection[int]) -> set[int]:
+    """Choose the nearest segment on each side of the worst cut that is not open yet."""
+    slots = occupied_segments(graph.runs(state))
+    behind = 1 + int(graph.bits_by_class(state).max(axis=1).argmax()) if len(slots) > 1 else 0
+    earlier = [slot for slot in slots[:behind] if slot not in open_slots]
+    later = [slot for slot in slots[behind:] if slot not in open_slots]
+    return {*earlier[-1:], *later[:1]}
 
 
 class _Search:
@@ -141,7 +145,13 @@ class _Search:
         self.runner = Runner(graph, limits, origin, self._random, start)
         self._measured: dict[tuple[tuple[int, ...], ...], tuple[int, Solution]] = {}
 
+    def mend(self, state: Assignment, kept: Slots) -> Solution:
+        """Polish the open slots of a split, and return the best that has been measured."""
+        self.runner.recut(self.runner.run(state, _MENDING, kept).assignment, kept)
+        return self._measure(self.runner.best)
+
     def run_until_stale(self, kept: Slots | None) -> Solution:
+        """Run rounds until time is up or they stop gaining, and return the best that has been measured."""
         clock, stale_rounds = self._effort.clock, 0
         for number in count():
             began_s = clock()
@@ -149,18 +159,31 @@ class _Search:
                 self._reprice()
             rank = self.runner.best.rank >> TOTAL_RANK_BITS
             newcomer = self._round(number, kept)
-            walked_s, solution = clock() - began_s, self.measure_best()
+            walked_s, solution = clock() - began_s, self._measure(self.runner.best)
             # Where the prices are far off, a split that they rank second may well be the better.
             if number and abs(solution.carried_bytes - solution.worst_bytes) >= _FAR_OFF_BYTES:
                 solution = self._measure(newcomer)
             stale_rounds = 0 if self.runner.best.rank >> TOTAL_RANK_BITS < rank else stale_rounds + 1
-            if number + 1 < _ROUNDS_BEFORE_A_REFUSAL and not within(self._limits, solution):
+            if self._may_yet_fit(solution, rounds=number + 1):
                 continue
             next_ends_s = 2 * clock() - began_s + (_GROWTH - 1) * walked_s
-            is_over = stale_rounds == _PATIENCE_ROUNDS or next_ends_s > self._effort.deadline_s
-            if is_over or self._is_best(solution):
+            if next_ends_s > self._effort.deadline_s or self._is_done(solution, stale_rounds):
                 break
         return solution
+
+    def _may_yet_fit(self, solution: Solution, rounds: int) -> bool:
+        """Say whether a split that would be refused deserves another round, whatever the time."""
+        if within(self._limits, solution) or rounds >= _ROUNDS_BEFORE_A_REFUSAL:
+            return False
+        hopeless_bytes = _HOPELESS_TIMES_THE_BUDGET * self._limits.carried_budget_bytes
+        return rounds == 1 or solution.carried_bytes < hopeless_bytes
+
+    def _is_done(self, solution: Solution, stale_rounds: int) -> bool:
+        """Once no byte is left to gain, the search has little patience for gaining a segment."""
+        least_bytes = -(-max(0, *self._graph.problem.overhead_bits) // 8)
+        if solution.carried_bytes <= least_bytes and within(self._limits, solution):
+            return stale_rounds > 0 or len(solution.segments) <= self._effort.least_segments
+        return stale_rounds >= _PATIENCE_ROUNDS
 
     def _reprice(self) -> None:
         """Go on under new prices, if a measured split has shown a packet that the old ones overlooked."""
@@ -174,9 +197,10 @@ class _Search:
         runner = self.runner
         moves_per_table = min(_MOST_MOVES_PER_TABLE, _FIRST_MOVES_PER_TABLE * _GROWTH**number)
         origin = self._deferring if number % 2 and not kept else self._origin
-        hot = Run(moves_per_table, _HOT, self._segment_weight(2 * number), is_fierce=number % 3 != 0)
+        weight = self._segment_weight(_HOT_SEGMENT_WEIGHTS, number)
+        hot = Run(moves_per_table, _HOT, weight, is_fierce=number % 3 != 0)
         newcomer = runner.recut(runner.run(origin, hot, kept).assignment, kept)
-        polishing = Run(moves_per_table / 2, _WARM, self._segment_weight(2 * number + 1))
+        polishing = Run(moves_per_table / 2, _WARM, self._segment_weight(_WARM_SEGMENT_WEIGHTS, number))
         runner.recut(runner.run(runner.best.assignment, polishing, kept).assignment, kept)
         return newcomer
 
@@ -186,8 +210,14 @@ class _Search:
         deferring = fill_deferring(self._graph)
         return deferring if deferring and max(deferring.segment_of) < MAX_SLOTS else self._origin
 
-    def measure_best(self) -> Solution:
-        return self._measure(self.runner.best)
+    def _segment_weight(self, weights: tuple[float, ...], number: int) -> float:
+        """Return what a run of this round pays for a segment, which depends on the limit that is broken."""
+        weight, best = weights[number % len(weights)], self.runner.best
+        segments = len(occupied_segments(self._graph.runs(best.assignment)))
+        if segments > (self._limits.max_segments or MAX_SLOTS):
+            return max(1, weight) * _WEIGHT_IF_TOO_LONG
+        is_over_budget = best.worst_bits > 8 * self._limits.carried_budget_bytes
+        return weight * _WEIGHT_IF_OVER_BUDGET if is_over_budget else weight
 
     def _measure(self, found: Found) -> Solution:
         """The best by its real bytes, of this split and all that were measured before."""
@@ -197,20 +227,3 @@ class _Search:
             rank = self.runner.cost_model.really_ranked(found.rank, found.worst_bits, solution.carried_bytes)
             self._measured[solution.segments] = rank, solution
         return min(self._measured.values(), key=itemgetter(0))[1]
-
-    def _segment_weight(self, run_number: int) -> float:
-        """Runs differ in what they pay for a segment, so that splits of several lengths are seen."""
-        weight = _SEGMENT_WEIGHTS[run_number % len(_SEGMENT_WEIGHTS)]
-        if not run_number:
-            return weight
-        best = self.runner.best
-        if len(occupied_segments(self._graph.runs(best.assignment))) > (
-            self._limits.max_segments or MAX_SLOTS
-        ):
-            return weight * _WEIGHT_IF_TOO_LONG
-        is_over_budget = best.worst_bits > 8 * self._limits.carried_budget_bytes
-        return weight * _WEIGHT_IF_OVER_BUDGET if is_over_budget else weight
-
-    def _is_best(self, solution: Solution) -> bool:
-        least_bytes = -(-max(0, *self._graph.problem.overhead_bits) // 8)
-        return solution.carried_bytes <= least_bytes and len(solution.segments) <= self._effort.least_segments

@@ -7,7 +7,7 @@ and a slot that gains units must pack, so every state on the way is a valid spli
 A move takes one unit to another slot, with all that must follow it, and with a random part of those that
 share values with it. How readily they come along is drawn anew each time, so moves range from one table
 to a whole feature. If that overfills the slot, a second and third such group may leave it. The other
-kind of move starts or stops repeating a unit. A repeated unit keeps a slot, only to uphold the order.
+moves start or stop repeating a unit: wherever it is read, or only in the slot of one reader.
 
 This twin works everything out afresh after each move, and the C code only what changed.
 """
@@ -18,7 +18,7 @@ from typing import NamedTuple
 from tasuki.fabric.cost import members
 from tasuki.split.search.annealing.adjacency import Adjacency
 from tasuki.split.search.annealing.prices import NO_CUT, TOTAL_RANK_BITS, Kept, Prices, Scale
-from tasuki.split.search.graph import ANYWHERE, Assignment, last_runs, values_on
+from tasuki.split.search.graph import ANYWHERE, Assignment, values_on
 
 _RELUCTANCE = 32
 _RELUCTANCE_LEVELS = 6
@@ -26,6 +26,8 @@ _SIZE_LEVELS = 4
 _SMALLEST_GROUP = 16
 _GROUP_LEVELS = 4
 _EJECTIONS = 2
+_MOVE_KINDS = 8
+_SEED_TRIES = 64
 
 
 class Walked(NamedTuple):
@@ -84,17 +86,16 @@ class _State:
         self._graph = adjacency.graph
         self._kept, self._slots = kept, len(kept)
         self._slot_of = list(assignment.segment_of)
-        self._homes = list(assignment.homes)
+        self._reruns = list(assignment.reruns)
         self.runs = self._graph.runs(assignment)
 
     def assignment(self) -> Assignment:
-        return Assignment(tuple(self._slot_of), tuple(self._homes))
+        return Assignment(tuple(self._slot_of), tuple(self._reruns))
 
     def _is_repeated(self, unit: int) -> bool:
-        return self._homes[unit] > self._slot_of[unit]
+        return self._reruns[unit] == ANYWHERE
 
     def _join(self, group: list[int], unit: int, target: int) -> None:
-        self._homes[unit] = max(self._homes[unit], target) if self._is_repeated(unit) else target
         self._slot_of[unit] = target
         group.append(unit)
 
@@ -121,7 +122,7 @@ class _State:
     def score(self, prices: Prices) -> _Score:
         live_cuts = self._graph.live_cuts(self.runs)
         last = max(self.runs).bit_length() - 1
-        by_class = self._graph.classes.cut_bits(last_runs(self.runs), last)
+        by_class = self._graph.classes.cut_bits(self.runs, range(last + 1))
         bits = [*by_class[:, prices.classes].max(axis=1).tolist(), 0]
         cost = rank = 0
         values_in: tuple[int, ...] = NO_CUT
@@ -142,10 +143,15 @@ class _State:
 
     def move(self, dice: _Dice) -> bool:
         """Makes one random move. If that fails, this state is to be thrown away."""
-        unit = self._adjacency.seeds[dice.draw(len(self._adjacency.seeds))]
-        source = self._slot_of[unit]
-        if self._is_repeated(unit) or (self._graph.repeatable[unit] and not dice.draw(8)):
-            self._toggle_with_inputs(unit, dice)
+        unit = self._choose_seed(dice)
+        source, kind = self._slot_of[unit], dice.draw(_MOVE_KINDS)
+        if kind == 0:
+            return self._toggle_input(unit, dice)
+        if self._is_repeated(unit):
+            self._set_reruns(unit, 0)
+            return True
+        if kind == 1 and self._graph.repeatable[unit]:
+            self._add_reruns(unit, ANYWHERE, dice)
             return True
         if self._kept[source].cost or not self._shift(unit, self._choose_target(unit, dice), dice):
             return False
@@ -157,6 +163,15 @@ class _State:
             if not self._shift(unit, source if dice.draw(2) else self._choose_target(unit, dice), dice):
                 return False
         return True
+
+    def _choose_seed(self, dice: _Dice) -> int:
+        """Draw a unit whose last run is in a slot that is not closed, unless there are hardly any."""
+        seeds = self._adjacency.seeds
+        for _ in range(1 + _SEED_TRIES):
+            unit = seeds[dice.draw(len(seeds))]
+            if not self._kept[self.runs[unit].bit_length() - 1].cost:
+                break
+        return unit
 
     def _choose_target(self, unit: int, dice: _Dice) -> int:
         """The slot of a linked unit, any slot, or the segment before or behind."""
@@ -205,17 +220,36 @@ class _State:
                 if is_free and not adjacency.span[later] and slot_of[later] > target:
                     self._join(group, later, target)
 
-    def _toggle_with_inputs(self, unit: int, dice: _Dice) -> None:
-        """Repeating a unit may only pay once what it reads is repeated too."""
-        if self._is_repeated(unit):
-            first_read = min(self._slot_of[later] for later in self._adjacency.successors[unit])
-            self._slot_of[unit] = self._homes[unit] = first_read
+    def _toggle_input(self, reader: int, dice: _Dice) -> bool:
+        """Start or stop running one of the reader's inputs again in the reader's last slot."""
+        unit, here = self._random_input(reader, dice), 1 << self.runs[reader].bit_length() - 1
+        if unit == reader or not self._graph.repeatable[unit] or self.runs[unit] == here:
+            return False
+        if self.runs[unit] & here:
+            self._set_reruns(unit, self._reruns[unit] & ~here)
         else:
-            self._homes[unit] = ANYWHERE
-        while self._is_repeated(unit) and (inputs := self._adjacency.predecessors[unit]) and dice.draw(2):
-            unit = inputs[dice.draw(len(inputs))]
+            self._add_reruns(unit, here, dice)
+        return True
+
+    def _add_reruns(self, unit: int, reruns: int, dice: _Dice) -> None:
+        """Repeating a unit may only pay once what it reads is repeated too."""
+        while True:
             if self._graph.repeatable[unit] and not self._is_repeated(unit):
-                self._homes[unit] = ANYWHERE
+                self._set_reruns(unit, self._reruns[unit] | reruns)
+            if dice.draw(2):
+                return
+            unit = self._random_input(unit, dice)
+
+    def _random_input(self, unit: int, dice: _Dice) -> int:
+        inputs = self._adjacency.predecessors[unit]
+        return inputs[dice.draw(len(inputs))] if inputs else unit
+
+    def _set_reruns(self, unit: int, reruns: int) -> None:
+        """A unit that ran wherever it was read has had a slot only for the order. It gets the latest one."""
+        if self._is_repeated(unit):
+            self._slot_of[unit] = min(self._slot_of[later] for later in self._adjacency.successors[unit])
+            reruns &= self.runs[unit]
+        self._reruns[unit] = reruns
         self.runs = self._graph.runs(self.assignment())
 
 
