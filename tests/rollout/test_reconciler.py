@@ -56,7 +56,8 @@ def test_a_version_is_placed_while_its_blobs_are_saved_and_is_not_stored_before_
     outputs_of(machine, reconciler.Asked(1, request), now_s=now_s)
     saving, placing = outputs_of(machine, reconciler.Done(1, Compiled(build, {"d": b""})), now_s=now_s)
     assert saving == reconciler.SaveBlobs(1, {"d": b""})
-    assert not outputs_of(machine, reconciler.Done(1, placing.job.run(cluster.network)), now_s=now_s)
+    [rehearsing] = outputs_of(machine, reconciler.Done(1, placing.job.run(cluster.network)), now_s=now_s)
+    assert not outputs_of(machine, reconciler.Done(1, rehearsing.job.run(cluster.network)), now_s=now_s)
     [save] = outputs_of(machine, reconciler.BlobsSaved(1), now_s=now_s)
     assert save.after.named("a")
 

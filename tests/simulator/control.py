@@ -16,7 +16,16 @@ from tasuki.control.domain.holdings import Holdings, routes_of
 from tasuki.emulator.device.arbitration import Client
 from tasuki.errors import NotFoundError, TasukiError
 from tasuki.forwarding import NodeConfig, NodeReport
-from tasuki.rollout import CompileJob, Observer, Reconciler, RouteBatch, Situation, State, reconciler
+from tasuki.rollout import (
+    CompileJob,
+    Observer,
+    Reconciler,
+    RouteBatch,
+    Situation,
+    SituationJob,
+    State,
+    reconciler,
+)
 from tasuki.wire.p4runtime.externs import DeviceConfig
 from tasuki.wire.p4runtime.service import ElectionId
 from tests.simulator.nodes import Process
@@ -145,7 +154,10 @@ class Leader:
             case reconciler.SaveBlobs(ticket):
                 self._after(0, lambda: reconciler.BlobsSaved(ticket))
             case reconciler.Solve(ticket, job):
-                is_slow = self.is_slow and not isinstance(job, RouteBatch)
+                is_planning = isinstance(job, RouteBatch) or (
+                    isinstance(job, SituationJob) and job.is_the_planners
+                )
+                is_slow = self.is_slow and not is_planning
                 takes_s = self.rng.uniform(-0.1, 0.3) if is_slow else 0
                 self._after(takes_s, lambda: reconciler.Done(ticket, self._solve(job)))
             case reconciler.Send(configs):

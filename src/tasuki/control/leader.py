@@ -34,12 +34,12 @@ from tasuki.rollout import (
     Damage,
     Freshness,
     Observer,
-    PlaceJob,
     ReadCellsJob,
     Reconciler,
     RoomJob,
     RouteBatch,
     Situation,
+    SituationJob,
     State,
     reconciler,
 )
@@ -50,6 +50,7 @@ SLOW_TICK_S = 0.5
 LONGEST_READ_WAIT_S = 2.0
 POLL_S = 0.02
 SWEEP_EVERY_S = 3.0
+REFRESH_EVERY_S = 0.5
 
 Decision = TypeVar("Decision", bound=State | Refusal)
 log = structlog.get_logger()
@@ -180,6 +181,7 @@ class Leader:
             async with self._tasks:
                 self._tasks.create_task(self.fleet.run())
                 self._tasks.create_task(self._sweep())
+                self._tasks.create_task(self._refresh_mirrors())
                 self._tasks.create_task(self.entries.run(on_caught_up=self._woken.set))
                 while True:
                     await self._turn()
@@ -248,7 +250,8 @@ class Leader:
 
     def _hear(self, node: str, report: NodeReport | None) -> None:
         is_news = self._observer.hear(node, report, time.time())
-        if is_news and not (self._is_waiting and self._reconciler.is_mid_decision):
+        can_wait = report is not None and self._is_waiting and self._reconciler.is_mid_decision
+        if is_news and not can_wait:
             self._woken.set()
 
     def _damage(self) -> Damage:
@@ -282,8 +285,8 @@ class Leader:
         match order.job:
             case CallJob(function):
                 return await self.workers.run(function, None)
-            case PlaceJob():
-                return await self.workers.place(order.job)
+            case SituationJob():
+                return await self.workers.work_on(order.job)
             case RoomJob():
                 return await self.workers.make_room(order.job, order.tenant)
             case RouteBatch():
@@ -330,6 +333,11 @@ class Leader:
 
         await asyncio.gather(*map(read, holders))
         return found
+
+    async def _refresh_mirrors(self) -> None:
+        while True:
+            await asyncio.sleep(REFRESH_EVERY_S)
+            self.workers.refresh_mirrors(self.situation().outline())
 
     async def _sweep(self) -> None:
         while True:

@@ -1,8 +1,8 @@
 """An orchestrator's one pool of worker processes, for all that is too slow or too risky to do in the leader.
 
-Any idle worker takes any job. Limits on each kind of job keep workers free for the others: an edit's
+Each kind of job has workers of its own, started as they are needed. So an edit's
 placement never waits behind long searches, and one tenant never has all the splitters. Workers yield the
-processor to packets, but for the few that route, since repairs wait for those.
+processor to packets while they split. The few that place and route do not, since all else waits for those.
 """
 
 import asyncio
@@ -16,33 +16,35 @@ import resource
 import signal
 import threading
 import time
+import traceback
 from collections import defaultdict
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
-from dataclasses import dataclass, replace
-from functools import cache, lru_cache, partial
+from dataclasses import dataclass, field, replace
+from functools import cache, partial
 from typing import Any, Literal, TypeVar
 
-import msgspec
 import structlog
 
 from tasuki import priorities
+from tasuki.control.mirrors import Mirror, Sent, Update
 from tasuki.errors import InputError, UnavailableError
-from tasuki.fabric import Fabric, Refusal
-from tasuki.place import Network, NoRoom, Occupancy, Placement, RoomMade, Routing
-from tasuki.rollout import DEFAULT_POLICY, PlaceJob, RoomJob, RouteBatch, RouteJob
+from tasuki.fabric import Fabric
+from tasuki.place import Network, NoRoom, RoomMade, Routing
+from tasuki.rollout import DEFAULT_POLICY, RoomJob, RouteBatch, Situation, SituationJob
 
 LONGEST_JOB_S = 60
 LONGEST_ROUTING_S = 5.0
 MOST_MEMORY_BYTES = 8 << 30
 MOST_ROUTERS = 8
-SWITCHES_FOR_A_ROUTER = 100
+SWITCHES_FOR_A_ROUTER = 20
 """On a small fabric routes are found sooner than they could be sent."""
 _FEWEST_READY = 4
+_REHEARSERS = 4
+"""So many rehearsals can be under way, and leave a worker for each placement."""
 _TAKING_OVER_S = 1.5
 """A new leader has better things to do than to start processes, for about this long."""
-_KEPT_CHARGES = 512
 _OBJECTS_TO_COLLECT_IN_A_JOB = 3_000_000
 _OBJECTS_TO_COLLECT_AFTER_ONE = 50_000
 """Collecting in a job mostly walks a program that is still in use, and took up to a third of a split."""
@@ -54,12 +56,13 @@ Kind = Literal["split", "place", "route"]
 log = structlog.get_logger()
 
 
-@dataclass(slots=True)
+@dataclass(eq=False, slots=True)
 class _Worker:
     """One process, with an executor of its own so that its death fails no other's job."""
 
     executor: ProcessPoolExecutor
-    last_kind: Kind
+    kind: Kind
+    sent: Sent = field(default_factory=Sent)
 
 
 class Workers:
@@ -72,7 +75,7 @@ class Workers:
         worthwhile = min(MOST_ROUTERS, cores // 2, len(fabric.switches) // SWITCHES_FOR_A_ROUTER)
         self.splitters = max(2, splitters or cores)
         self._routers = routers or (worthwhile if worthwhile > 1 else 0)
-        self._placers = min(DEFAULT_POLICY.placers, self.splitters)
+        self._placers = min(DEFAULT_POLICY.placers + _REHEARSERS, self.splitters)
         self._fabric = pickle.dumps(replace(fabric))  # A copy, which has none of its indexes.
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload([__name__, *preload])
@@ -110,38 +113,46 @@ class Workers:
 
     @property
     def idle_routers(self) -> int:
-        return sum(worker.last_kind == "route" for worker in self._idle)
+        return sum(worker.kind == "route" for worker in self._idle)
 
     async def run(self, job: Callable[[], Result], tenant: str | None) -> Result:
         """Run a picklable job in a splitter. A tenant gets a quarter at most; None is the operator."""
         async with contextlib.nullcontext() if tenant is None else self._shares[tenant]:
             return await self._run("split", job)
 
-    async def place(self, job: PlaceJob) -> Placement | Refusal:
-        answer = await self._run("place", partial(_place, await asyncio.to_thread(_encode, job)))
-        return answer if isinstance(answer, Refusal) else msgspec.msgpack.decode(answer, type=Placement)
+    async def work_on(self, job: SituationJob) -> Any:
+        """Run a job in a placer, on its mirror of the situation."""
+        if job.is_the_planners:
+            return await self._run_on_mirror(self._take("place"), job)
+        return await self._in_turn("place", partial(self._run_on_mirror, job=job))
+
+    def refresh_mirrors(self, outline: Situation) -> None:
+        """Bring one idle placer up to date, so that a burst finds them all with little to catch up on."""
+        placers = [worker for worker in self._idle if worker.kind == "place"]
+        if len(placers) > 1:
+            self._idle.remove(placers[0])
+            self._background(self._run_on_mirror(placers[0], SituationJob(outline, _do_nothing)))
 
     async def make_room(self, job: RoomJob, tenant: str | None) -> RoomMade | NoRoom:
         """This may take seconds, so it runs in a splitter, where no edit's placement waits for it."""
-        return await self.run(partial(_make_room, await asyncio.to_thread(_encode, job)), tenant)
+        return await self.run(partial(_make_room, job), tenant)
 
     async def route(self, batch: RouteBatch) -> dict[str, Routing]:
         """Share a batch out among the idle routers. What they do not answer in time is left out."""
         self.start_routers()
-        routers = [worker for worker in self._idle if worker.last_kind == "route"][: len(batch.jobs)]
+        routers = [worker for worker in self._idle if worker.kind == "route"][: len(batch.jobs)]
         if not routers:
             return {}
-        charges = {name: msgspec.msgpack.encode(charge) for name, charge in batch.charges.items()}
         shares = []
         for index, router in enumerate(routers):
             self._idle.remove(router)
-            jobs = msgspec.msgpack.encode(batch.jobs[index :: len(routers)])
-            shares.append(self._background(self._run_on(router, partial(_route, charges, jobs))))
+            share = RouteBatch(batch.charges, batch.jobs[index :: len(routers)])
+            shares.append(self._background(self._run_on(router, partial(_route, share))))
         finished, _ = await asyncio.wait(shares, timeout=LONGEST_ROUTING_S)
         answers = [share.result() for share in finished if not share.exception()]
         if len(answers) < len(shares):
             log.warning("routers failed", failed=len(shares) - len(answers))
-        return await asyncio.to_thread(_decode_routings, answers)
+        return {name: routing for answer in answers for name, routing in answer.items()}
 
     def close(self) -> None:
         for task in self._tasks:
@@ -150,10 +161,13 @@ class Workers:
             executor.shutdown(wait=False, cancel_futures=True)
 
     async def _run(self, kind: Kind, job: Callable[[], Result]) -> Result:
-        async def run_in_turn() -> Result:
+        return await self._in_turn(kind, partial(self._run_on, job=job))
+
+    async def _in_turn(self, kind: Kind, run_on: Callable[[_Worker], Awaitable[Result]]) -> Result:
+        async def run() -> Result:
             try:
                 began_s = time.monotonic()
-                result = await self._run_on(self._take(kind), job)
+                result = await run_on(self._take(kind))
                 log.info("solved", job=kind, took_s=round(time.monotonic() - began_s, 3))
                 return result
             finally:
@@ -161,19 +175,26 @@ class Workers:
 
         await self._turns[kind].acquire()
         # The worker and the turn stay taken until the job has ended, even if its caller gives up.
-        return await asyncio.shield(self._background(run_in_turn()))
+        return await asyncio.shield(self._background(run()))
 
     def _take(self, kind: Kind) -> _Worker:
-        """Take an idle worker, if possible one whose caches suit the job, or else start one."""
-        idle = [worker for worker in reversed(self._idle) if worker.last_kind != "route"]
-        alike = [worker for worker in idle if worker.last_kind == kind]
-        is_full = len(self._executors) - self._routers_alive >= self.splitters + self._placers
-        if not alike and not (idle and is_full):
-            return self._new_worker(kind)
-        worker = (alike or idle)[0]
-        self._idle.remove(worker)
-        worker.last_kind = kind
-        return worker
+        """Take the worker that became idle last, whose caches are the warmest, or else start one."""
+        for worker in reversed(self._idle):
+            if worker.kind == kind:
+                self._idle.remove(worker)
+                return worker
+        return self._new_worker(kind)
+
+    async def _run_on_mirror(self, worker: _Worker, job: SituationJob) -> Any:
+        try:
+            update = worker.sent.update_to(job.outline)
+            outcome, faults = await self._run_on(worker, partial(_work_on, update, job.work))
+        except BaseException:
+            worker.sent.forget()
+            raise
+        for deployment, fault in faults:
+            log.error("a fault was contained", deployment=deployment, exception=fault)
+        return outcome
 
     def _new_worker(self, kind: Kind) -> _Worker:
         executor = ProcessPoolExecutor(1, self._context, initializer=_begin, initargs=(self._fabric, kind))
@@ -198,10 +219,10 @@ class Workers:
                 self._idle.append(worker)
 
     def _bury(self, worker: _Worker, error: Exception) -> UnavailableError:
-        log.warning("worker lost", job=worker.last_kind, why=repr(error))
+        log.warning("worker lost", job=worker.kind, why=repr(error))
         worker.executor.shutdown(wait=False)
         self._executors.discard(worker.executor)
-        if worker.last_kind == "route":
+        if worker.kind == "route":
             self._routers_alive -= 1
         return UnavailableError("A solver process died. Nothing has changed.")
 
@@ -213,27 +234,16 @@ class Workers:
         return task
 
 
-def _encode(job: PlaceJob | RoomJob) -> bytes:
-    """Pickling so many small records took longer than placing them, and in the leader's process."""
-    return msgspec.msgpack.encode(job, enc_hook=lambda mapping: dict(mapping.items()))
-
-
-def _decode_routings(answers: list[bytes]) -> dict[str, Routing]:
-    routings = {}
-    for answer in answers:
-        routings.update(msgspec.msgpack.decode(answer, type=dict[str, Routing]))
-    return routings
-
-
 # In a worker
 
 _pickled_fabric = b""
+_last_batch: RouteBatch | None = None
 
 
 def _begin(fabric: bytes, kind: Kind) -> None:
     global _pickled_fabric
     _pickled_fabric = fabric
-    if kind != "route":
+    if kind == "split":
         priorities.become_solver()
     gc.freeze()
     gc.set_threshold(_OBJECTS_TO_COLLECT_IN_A_JOB, 1, 1)
@@ -275,21 +285,29 @@ def _prepare() -> None:
     _network()
 
 
-def _place(encoded: bytes) -> bytes | Refusal:
-    answer = msgspec.msgpack.decode(encoded, type=PlaceJob).run(_network())
-    return answer if isinstance(answer, Refusal) else msgspec.msgpack.encode(answer)
+@cache
+def _mirror() -> Mirror:
+    return Mirror(_network())
 
 
-def _make_room(encoded: bytes) -> RoomMade | NoRoom:
-    return msgspec.msgpack.decode(encoded, type=RoomJob).run(_network())
+def _work_on(
+    update: Update, work: Callable[[Situation], Result]
+) -> tuple[Result, list[tuple[str | None, str]]]:
+    situation = _mirror().after(update)
+    outcome = work(situation)
+    faults = [(name, "".join(traceback.format_exception(error))) for name, error in situation.memory.faults]
+    return outcome, faults
 
 
-@lru_cache(_KEPT_CHARGES)
-def _decode_charge(encoded: bytes) -> Occupancy:
-    return msgspec.msgpack.decode(encoded, type=Occupancy)
+def _do_nothing(_situation: Situation) -> None:
+    return
 
 
-def _route(encoded_charges: dict[str, bytes], encoded_jobs: bytes) -> bytes:
-    charges = {name: _decode_charge(charge) for name, charge in encoded_charges.items()}
-    jobs = msgspec.msgpack.decode(encoded_jobs, type=tuple[RouteJob, ...])
-    return msgspec.msgpack.encode(RouteBatch(charges, jobs).run(_network()))
+def _make_room(job: RoomJob) -> RoomMade | NoRoom:
+    return job.run(_network())
+
+
+def _route(batch: RouteBatch) -> dict[str, Routing]:
+    global _last_batch
+    _last_batch = batch  # The next has mostly the same charges, and these need not be decoded again.
+    return batch.run(_network())

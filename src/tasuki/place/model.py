@@ -47,7 +47,7 @@ class ChainSegment:
         return any(table.name in FAN_OUT_TABLES for table in self.needs.tables)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class Chain:
     """A split deployment, as placement sees it. `metadata_bytes` includes the tag.
 
@@ -117,7 +117,7 @@ class Route:
     runs: tuple[int, ...]
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class Placement:
     """The steady state: each segment's copies, owner first, and the primary paths between them.
 
@@ -173,7 +173,7 @@ def each_copy(placed: Placed | None) -> Iterator[tuple[ChainSegment, Copy]]:
             yield segment, copy
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class Occupancy:
     """What other deployments hold, which a new placement or detour must leave to them.
 
@@ -265,7 +265,7 @@ class PickUp:
     goal: Run | Deliver | None
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class Routing:
     """The forwarding graph of one generation.
 

@@ -1,7 +1,7 @@
 """Every decision of the leader, with no I/O. Start at `reconciler.py`.
 
 ```
-reconciler ─┬─ admission   an edit, up to its acknowledgement ── intent ── rehearsal
+reconciler ─┬─ admission   an edit, up to its acknowledgement ── intent ── candidates ── rehearsal
             ├─ fairness    tenants' quotas, and their turns to reprogram
             ├─ upkeep      moves, better splits, shorter routes
             ├─ stopping    a planned stop of the whole cluster ── restoring
@@ -23,11 +23,11 @@ from tasuki.rollout.jobs import (
     CallJob,
     Compiled,
     CompileJob,
-    PlaceJob,
     ReadCellsJob,
     RoomJob,
     RouteBatch,
     RouteJob,
+    SituationJob,
 )
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.losses import Damage
@@ -36,15 +36,17 @@ from tasuki.rollout.phases import phases_of
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.reconciler import Reconciler
 from tasuki.rollout.room import occupancy
-from tasuki.rollout.situation import Observed, Observer, Situation
+from tasuki.rollout.situation import Memory, Observed, Observer, Situation
 from tasuki.rollout.state import (
     KEPT_EVENTS,
+    OUTLINED_TABLES,
     TABLES,
     Build,
     Deployment,
     Event,
     Generation,
     Maintenance,
+    Node,
     Receipt,
     Release,
     Stage,
@@ -65,6 +67,7 @@ from tasuki.rollout.status import (
 __all__ = [
     "DEFAULT_POLICY",
     "KEPT_EVENTS",
+    "OUTLINED_TABLES",
     "TABLES",
     "AdminState",
     "Build",
@@ -79,9 +82,10 @@ __all__ = [
     "Generation",
     "Maintenance",
     "MaintenanceProgress",
+    "Memory",
+    "Node",
     "Observed",
     "Observer",
-    "PlaceJob",
     "PlannedMove",
     "Policy",
     "Proposal",
@@ -93,6 +97,7 @@ __all__ = [
     "RouteBatch",
     "RouteJob",
     "Situation",
+    "SituationJob",
     "Stage",
     "State",
     "Submission",

@@ -1,6 +1,6 @@
 """The way of an edit up to its acknowledgement: check, split, place, rehearse, store.
 
-Workers only propose. The gate and the rehearsal decide, on the very state that the version is then stored in.
+Workers split, place and rehearse. The gate has the last word, on the state that the version is stored in.
 """
 
 from collections.abc import Callable
@@ -12,6 +12,7 @@ from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
 from tasuki.fabric import Refusal, Service
 from tasuki.place import Attempt, Chain, Placement, first_limits, next_limits, refusal_of
 from tasuki.rollout import intent, making_room, tenancy
+from tasuki.rollout.candidates import Candidates, try_out, were_all_accepted
 from tasuki.rollout.fairness import quota_of
 from tasuki.rollout.hardware.misfits import is_outgrown
 from tasuki.rollout.jobs import (
@@ -21,7 +22,7 @@ from tasuki.rollout.jobs import (
     ForJob,
     PlaceJob,
     Procedure,
-    commit,
+    in_worker,
     until,
 )
 from tasuki.rollout.making_room import PlannedMove, RoomMaker
@@ -125,6 +126,7 @@ class Admission:
         self._tenants_by_name: dict[str, str | None] = {}
         self._tenants_placing: set[str] = set()
         self._is_making_room = False
+        self.candidates = Candidates(now)
         self.compiling = 0
         self.placing = 0
 
@@ -306,9 +308,8 @@ class Admission:
     # Making room
 
     def _room_maker(self, subject: Subject, decide: making_room.Decide) -> RoomMaker:
-        return RoomMaker(
-            self._now, subject.deployment, subject.tenant, decide, partial(self.split_again, subject.tenant)
-        )
+        split_again = partial(self.split_again, subject.tenant)
+        return RoomMaker(self._now, self.candidates, subject.deployment, subject.tenant, decide, split_again)
 
     def make_room(
         self, subject: Subject, decide: making_room.Decide, tried: list[Build]
@@ -391,16 +392,12 @@ class Admission:
         return True
 
     def _place_in_turn(self, placing: _Placing) -> Procedure[State | Refusal]:
-        # A drain moves most deployments at once, and an edit must not wait in line behind them all.
-        placers = self._now().policy.placers - (1 if placing.move else 0)
         tenants = {placing.tenant} if placing.tenant else set()
-        yield from until(lambda: self.placing < placers and tenants.isdisjoint(self._tenants_placing))
-        self.placing += 1
+        yield from until(lambda: tenants.isdisjoint(self._tenants_placing))
         self._tenants_placing |= tenants
         try:
             return (yield from self._place_until_accepted(placing))
         finally:
-            self.placing -= 1
             self._tenants_placing -= tenants
 
     def _place_until_accepted(self, placing: _Placing) -> Procedure[State | Refusal]:
@@ -413,7 +410,10 @@ class Admission:
                 # With switches ruled out, its reasons alone would mislead, and prove nothing.
                 return obstacle or placement
             deciding = partial(_decide_on, placing.decide, placement)
-            outcome = deciding(self._now()) if placing.dry else (yield from commit(deciding))
+            if placing.dry:
+                outcome = yield from try_out(self._now(), deciding)
+            else:
+                outcome = yield from self.candidates.accept(placing.deployment, deciding)
             if isinstance(outcome, State):
                 return outcome
             if isinstance(outcome, Obstacle):
@@ -430,24 +430,56 @@ class Admission:
     def _ask_placer(
         self, placing: _Placing, undrainable: frozenset[str], seed: int
     ) -> Procedure[Placement | Refusal]:
-        job = place_job(self._now(), placing.deployment, placing.chain, placing.move, undrainable, seed)
-        placement: Placement | Refusal = yield ForJob(job)
-        if isinstance(placement, Refusal) and placing.move is None and self._now().switches_to_avoid():
-            # An edit moves its copies off absent switches only if there is room.
-            job = replace(job, avoid=job.avoid & undrainable)
-            placement = yield ForJob(job)
-        # A switch that holds the fabric together may divide none of its flows. The rehearsal will tell.
-        doubtful = job.occupancy.pinned & self._now().fabric.cut_switches
-        doubtful -= undrainable.union(self._now().state.requested(), self._now().observed.down)
-        if isinstance(placement, Refusal) and doubtful and not _is_proven(placement):
-            job = replace(job, occupancy=replace(job.occupancy, pinned=job.occupancy.pinned - doubtful))
-            placement = yield ForJob(job)
-        quota = quota_of(self._now(), placing.tenant, placing.deployment)
-        if quota and isinstance(placement, Placement) and quota.overdrawn_link(placement):
-            # Only now, since a quota touches every link, and would slow down and skew every placement.
-            spread: Placement | Refusal = yield ForJob(replace(job, occupancy=quota.confine(job.occupancy)))
-            return spread if isinstance(spread, Placement) else placement
+        """Place beside the candidates, and again if room was lacking for one that came to nothing."""
+        arguments = placing.deployment, placing.chain, placing.move, undrainable, seed, placing.tenant
+        # A drain moves most deployments at once, and an edit must not wait in line behind them all.
+        placers = self._now().policy.placers - (1 if placing.move else 0)
+        for is_last_try in (False, False, True):
+            yield from until(lambda: self.placing < placers)
+            outlook, rivals = (self._now(), []) if placing.dry or is_last_try else self.candidates.outlook()
+            self.placing += 1
+            try:
+                placement = yield from in_worker(outlook, partial(find_placement, *arguments))
+            finally:
+                self.placing -= 1
+            if isinstance(placement, Placement) or (yield from were_all_accepted(rivals)):
+                break
         return placement
+
+
+def find_placement(
+    deployment: str,
+    chain: Chain,
+    move: Move | None,
+    undrainable: frozenset[str],
+    seed: int,
+    tenant: str | None,
+    situation: Situation,
+) -> Placement | Refusal:
+    """Place an edit or a move, and give up one precaution after another if it does not fit."""
+    job, network = place_job(situation, deployment, chain, move, undrainable, seed), situation.network
+    placement = job.run(network)
+    if isinstance(placement, Refusal) and move is None and situation.switches_to_avoid():
+        # An edit moves its copies off absent switches only if there is room.
+        job = replace(job, avoid=job.avoid & undrainable)
+        placement = job.run(network)
+    # A switch that holds the fabric together may divide none of its flows. The rehearsal will tell.
+    doubtful = job.occupancy.pinned & situation.fabric.cut_switches
+    doubtful -= undrainable.union(situation.state.requested(), situation.observed.down)
+    if isinstance(placement, Refusal) and doubtful and not _is_proven(placement):
+        job = replace(job, occupancy=replace(job.occupancy, pinned=job.occupancy.pinned - doubtful))
+        placement = job.run(network)
+    quota = quota_of(situation, tenant, deployment)
+    if quota and isinstance(placement, Placement) and quota.overdrawn_link(placement):
+        # Only now, since a quota touches every link, and would slow down and skew every placement.
+        spread = replace(job, occupancy=quota.confine(job.occupancy)).run(network)
+        return spread if isinstance(spread, Placement) else placement
+    return placement
+
+
+def place_move(deployment: str, move: Move, situation: Situation) -> Placement | Refusal:
+    """Place a release again, with one try."""
+    return place_job(situation, deployment, move.old.chain, move).run(situation.network)
 
 
 def place_job(

@@ -2,13 +2,14 @@
 
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Pipeline
 from tasuki.place import Chain, Placement
 from tasuki.rollout import intent, switches, tenancy
-from tasuki.rollout.admission import place_job
-from tasuki.rollout.jobs import ForJob, Procedure
+from tasuki.rollout.admission import place_move
+from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import wanted_by
 from tasuki.rollout.situation import Memory, Situation
@@ -87,7 +88,7 @@ def forecast_drain(
     moved, stuck = [], {}
     for key, move in wanted_moves(draft).items():
         deployment = draft.state.deployments[key]
-        placement = yield ForJob(place_job(draft, key, move.old.chain, move))
+        placement = yield from in_worker(draft, partial(place_move, key, move))
         if isinstance(placement, Refusal):
             stuck[deployment.name] = placement.reasons
             draft.update_deployment(deployment, stuck=placement.reasons, stuck_release=move.old.serial)

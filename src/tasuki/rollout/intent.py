@@ -9,7 +9,7 @@ from tasuki.place import Placed, Placement, gate
 from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import RESTART, RETIREMENT
 from tasuki.rollout.lifecycle import AdminState, Cause
-from tasuki.rollout.rehearsal import Obstacle, find_obstacle, reserve_detour
+from tasuki.rollout.rehearsal import Obstacle
 from tasuki.rollout.retention import name_prefix, to_forget
 from tasuki.rollout.room import occupancy_on
 from tasuki.rollout.situation import Situation, in_words
@@ -105,7 +105,7 @@ def check_vnis(state: State, deployment: str, service: Service) -> None:
 
 
 def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement) -> State | Refusal:
-    """Make a version the target, if its placement still fits and its rollout can finish."""
+    """Make a version the target, if its placement still fits. `candidates.py` has it rehearsed too."""
     situation = given.draft()
     state = situation.state
     known = state.named(edit.name)
@@ -124,12 +124,6 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     if reasons := _retarget(situation, deployment, edit.version, build, placement):
         return Refusal(reasons)
     situation.update_deployment(deployment, version=edit.version, stuck=(), stuck_release=None)
-    # The reservation is rehearsed too: it may take the room that a drain on the way needs.
-    reserve_detour(situation, deployment, state.target(state.deployments[deployment.id]))
-    release = state.target(state.deployments[deployment.id])
-    # A failure may delay an edit, and must not refuse it. So no switch is taken to be dead for good.
-    if obstacle := find_obstacle(given, situation, deployment, release, dead=frozenset()):
-        return obstacle
     _remember(situation, edit, build.chain.metadata_bytes)
     return state
 
@@ -206,11 +200,6 @@ def rearrange(
     ):
         return Refusal(reasons)
     situation.update_deployment(deployment, stuck=(), stuck_release=None)
-    moved = state.deployments[deployment.id]
-    release = state.release(moved.target if is_target else moved.interim)
-    dead = frozenset(situation.observed.down.keys() & situation.fabric.switches.keys())
-    if release and (obstacle := find_obstacle(given, situation, deployment, release, dead=dead)):
-        return obstacle
     situation.record("rearranged", why, deployment=deployment.id, version=old.version)
     return state
 

@@ -5,6 +5,7 @@ is waiting for, and is sent the outcome. So it reads from top to bottom like a c
 loop and does no I/O. `reconciler.py` runs them.
 """
 
+import contextlib
 from collections.abc import Callable, Generator, Mapping
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -121,7 +122,7 @@ class RoomJob:
         )
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class RouteJob:
     """The arguments of `route`, but for the room that others have left.
 
@@ -173,7 +174,26 @@ class RouteBatch:
     jobs: tuple[RouteJob, ...]
 
     def run(self, network: Network) -> dict[str, Routing]:
-        return {job.deployment: job.run(network, self.charges) for job in self.jobs}
+        routings = {}
+        for job in self.jobs:
+            with contextlib.suppress(Exception):  # The planner will meet that bug too, and contain it.
+                routings[job.deployment] = job.run(network, self.charges)
+        return routings
+
+
+@dataclass(frozen=True, slots=True)
+class SituationJob:
+    """Call `work`, which must be picklable, on the outline of a situation.
+
+    One that `is_the_planners` waits behind no other, since no decision is made until it has ended.
+    """
+
+    outline: Situation
+    work: Callable[[Situation], Any]
+    is_the_planners: bool = False
+
+    def run(self, _network: Network) -> Any:
+        return self.work(self.outline)
 
 
 @dataclass(frozen=True, slots=True)
@@ -193,7 +213,7 @@ class CallJob:
         return self.function()
 
 
-Job = CallJob | CompileJob | PlaceJob | RoomJob | RouteBatch | ReadCellsJob
+Job = CallJob | CompileJob | SituationJob | RoomJob | RouteBatch | ReadCellsJob
 
 
 @dataclass(frozen=True, slots=True)
@@ -231,6 +251,14 @@ Procedure = Generator[ForJob | ForBlobs | ForCommit | ForCondition, Any, Outcome
 def commit(decide: Callable[[Situation], Decision]) -> Procedure[Decision]:
     decision: Decision = yield ForCommit(decide)
     return decision
+
+
+def in_worker(
+    situation: Situation, work: Callable[[Situation], Outcome], *, is_the_planners: bool = False
+) -> Procedure[Outcome]:
+    """Have a worker call `work` on the `Situation.outline`."""
+    outcome: Outcome = yield ForJob(SituationJob(situation.outline(), work, is_the_planners))
+    return outcome
 
 
 def until(holds: Callable[[], bool]) -> Procedure[None]:

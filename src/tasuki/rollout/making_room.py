@@ -14,7 +14,8 @@ from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Chain, NoRoom, Occupancy, Placement, RoomMade, limits_for_giving_way
 from tasuki.rollout import intent
-from tasuki.rollout.jobs import Compiled, ForBlobs, ForJob, Procedure, RoomJob, commit, until
+from tasuki.rollout.candidates import Candidates, try_out
+from tasuki.rollout.jobs import Compiled, ForBlobs, ForJob, Procedure, RoomJob, until
 from tasuki.rollout.rehearsal import Obstacle
 from tasuki.rollout.room import occupancy_without
 from tasuki.rollout.situation import Situation
@@ -57,12 +58,14 @@ class RoomMaker:
     def __init__(
         self,
         now: Callable[[], Situation],
+        candidates: Candidates,
         deployment: str,
         tenant: str | None,
         decide: Decide,
         split_again: SplitAgain,
     ) -> None:
         self._now = now
+        self._candidates = candidates
         self._deployment = deployment
         self._tenant = tenant
         self._decide = decide
@@ -86,7 +89,7 @@ class RoomMaker:
                     return None
                 continue
             plan = RoomPlan(self._planned_moves(found, movable), found.placement)
-            refusal = self._rehearse(build, plan)
+            refusal = yield from self._rehearse(build, plan)
             if refusal is None:
                 return plan
             if isinstance(refusal, Obstacle):
@@ -98,10 +101,11 @@ class RoomMaker:
         for move in plan.moves:
             if move.compiled.blobs:
                 yield ForBlobs(move.compiled.blobs)
-            if isinstance((yield from commit(partial(self._begin, move))), Refusal):
+            begun = yield from self._candidates.accept(move.deployment, partial(self._begin, move))
+            if isinstance(begun, Refusal):
                 return None
             yield from self._wait_until_moved(move.deployment)
-        outcome = yield from commit(lambda situation: self._decide(build, situation, plan.placement))
+        outcome = yield from self._candidates.accept(self._deployment, partial(self._finish, build, plan))
         return outcome if isinstance(outcome, State) else None
 
     def _job(self, chain: Chain, movable: _Movable) -> RoomJob:
@@ -150,11 +154,11 @@ class RoomMaker:
             builds[chain.name] = compiled.build
         return tuple(moves)
 
-    def _rehearse(self, build: Build, plan: RoomPlan) -> Refusal | None:
+    def _rehearse(self, build: Build, plan: RoomPlan) -> Procedure[Refusal | None]:
         """Try the whole plan on a draft, in which each move has finished as soon as it has begun."""
         situation = self._now()
         for move in plan.moves:
-            outcome = self._begin(move, situation)
+            outcome = yield from try_out(situation, partial(self._begin, move))
             if isinstance(outcome, Refusal):
                 return outcome
             situation = replace(situation, state=outcome)
@@ -162,7 +166,7 @@ class RoomMaker:
             situation.update_deployment(moved, serving=moved.target)
             for generation in outcome.generations_of(move.deployment):
                 del outcome.generations[generation.number]
-        outcome = self._decide(build, situation, plan.placement)
+        outcome = yield from try_out(situation, partial(self._finish, build, plan))
         return outcome if isinstance(outcome, Refusal) else None
 
     def _begin(self, move: PlannedMove, situation: Situation) -> State | Refusal:
@@ -172,6 +176,9 @@ class RoomMaker:
         if release is None or (release.version, release.build) != (move.version, move.old_build):
             return Refusal(())
         return intent.rearrange(situation, release, move.compiled.build, move.placement, _WHY)
+
+    def _finish(self, build: Build, plan: RoomPlan, situation: Situation) -> State | Refusal:
+        return self._decide(build, situation, plan.placement)
 
     def _wait_until_moved(self, moving: str) -> Procedure[None]:
         """Wait until a deployment has let go of its old room."""

@@ -242,6 +242,7 @@ class Reconciler:
         self._has_put_off = False
         self._timing = _StepTiming(policy)
         self._step_ticket: int | None = None
+        self._hit_before_step: frozenset[int] = frozenset()
 
     def situation(self) -> Situation:
         return Situation(self.network, self.state, self._observed, self._now_s, self.policy, self._memory)
@@ -258,7 +259,7 @@ class Reconciler:
 
     @property
     def is_mid_decision(self) -> bool:
-        """Whether a save or a step is under way. Reports can then wait for the event that ends it."""
+        """Whether a save or a step is under way. Good news can then wait for the event that ends it."""
         return not self._may_write()
 
     @property
@@ -278,7 +279,7 @@ class Reconciler:
             case Reported(observed):
                 self._observed = observed
                 self.frozen = _why_frozen(self.situation())
-            case Done(ticket, outcome):
+            case Done(ticket, outcome) if ticket in self._procedures:
                 self._runnable[ticket] = outcome
             case BlobsSaved(ticket):
                 self._unsaved_blobs -= Counter([ticket])
@@ -307,6 +308,7 @@ class Reconciler:
 
     def _work(self) -> None:
         """Run what can run, then either decide the requests that wait or take a step of the planner."""
+        self._give_way_to_repairs()
         is_step_due = self._may_plan() and self._timing.due_s(self.situation()) <= self._now_s
         if is_step_due and not self.state.is_stopped:
             with self.situation().containing_faults(None):
@@ -324,6 +326,19 @@ class Reconciler:
             self._step_ticket = next(self._own_tickets)
             self._start(self._step_ticket, self._plan())
             self._run_procedures()
+
+    def _give_way_to_repairs(self) -> None:
+        """Drop a step that began with nothing to repair and now waits for a worker, if something has failed.
+
+        The planner is level-triggered, so the next step does all that this one would have.
+        """
+        ticket = self._step_ticket
+        if ticket is None or self._hit_before_step or not Damage(self.situation()).hit:
+            return
+        self._procedures.pop(ticket).close()
+        self._runnable.pop(ticket, None)
+        self._step_ticket = None
+        self._timing.note_dropped_step()
 
     def _ready_to_commit(self) -> list[int]:
         """List the tickets that wait for a commit, and whose state would name no blob that is not durable."""
@@ -404,7 +419,7 @@ class Reconciler:
         """Take one step of the planner. No other decision is made until it is in force."""
         situation = self.situation()
         self._timing.note_step(situation)
-        hit = Damage(situation).hit
+        hit = self._hit_before_step = Damage(situation).hit
         state = yield from planner.step(situation)
         if not self.frozen:
             self._begin_write(_Write(state, planned=Planned(situation.now_s, hit)))
@@ -494,6 +509,10 @@ class _StepTiming:
         self._seen_news = situation.observed.news
         self._lull_awaited_since_s = None
         self.is_planners_turn = False
+
+    def note_dropped_step(self) -> None:
+        self._seen_news, self._not_before_s = None, -float("inf")
+        self.is_planners_turn = True
 
     def note_commits(self, situation: Situation, count: int) -> None:
         """Give requests that queued behind a step as long as it took, so that they share the next wave."""

@@ -37,6 +37,28 @@ class Obstacle(Refusal):
     is_at_flip: bool = False
 
 
+def rehearse(
+    before: Situation, draft: Situation, deployment: Deployment, release: Release, *, is_edit: bool
+) -> Obstacle | Load:
+    """Give what would stop a new release's rollout, or else the load to reserve for it as `detour_load`.
+
+    `before` and `draft` are without the release and with it.
+    """
+    if is_edit:
+        # The reservation is rehearsed too: it may take the room that a drain on the way needs.
+        reserve_detour(draft, deployment, release)
+        release = draft.state.releases[release.serial]
+    # A failure may delay an edit, and must not refuse it. So for one, no switch is taken to be dead for good.
+    dead = frozenset(() if is_edit else draft.observed.down.keys() & draft.fabric.switches.keys())
+    return find_obstacle(before, draft, deployment, release, dead=dead) or release.detour_load
+
+
+def grants(situation: Situation) -> frozenset[str | int]:
+    """Name what is granted only if it spoils no rollout: drains by their switches, and reserved detours."""
+    detours = (serial for serial, release in situation.state.releases.items() if release.detour_load)
+    return frozenset((*_granted(situation), *detours))
+
+
 def find_obstacle(
     before: Situation, after: Situation, deployment: Deployment, release: Release, *, dead: frozenset[str]
 ) -> Obstacle | None:
@@ -79,13 +101,13 @@ def lasting_harm(
 
     A rollout may need them, and so may flows that a failure has stranded, once that has healed.
     """
+    if not is_anything_unfinished(situation):
+        return ()
     state = situation.state
     stranded = []
     for name, newest in state.newest_generations().items():
         if newest.routing.stranded and (release := state.release(newest.release)):
             stranded.append((state.deployments[name], release))
-    if not stranded and not any(_unfinished(situation)):
-        return ()
     granted = _granted(situation) - set(switches)
     rehearsals = _rehearsals(situation, granted.union(switches))
     if spoiled := _spoiled_rollout(situation, granted, situation, rehearsals, besides=None):
@@ -96,6 +118,12 @@ def lasting_harm(
         if reasons := harm(old, new, allow_drops=allow_drops):
             return reasons
     return ()
+
+
+def is_anything_unfinished(situation: Situation) -> bool:
+    """Say whether there is a rollout or a stranded flow, to which `lasting_harm` could be done."""
+    newest = situation.state.newest_generations().values()
+    return any(generation.routing.stranded for generation in newest) or any(_unfinished(situation))
 
 
 def _needed_by(situation: Situation, deployment: Deployment) -> Reason:

@@ -22,8 +22,6 @@ from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, link_ends
 
 BANKS = 2
-FEWEST_SIDE_BY_SIDE = 3
-"""Fewer deployments are routed sooner than they could be sent to workers."""
 
 NO_ROUTES = Routing(
     entries={}, lasting=frozenset(), carrying=frozenset(), holders={}, routes=(), load={}, spare_load={}
@@ -278,7 +276,7 @@ def renew(situation: Situation, needs: Mapping[str, Need]) -> Procedure[None]:
     router = yield from Router.prepared(situation, deployments)
     for deployment in deployments:
         with situation.containing_faults(deployment.id):
-            _renew(situation, router, deployment, needs[deployment.id])
+            yield from _renew(situation, router, deployment, needs[deployment.id])
 
 
 def is_worth_trying(situation: Situation, deployment: Deployment) -> bool:
@@ -291,11 +289,15 @@ def _facts(situation: Situation, deployment: Deployment) -> tuple[object, int | 
     return situation.facts(), release_to_run(situation, deployment)
 
 
-def _renew(situation: Situation, router: "Router", deployment: Deployment, need: Need) -> None:
-    proposal, obstacles = router.propose(situation, deployment)
+def _renew(situation: Situation, router: "Router", deployment: Deployment, need: Need) -> Procedure[None]:
+    proposal, obstacles = yield from router.propose(situation, deployment)
     current = situation.state.current(deployment.id)
-    if current and need is not Need.FLIP and _recall_switches(situation, router, current, proposal):
-        proposal, obstacles = router.propose(situation, deployment)
+    if (
+        current
+        and need is not Need.FLIP
+        and (yield from _recall_switches(situation, router, current, proposal))
+    ):
+        proposal, obstacles = yield from router.propose(situation, deployment)
 
     if isinstance(proposal, Refusal):
         obstacles = proposal.reasons
@@ -318,7 +320,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
 
 def _recall_switches(
     situation: Situation, router: "Router", current: Generation, proposal: Generation | Refusal
-) -> bool:
+) -> Procedure[bool]:
     """Keep draining switches in service after all, if the deployment can no longer do without them."""
     draining = situation.recallable()
     if not draining or isinstance(proposal, Refusal):
@@ -328,7 +330,7 @@ def _recall_switches(
     trial = situation.draft()
     for switch in draining:
         trial.transition(switch, Cause.NEEDED)
-    better, _ = router.propose(trial, situation.state.deployments[current.deployment])
+    better, _ = yield from router.propose(trial, situation.state.deployments[current.deployment])
     if isinstance(better, Refusal):
         return False
     if not (
@@ -348,7 +350,7 @@ def install(state: State, generation: Generation) -> None:
 
 
 class Router:
-    """Proposes generations. It uses routes that workers have made ahead, for as long as those still fit."""
+    """Proposes generations. Workers make the routes: side by side at first, and again if they do not fit."""
 
     def __init__(self, batch: RouteBatch, answers: Mapping[str, Routing]) -> None:
         self._batch = batch
@@ -356,32 +358,32 @@ class Router:
 
     @staticmethod
     def prepared(situation: Situation, deployments: Sequence[Deployment]) -> Procedure["Router"]:
-        """Have these deployments routed side by side, if they are enough."""
-        if len(deployments) < FEWEST_SIDE_BY_SIDE:
-            return Router(RouteBatch({}, ()), {})
+        """Have these deployments routed side by side."""
         jobs = []
         for deployment in deployments:
             with situation.containing_faults(deployment.id):
                 if release := situation.state.release(release_to_run(situation, deployment)):
                     jobs.append(_job(situation, deployment, release))
+        if not jobs:
+            return Router(RouteBatch({}, ()), {})
         batch = RouteBatch(charges_of(situation.state), tuple(jobs))
         return Router(batch, (yield ForJob(batch)))
 
     def propose(
         self, situation: Situation, deployment: Deployment
-    ) -> tuple[Generation | Refusal, tuple[Reason, ...]]:
+    ) -> Procedure[tuple[Generation | Refusal, tuple[Reason, ...]]]:
         """Work out a generation for the present outage, to replace any that is pending.
 
         It is of the next release if that is ready, unless the flip would do harm. It is then of the serving
         release, and comes with the reasons.
         """
         serial = release_to_run(situation, deployment)
-        best = self._generation(situation, deployment, serial)
+        best = yield from self._generation(situation, deployment, serial)
         if serial == deployment.serving:
             return best, ()
         if not isinstance(best, Refusal) and not harm(NO_ROUTES, best.routing):
             return best, ()
-        staying = self._generation(situation, deployment, deployment.serving)
+        staying = yield from self._generation(situation, deployment, deployment.serving)
         if isinstance(best, Refusal):
             return staying, best.reasons
         if isinstance(staying, Refusal):
@@ -391,13 +393,13 @@ class Router:
 
     def _generation(
         self, situation: Situation, deployment: Deployment, serial: int | None
-    ) -> Generation | Refusal:
+    ) -> Procedure[Generation | Refusal]:
         state, now_s = situation.state, situation.now_s
         release = state.release(serial)
         if release is None:
             return Generation(state.next_serial(), deployment.id, None, NO_ROUTES, {}, (), frozenset(), now_s)
         job = _job(situation, deployment, release)
-        routing = self._route(situation, job)
+        routing = yield from self._route(situation, job)
         invited = situation.silent_endpoints().intersection(routing.entries)
         routing = _with_silent_ports_stranded(routing, release, invited)
         first_tags = _allocate_tags(situation, deployment, routing)
@@ -418,13 +420,14 @@ class Router:
             invited=invited,
         )
 
-    def _route(self, situation: Situation, job: RouteJob) -> Routing:
+    def _route(self, situation: Situation, job: RouteJob) -> Procedure[Routing]:
         charges, ahead = charges_of(situation.state), self._answers.get(job.deployment)
         if ahead and job in self._batch.jobs:
             capacity_mbps = situation.fabric.capacity_mbps
             if still_fits(ahead, job.deployment, capacity_mbps, before=self._batch.charges, now=charges):
                 return ahead
-        return job.run(situation.network, charges)
+        answers: Mapping[str, Routing] = yield ForJob(RouteBatch(charges, (job,)))
+        return answers.get(job.deployment) or job.run(situation.network, charges)
 
 
 def still_fits(

@@ -6,6 +6,7 @@ Only the state is stored. A new leader listens to the nodes afresh, and tries ev
 import contextlib
 from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
+from functools import lru_cache
 from typing import Any
 
 from cachetools import LRUCache
@@ -19,6 +20,7 @@ from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.state import Deployment, Event, Generation, Release, State, link_ends
 
 _KEPT_DETOURS = 512
+_KEPT_OUTLINES = 1 << 15
 
 
 @dataclass(frozen=True)
@@ -58,10 +60,20 @@ class Observed:
     def faultless_on(self, generation: int) -> frozenset[str]:
         return self.faultless.get(generation, frozenset())
 
+    def outline(self) -> "Observed":
+        """Keep only which nodes are in reach, and which pipeline each has loaded."""
+        reports = {node: _outline_of_report(report.pipeline) for node, report in self.reports.items()}
+        return Observed(reports, self.down, pipelines=self.pipelines)
+
     def is_amid_failures(self, now_s: float, policy: Policy) -> bool:
         """Say whether many nodes have just gone out of reach, so that news of more may be on its way."""
         ages_s = [now_s - since_s for since_s in self.down.values() if now_s - since_s < policy.burst_s]
         return len(ages_s) >= policy.fewest_in_a_burst and 0 <= min(ages_s) < policy.lull_s
+
+
+@lru_cache(_KEPT_OUTLINES)
+def _outline_of_report(pipeline: int) -> NodeReport:
+    return NodeReport(boot="", sequence=0, pipeline=pipeline)
 
 
 class Observer:
@@ -213,6 +225,11 @@ class Situation:
 
     def draft(self) -> "Situation":
         return replace(self, state=self.state.draft())
+
+    def outline(self) -> "Situation":
+        """Keep who holds what, which is all that a worker is told. It changes far less than the rest."""
+        memory = Memory(detours=self.memory.detours, faults=self.memory.faults)
+        return replace(self, state=self.state.outline(), observed=self.observed.outline(), memory=memory)
 
     # Nodes
 

@@ -369,6 +369,10 @@ class State:
     def draft(self) -> "State":
         return replace(self, **{name: getattr(self, name).copy() for name in TABLES})
 
+    def outline(self) -> "State":
+        """Leave out the history and the counts, on which no placement or rehearsal depends."""
+        return State(self.serial, **{name: getattr(self, name) for name in OUTLINED_TABLES})
+
     def changed_tables(self, other: "State") -> set[str]:
         return {table for table in TABLES if getattr(self, table) != getattr(other, table)}
 
@@ -463,6 +467,7 @@ class State:
 
 
 TABLES = tuple(f.name for f in fields(State) if f.name != "serial")
+OUTLINED_TABLES = ("deployments", "releases", "generations", "nodes", "hold_downs", "maintenance", "tenants")
 _NEVER_SEEN = Node()
 
 

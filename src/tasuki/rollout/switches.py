@@ -6,13 +6,14 @@ It is touched only once it has reported that every entry on it is closed. `lifec
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
+from functools import partial
 from typing import NamedTuple
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Phase, Pipeline
 from tasuki.rollout import buffering, fairness, rehearsal
 from tasuki.rollout.hardware import restarts
-from tasuki.rollout.jobs import Procedure
+from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_detour, note_moments
 from tasuki.rollout.room import Wanted, stale_switches, wanted_by, wanted_segments
@@ -335,7 +336,7 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
         # Another's detour may have taken the only room that this one could use.
         trial, reasons, _ = yield from _try_claiming(situation, switches, harmed, allow_drops=allow_drops)
     if not reasons and switches[0] in situation.state.under_maintenance():
-        reasons = rehearsal.lasting_harm(trial, switches, allow_drops=allow_drops)
+        reasons = yield from _lasting_harm(trial, switches, allow_drops=allow_drops)
     if not reasons:
         trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
         for switch in switches:
@@ -347,6 +348,15 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
     middle = len(switches) // 2
     situation = yield from _claim_or_halve(situation, switches[:middle], allow_drops=allow_drops)
     return (yield from _claim_or_halve(situation, switches[middle:], allow_drops=allow_drops))
+
+
+def _lasting_harm(
+    trial: Situation, switches: list[str], *, allow_drops: bool
+) -> Procedure[tuple[Reason, ...]]:
+    if not rehearsal.is_anything_unfinished(trial):
+        return ()
+    rehearsing = partial(rehearsal.lasting_harm, switches=switches, allow_drops=allow_drops)
+    return (yield from in_worker(trial, rehearsing, is_the_planners=True))
 
 
 def _try_claiming(
@@ -371,7 +381,9 @@ def _try_claiming(
         message = f"{deployment.name} cannot be routed, by a fault of the leader's. Its log has the details."
         reasons: tuple[Reason, ...] = (Reason("internal", message, subjects=(deployment.name,)),)
         with trial.containing_faults(deployment.id):
-            reasons = _detour(trial, router, deployment, frozenset(switches), allow_drops=allow_drops)
+            reasons = yield from _detour(
+                trial, router, deployment, frozenset(switches), allow_drops=allow_drops
+            )
         if reasons:
             return trial, reasons, None if deployment is crossing[0] else deployment.id
     return trial, (), None
@@ -379,7 +391,7 @@ def _try_claiming(
 
 def _detour(
     trial: Situation, router: Router, deployment: Deployment, switches: frozenset[str], *, allow_drops: bool
-) -> tuple[Reason, ...]:
+) -> Procedure[tuple[Reason, ...]]:
     """Install one deployment's routes around the switches, unless there are reasons not to."""
     state = trial.state
     current, before = state.current(deployment.id), state.generations_of(deployment.id)[-1]
@@ -389,7 +401,7 @@ def _detour(
             if not trial.up(node):
                 message = f"{deployment.name} cannot move until {node}, which is out of reach, answers again."
                 return (Reason("out_of_reach", message, subjects=(deployment.name, node)),)
-    after, _ = router.propose(trial, deployment)
+    after, _ = yield from router.propose(trial, deployment)
     if isinstance(after, Refusal):
         return after.reasons
     if after.release is not None and (

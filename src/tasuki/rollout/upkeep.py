@@ -13,9 +13,9 @@ from tasuki.errors import ConflictError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, first_limits, lacks_room
 from tasuki.rollout import intent
-from tasuki.rollout.admission import Admission, Move, Subject, place_job
+from tasuki.rollout.admission import Admission, Move, Subject, place_move
 from tasuki.rollout.hardware.misfits import misfits
-from tasuki.rollout.jobs import Compiled, ForBlobs, ForJob, Procedure, commit
+from tasuki.rollout.jobs import Compiled, ForBlobs, Procedure, commit, in_worker
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Build, Deployment, Release, State, version_key
@@ -166,9 +166,10 @@ class Upkeep:
         if old is None:
             return
         move = Move(old, situation.switches_to_avoid(), loosely=True)
-        new = yield ForJob(place_job(situation, name, old.chain, move))
+        new = yield from in_worker(situation, partial(place_move, name, move))
         if isinstance(new, Placement) and (why := shortening(old, new, situation.policy)):
-            yield from commit(partial(intent.rearrange, old=old, build=old.build, placement=new, why=why))
+            decide = partial(intent.rearrange, old=old, build=old.build, placement=new, why=why)
+            yield from self._admission.candidates.accept(name, decide)
 
 
 def _marked(marks: set[str], deployment: str, work: Procedure[None]) -> Procedure[None]:

@@ -1,0 +1,147 @@
+"""How situations and plans get to a worker and back, at little cost to the leader.
+
+A worker keeps a **mirror** of the last situation that it was given, and is sent only the records that have
+changed since. So the leader's work for a job grows with those changes, and not with the fabric. An unchanged
+record also stays the same object in the worker, whose caches therefore hold.
+"""
+
+import weakref
+from collections.abc import Mapping
+from dataclasses import dataclass, fields
+from multiprocessing.reduction import ForkingPickler
+from typing import Any
+
+import msgspec
+
+from tasuki.place import Chain, Network, Occupancy, Placement, Routing
+from tasuki.rollout import (
+    OUTLINED_TABLES,
+    Memory,
+    Node,
+    Observed,
+    Policy,
+    Release,
+    RouteJob,
+    Situation,
+    State,
+)
+
+Tables = Mapping[str, Mapping[Any, object]]
+
+_REPORTS = "reports"
+
+
+# Large records
+#
+# These consist of thousands of small ones, which MessagePack takes ten times faster than pickle. Each is
+# encoded once, and decoded once by any process that still has it when it comes again.
+
+_LARGE_RECORDS = (Chain, Node, Occupancy, Placement, RouteJob, Routing)
+
+_encodings: dict[int, bytes] = {}
+_decoded: weakref.WeakValueDictionary[tuple[type, bytes], Any] = weakref.WeakValueDictionary()
+_encode = msgspec.msgpack.Encoder(enc_hook=lambda mapping: dict(mapping.items())).encode
+
+
+def encoding_of(record: object) -> bytes:
+    """Return a large record in MessagePack. It must never change."""
+    if id(record) not in _encodings:
+        _remember(record, _encode(record))
+    return _encodings[id(record)]
+
+
+def _decode(kind: type, encoded: bytes) -> object:
+    record = _decoded.get((kind, encoded))
+    if record is None:
+        record = _decoded[kind, encoded] = msgspec.msgpack.decode(encoded, type=kind)
+        _remember(record, encoded)
+    return record
+
+
+def _remember(record: object, encoded: bytes) -> None:
+    _encodings[id(record)] = encoded
+    weakref.finalize(record, _encodings.pop, id(record), None).atexit = False
+
+
+def _pickle_encoded(record: object) -> tuple[Any, ...]:
+    return _decode, (type(record), encoding_of(record))
+
+
+def _pickle_fields(release: Release) -> tuple[Any, ...]:
+    """Leave out what it caches, which another thread may be adding to."""
+    return Release, tuple(getattr(release, each.name) for each in fields(Release))
+
+
+for _kind in _LARGE_RECORDS:
+    ForkingPickler.register(_kind, _pickle_encoded)
+ForkingPickler.register(Release, _pickle_fields)
+
+
+# Situations
+
+
+@dataclass(frozen=True, slots=True)
+class Update:
+    """What turns one situation into the next. `changes` has None for a record that is gone."""
+
+    is_from_scratch: bool
+    changes: Tables
+    down: Mapping[str, float]
+    serial: int
+    now_s: float
+    policy: Policy
+
+
+class Sent:
+    """The leader's note of what one worker's mirror holds."""
+
+    def __init__(self) -> None:
+        self._tables: Tables = {}
+
+    def update_to(self, outline: Situation) -> Update:
+        """Work out what the mirror lacks, and take it as sent."""
+        tables = {name: dict(getattr(outline.state, name)) for name in OUTLINED_TABLES}
+        tables[_REPORTS] = dict(outline.observed.reports)
+        changes = {name: _differences(self._tables.get(name, {}), table) for name, table in tables.items()}
+        is_from_scratch, self._tables = not self._tables, tables
+        down, serial = outline.observed.down, outline.state.serial
+        return Update(is_from_scratch, changes, down, serial, outline.now_s, outline.policy)
+
+    def forget(self) -> None:
+        """After a job has failed, nobody knows how far its update came."""
+        self._tables = {}
+
+
+def _differences(old: Mapping[Any, object], new: Mapping[Any, object]) -> dict[Any, object]:
+    changes = {key: record for key, record in new.items() if old.get(key) is not record}
+    return changes | dict.fromkeys(old.keys() - new.keys())
+
+
+class Mirror:
+    """A worker's copy of the leader's situation."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._state = State()
+        self._reports: dict[str, Any] = {}
+        self._memory = Memory()
+
+    def after(self, update: Update) -> Situation:
+        if update.is_from_scratch:
+            self._state, self._reports = State(), {}
+        state, reports = self._state.draft(), dict(self._reports)
+        for name, changes in update.changes.items():
+            table = reports if name == _REPORTS else getattr(state, name)
+            for key, record in changes.items():
+                if record is None:
+                    del table[key]
+                else:
+                    table[key] = record
+        if list(state.generations) != sorted(state.generations):
+            # One can return, if the last situation was a trial. They must be in the order of their age.
+            state.generations = type(state.generations)(sorted(state.generations.items()))
+        state.serial = update.serial
+        self._state, self._reports = state, reports
+        self._memory.faults.clear()
+        observed = Observed(reports, update.down)
+        return Situation(self._network, state, observed, update.now_s, update.policy, self._memory)

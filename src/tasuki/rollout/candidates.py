@@ -1,0 +1,166 @@
+"""New releases between the gate and the store, while workers rehearse them.
+
+On full links a rehearsal takes seconds, and the leader goes on with repairs and other edits meanwhile. So the
+state in which a release is stored is not the one on which it was rehearsed. Three rules make up for that.
+
+1. A release that has passed the gate is a *candidate*. Later placements and rehearsals see an *outlook*, in
+   which every candidate is accepted already. Of two releases, the later is thus rehearsed beside the earlier.
+2. The gate runs again on the state that is stored. The rehearsal is repeated if its deployment has changed,
+   or if something has been granted that would have had to respect the release.
+3. What fails beside a candidate that is then turned back itself is tried again.
+"""
+
+import itertools
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+
+from tasuki.errors import TasukiError
+from tasuki.fabric import Refusal
+from tasuki.place import Load
+from tasuki.rollout import rehearsal
+from tasuki.rollout.jobs import Procedure, commit, in_worker, until
+from tasuki.rollout.rehearsal import Obstacle
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, Release, State
+
+Decide = Callable[[Situation], State | Refusal]
+"""Gives the state in which one deployment has a new release, unless the gate turns that back."""
+
+_OUT_OF_DATE = Refusal(())
+_MOST_SECOND_CHANCES = 2
+"""After that many, the caller had better try another placement."""
+
+
+@dataclass(eq=False, slots=True)
+class Candidate:
+    """A release, and its deployment before and after it. `is_accepted` is None until that is decided."""
+
+    before: Deployment | None
+    after: Deployment
+    release: Release
+    is_accepted: bool | None = None
+
+    def put_into(self, draft: State) -> None:
+        draft.deployments[self.after.id] = self.after
+        draft.releases[self.release.serial] = self.release
+
+
+class Candidates:
+    """One leader's. `now` gives the latest situation, which any wait makes stale."""
+
+    def __init__(self, now: Callable[[], Situation]) -> None:
+        self._now = now
+        self._by_deployment: dict[str, Candidate] = {}
+        # Planning goes on, and takes the serial that a candidate was given. No stored one is negative.
+        self._own_serials = itertools.count(-1, -1)
+
+    def outlook(self) -> tuple[Situation, list[Candidate]]:
+        """Return the situation as it will be if all candidates are accepted, and those candidates."""
+        situation = self._now()
+        for name, candidate in list(self._by_deployment.items()):
+            if situation.state.deployments.get(name) != candidate.before:
+                del self._by_deployment[name]  # It has been stored, or it has been overtaken.
+        rivals = list(self._by_deployment.values())
+        if rivals:
+            situation = situation.draft()
+        for candidate in rivals:
+            candidate.put_into(situation.state)
+        return situation, rivals
+
+    def accept(self, deployment: str, decide: Decide) -> Procedure[State | Refusal]:
+        """Store what `decide` gives, if the new release's rollout can finish. Otherwise give an `Obstacle`.
+
+        Any other refusal is the gate's, and may be for the sake of a candidate.
+        """
+        second_chances = _MOST_SECOND_CHANCES
+        while True:
+            yield from until(lambda: deployment not in self._by_deployment)
+            outlook, rivals = self.outlook()
+            try:
+                outcome = yield from self._rehearse_and_store(outlook, decide)
+            except TasukiError:
+                if (yield from were_all_accepted(rivals)):
+                    raise
+                continue
+            if outcome is _OUT_OF_DATE:
+                continue
+            if not (isinstance(outcome, Obstacle) and second_chances) or (
+                yield from were_all_accepted(rivals)
+            ):
+                return outcome
+            second_chances -= 1
+
+    def _rehearse_and_store(self, outlook: Situation, decide: Decide) -> Procedure[State | Refusal]:
+        decided = decide(outlook)
+        if isinstance(decided, Refusal):
+            return decided
+        candidate = _candidate_between(outlook.state, decided)
+        if candidate.release.serial not in outlook.state.releases:
+            _renumber(candidate, next(self._own_serials))
+        name, granted = candidate.after.id, rehearsal.grants(outlook)
+
+        def store(detour_load: Load, situation: Situation) -> State | Refusal:
+            is_overtaken = situation.state.deployments.get(name) != candidate.before
+            is_withdrawn = self._by_deployment.get(name) is not candidate
+            if is_overtaken or is_withdrawn or not rehearsal.grants(situation) <= granted:
+                return _OUT_OF_DATE
+            return _with_detour(situation.state, decide(situation), detour_load)
+
+        self._by_deployment[name] = candidate
+        outcome: State | Refusal = _OUT_OF_DATE
+        try:
+            verdict = yield from in_worker(outlook, partial(_rehearse, candidate))
+            outcome = (
+                verdict if isinstance(verdict, Obstacle) else (yield from commit(partial(store, verdict)))
+            )
+            return outcome
+        finally:
+            candidate.is_accepted = isinstance(outcome, State)
+            if self._by_deployment.get(name) is candidate:
+                del self._by_deployment[name]
+
+
+def were_all_accepted(rivals: Sequence[Candidate]) -> Procedure[bool]:
+    """Wait until these candidates are decided. A refusal that was found beside them stands only if so."""
+    yield from until(lambda: all(rival.is_accepted is not None for rival in rivals))
+    return all(rival.is_accepted for rival in rivals)
+
+
+def try_out(situation: Situation, decide: Decide) -> Procedure[State | Refusal]:
+    """Give what `Candidates.accept` would store if nothing else changed, and hold no room for it."""
+    decided = decide(situation)
+    if isinstance(decided, Refusal):
+        return decided
+    candidate = _candidate_between(situation.state, decided)
+    verdict = yield from in_worker(situation, partial(_rehearse, candidate))
+    return verdict if isinstance(verdict, Obstacle) else _with_detour(situation.state, decided, verdict)
+
+
+def _candidate_between(before: State, after: State) -> Candidate:
+    [release] = [each for serial, each in after.releases.items() if each is not before.releases.get(serial)]
+    [owner] = [each for each in after.deployments.values() if release.serial in (each.target, each.interim)]
+    return Candidate(before.deployments.get(owner.id), owner, release)
+
+
+def _renumber(candidate: Candidate, serial: int) -> None:
+    if candidate.after.target == candidate.release.serial:
+        candidate.after = replace(candidate.after, target=serial)
+    else:
+        candidate.after = replace(candidate.after, interim=serial)
+    candidate.release = replace(candidate.release, serial=serial)
+
+
+def _with_detour(before: State, decided: State | Refusal, detour_load: Load) -> State | Refusal:
+    """Give the new release the way round drained switches that its rehearsal has reserved."""
+    if isinstance(decided, State) and detour_load:
+        release = _candidate_between(before, decided).release
+        decided.releases[release.serial] = replace(release, detour_load=detour_load)
+    return decided
+
+
+def _rehearse(candidate: Candidate, before: Situation) -> Obstacle | Load:
+    after = before.draft()
+    candidate.put_into(after.state)
+    is_edit = candidate.before is None or candidate.before.version != candidate.after.version
+    return rehearsal.rehearse(before, after, candidate.after, candidate.release, is_edit=is_edit)
