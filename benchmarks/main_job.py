@@ -20,7 +20,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from statistics import fmean
@@ -141,6 +141,20 @@ def cores_in_use(cluster: RunningCluster) -> str:
     return f"idle: {sum(cores.values()):.2f} cores ({by_role})"
 
 
+@contextmanager
+def showing_the_leaders_time(cluster: RunningCluster) -> Iterator[None]:
+    """Print the orchestrators' processor time, which a busy machine disturbs less than it does the waits."""
+
+    def used_s() -> float:
+        return sum(
+            processor_s(each.pid) for each in cluster.processes().values() if each.role == "orchestrator"
+        )
+
+    before_s = used_s()
+    yield
+    print(f"  the orchestrators worked for {used_s() - before_s:.2f} s")
+
+
 def processor_s(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
@@ -188,14 +202,17 @@ def describe_edits(title: str, edits: Sequence[Edit]) -> Iterator[str]:
     spread = " ".join(f"p{round(100 * share)} {quantile(waits, share):.2f}" for share in (0.5, 0.9, 0.99))
     detouring = sum(edit.others_detoured > 0 for edit in edits)
     yield f"{len(edits)} {title}, s to live: {spread} worst {max(waits):.2f}; {detouring} detoured others"
-    phases = []
-    for phase in edits[0].phases_s:
-        spent_s = [edit.phases_s[phase] for edit in edits]
-        phases.append(f"{phase} {quantile(spent_s, 0.5):.2f}/{max(spent_s):.2f}")
-    if phases:
-        yield f"  p50/worst: {' '.join(phases)}"
-    for edit in sorted(edits, key=lambda edit: -edit.live_s)[: SLOWEST_SHOWN if phases else 0]:
+    yield describe_phases([edit.phases_s for edit in edits])
+    for edit in sorted(edits, key=lambda edit: -edit.live_s)[:SLOWEST_SHOWN]:
         yield f"  {edit.file}: {' '.join(f'{spent_s:.2f}' for spent_s in edit.phases_s.values())}"
+
+
+def describe_phases(versions: Sequence[Mapping[str, float]]) -> str:
+    phases = []
+    for phase in versions[0] if versions else ():
+        spent_s = [phases_s[phase] for phases_s in versions]
+        phases.append(f"{phase} {quantile(spent_s, 0.5):.2f}/{max(spent_s):.2f}")
+    return f"  p50/worst: {' '.join(phases)}"
 
 
 def describe_fabric(title: str, client: Client, versions: Mapping[str, Version]) -> str:
@@ -235,15 +252,18 @@ def under_traffic(
 ) -> Iterator[str]:
     """Run the parts that were asked for, and yield what they measure."""
     yield describe_fabric("at first", client, editor.latest)
-    yield from describe_edits("edits", editor.submit_next(options.edits, options.gap))
+    with showing_the_leaders_time(cluster):
+        yield from describe_edits("edits", editor.submit_next(options.edits, options.gap))
     yield describe_fabric("after the edits", client, editor.latest)
     if options.burst or options.everything:
         time.sleep(PAUSE_S)
-        yield from describe_edits("at once", editor.submit_burst())
+        with showing_the_leaders_time(cluster):
+            yield from describe_edits("at once", editor.submit_burst())
     for case in sorted((workload / "maintenance").glob("*.json")):
         if case.stem in options.drain or options.everything:
             time.sleep(PAUSE_S)
-            yield from drain(client, editor, case, edits=options.edits_in_a_drain)
+            with showing_the_leaders_time(cluster):
+                yield from drain(client, editor, case, edits=options.edits_in_a_drain)
     if options.kill_leader or options.everything:
         time.sleep(PAUSE_S)
         yield kill_leader(cluster, client, editor)
@@ -262,8 +282,13 @@ def run(options: argparse.Namespace, scratch: Path) -> Account:
         Exercise(workload, state) as exercise,
     ):
         print(f"{len(fabric.switches)} switches are up after {time.monotonic() - started_s:.1f} s")
-        started_s, refused = time.monotonic(), exercise.deploy()
-        print(f"{len(exercise.firsts)} first versions are live after {time.monotonic() - started_s:.1f} s")
+        with showing_the_leaders_time(cluster):
+            started_s, refused = time.monotonic(), exercise.deploy()
+            print(
+                f"{len(exercise.firsts)} first versions are live after {time.monotonic() - started_s:.1f} s"
+            )
+            firsts = [exercise.client.versions(each.name)[0] for each in exercise.client.deployments()]
+            print(describe_phases([first.phases_s for first in firsts]))
         if refused:
             print(f"first versions refused: {', '.join(refused)}")
         with exercise.traffic(min(options.pps, exercise.demand_pps)) as traffic:

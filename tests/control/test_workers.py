@@ -51,7 +51,7 @@ async def test_routers_give_the_planners_own_routes_and_return_when_they_are_kil
     batch = RouteBatch({"3": Occupancy(load={("a", "y"): 90.0})}, tuple(jobs))
     expected, others = batch.run(network), set(multiprocessing.active_children())
     with contextlib.closing(Workers(network.fabric, preload=[], splitters=2, routers=2)) as workers:
-        assert await workers.route(batch) == {}, "the planner does not wait for them to start"
+        assert await workers.route(batch) is None, "the planner does not wait for them to start"
         await until(lambda: workers.idle_routers == 2)
         assert await workers.route(batch) == expected
         for worker in set(multiprocessing.active_children()) - others:

@@ -47,6 +47,7 @@ from tasuki.store import Term
 from tasuki.writes import Kept
 
 SLOW_TICK_S = 0.5
+LONGEST_BREATH_S = 0.005
 LONGEST_READ_WAIT_S = 2.0
 POLL_S = 0.02
 SWEEP_EVERY_S = 3.0
@@ -120,7 +121,6 @@ class Leader:
         self._tried_to_repair: frozenset[int] = frozenset()
         self._inbox: list[reconciler.Input] = []
         self._woken = asyncio.Event()
-        self._is_waiting = False
         self._tickets: dict[int, _Ticket] = {}
         self._ticket_numbers = itertools.count(1)
         self._tasks = asyncio.TaskGroup()
@@ -192,11 +192,9 @@ class Leader:
 
     async def _turn(self) -> None:
         machine = self._reconciler
-        self._is_waiting = True
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(max(0.0, machine.next_tick_s - time.time())):
                 await self._woken.wait()
-        self._is_waiting = False
         self._woken.clear()
         if self.fleet.ahead:
             self._observer.hear_of_later_leader()
@@ -205,20 +203,21 @@ class Leader:
         events, self._inbox = [*self._inbox, reconciler.Reported(self._observer.observed())], []
         was_frozen = machine.frozen
         for event in events:
-            await self._carry_out(machine.handle(event, time.time()))
+            self._carry_out(machine.handle(event, time.time()))
         if machine.frozen and not was_frozen:
             await self.term.confirm()  # A deposed leader sees the same, and ends here.
             log.error("frozen: the store is behind the nodes", why=machine.frozen)
 
-        # In a thread, so that routing sixty deployments does not silence the API or the election.
         began_s = time.monotonic()
-        await self._carry_out(await asyncio.to_thread(machine.handle, reconciler.Tick(), time.time()))
+        self._carry_out(machine.handle(reconciler.Tick(), time.time()))
         if (took_s := time.monotonic() - began_s) > SLOW_TICK_S:
             log.warning("slow step", took_s=round(took_s, 2))
         if machine.is_superseded:
             raise FabricChangedError
+        # A request or a save takes many turns of the event loop, and must not wait for a tick at each.
+        await asyncio.sleep(min(took_s, LONGEST_BREATH_S))
 
-    async def _carry_out(self, outputs: list[reconciler.Output]) -> None:
+    def _carry_out(self, outputs: list[reconciler.Output]) -> None:
         if any(isinstance(output, reconciler.Send | reconciler.Answer) for output in outputs):
             self.entries.follow(self.situation())  # No node or client may hear of a state before it does.
         for output in outputs:
@@ -250,7 +249,7 @@ class Leader:
 
     def _hear(self, node: str, report: NodeReport | None) -> None:
         is_news = self._observer.hear(node, report, time.time())
-        can_wait = report is not None and self._is_waiting and self._reconciler.is_mid_decision
+        can_wait = report is not None and self._reconciler.is_mid_decision
         if is_news and not can_wait:
             self._woken.set()
 
@@ -263,9 +262,9 @@ class Leader:
         await self.term.commit(ledger.changes(before, after))
         self._post(reconciler.Saved())
         self.timings.note_change(before, after)
-        for serial, event in after.events.items():
-            if serial > before.serial:
-                log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)
+        new_serials = itertools.takewhile(lambda serial: serial > before.serial, reversed(after.events))
+        for event in map(after.events.__getitem__, sorted(new_serials)):
+            log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)
 
     async def _report(self, number: int, work: Awaitable[object]) -> None:
         try:
@@ -290,7 +289,8 @@ class Leader:
             case RoomJob():
                 return await self.workers.make_room(order.job, order.tenant)
             case RouteBatch():
-                return await self.workers.route(order.job)
+                routings = await self.workers.route(order.job)
+                return await asyncio.to_thread(order.job.run, self.network) if routings is None else routings
             case ReadCellsJob(holders):
                 return await self._read_cells(holders)
             case CompileJob():
@@ -315,7 +315,7 @@ class Leader:
             kept,
             document.written_rows,
         )
-        return await self.workers.run(compiling, tenant)
+        return await self.workers.run(compiling, tenant, is_long=job.improve)
 
     async def _same_entries(self, job: CompileJob) -> Kept:
         """Return the entries of a version that is only being split again."""
@@ -337,7 +337,7 @@ class Leader:
     async def _refresh_mirrors(self) -> None:
         while True:
             await asyncio.sleep(REFRESH_EVERY_S)
-            self.workers.refresh_mirrors(self.situation().outline())
+            self.workers.refresh_a_mirror(self.situation())
 
     async def _sweep(self) -> None:
         while True:

@@ -40,10 +40,8 @@ def load_state(stored: Mapping[str, bytes]) -> State:
 
 def changes(before: State, after: State) -> dict[str, bytes | None]:
     found: dict[str, bytes | None] = {_SERIAL: b"%d" % after.serial}
-    for table in TABLES:
+    for table in sorted(after.changed_tables(before)):
         old, new = getattr(before, table), getattr(after, table)
-        if old == new:
-            continue
         found.update((f"{table}/{key}", None) for key in old.keys() - new.keys())
         found.update(
             (f"{table}/{k}", msgspec.msgpack.encode(v)) for k, v in new.items() if old.get(k) is not v

@@ -96,6 +96,7 @@ class Sent:
     """The leader's note of what one worker's mirror holds."""
 
     def __init__(self) -> None:
+        self.serial: int | None = None
         self._tables: Tables = {}
 
     def update_to(self, outline: Situation) -> Update:
@@ -104,12 +105,12 @@ class Sent:
         tables[_REPORTS] = dict(outline.observed.reports)
         changes = {name: _differences(self._tables.get(name, {}), table) for name, table in tables.items()}
         is_from_scratch, self._tables = not self._tables, tables
-        down, serial = outline.observed.down, outline.state.serial
-        return Update(is_from_scratch, changes, down, serial, outline.now_s, outline.policy)
+        down, self.serial = outline.observed.down, outline.state.serial
+        return Update(is_from_scratch, changes, down, self.serial, outline.now_s, outline.policy)
 
     def forget(self) -> None:
         """After a job has failed, nobody knows how far its update came."""
-        self._tables = {}
+        self._tables, self.serial = {}, None
 
 
 def _differences(old: Mapping[Any, object], new: Mapping[Any, object]) -> dict[Any, object]:

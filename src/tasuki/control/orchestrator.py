@@ -33,7 +33,7 @@ log = structlog.get_logger()
 
 
 def run_orchestrator(settings: OrchestratorSettings) -> None:
-    # While the reconciler's thread works, the event loop waits this long at each of a write's forty events.
+    # While a thread computes, the event loop waits this long at each of a write's forty events.
     sys.setswitchinterval(0.0002)
     gc.set_threshold(50_000, 20, 100)  # The state is large and long-lived, and has no cycles to find.
     try:

@@ -34,7 +34,7 @@ class EditTimings:
 
     def note_change(self, before: State, after: State) -> None:
         """Count the versions that are live in `after`, and were not `before`."""
-        for key, version in after.versions.items():
+        for key, version in after.versions.items() if after.versions != before.versions else ():
             earlier = before.versions.get(key)
             was_live = earlier is not None and earlier.live_s is not None
             if version.live_s is not None and not was_live:

@@ -43,7 +43,7 @@ def gate(
     fabric: Fabric, chain: Chain, placement: Placement, occupancy: Occupancy, *, serving: Placed | None = None
 ) -> tuple[Reason, ...]:
     """Lists every reason not to accept the placement beside `occupancy`, as the successor of `serving`."""
-    if malformed := tuple(_shape_faults(fabric, chain, placement)):
+    if malformed := tuple(_shape_faults(fabric, chain, placement, serving)):
         return malformed
     return (
         *_budget_faults(fabric, chain),
@@ -53,18 +53,22 @@ def gate(
     )
 
 
-def _shape_faults(fabric: Fabric, chain: Chain, placement: Placement) -> Iterator[Reason]:
+def _shape_faults(
+    fabric: Fabric, chain: Chain, placement: Placement, serving: Placed | None
+) -> Iterator[Reason]:
     """Checks that each segment has its copies, laid out as it needs, and that each route meets them."""
     if len(placement.copies) != len(chain.segments):
         message = "The placement is of another chain."
         yield Reason("copies", message, len(chain.segments), len(placement.copies))
         return
-    wanted = chain.service.copies
+    wanted, checked_before = chain.service.copies, _copies_by_switch(serving)
     for index, (segment, copies) in enumerate(zip(chain.segments, placement.copies, strict=True)):
         hosts = {copy.switch for copy in copies} & fabric.switches.keys()
         if len(hosts) < max(len(copies), wanted):
             yield Reason("copies", f"Segment {index} is on too few switches.", wanted, len(hosts))
         for copy in copies:
+            if checked_before[copy.switch].get(segment.id) == _Held(copy, segment):
+                continue
             for fault in layout_faults(segment.needs, copy.layout):
                 yield Reason("stages", f"On {copy.switch}, {fault}.", subjects=(copy.switch,))
     uplinks = {port.port: fabric.endpoints[port.endpoint].switches for port in chain.service.ports}

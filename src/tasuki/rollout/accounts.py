@@ -72,7 +72,8 @@ def absorb(state: State, node: str, report: NodeReport, before_restart: NodeRepo
 
 def retire_node(state: State, node: str) -> None:
     """Move the last counts of a node that has left the fabric to the totals."""
-    tally = state.tallies.pop(node)
+    tally = state.tallies[node]
+    del state.tallies[node]
     for segment, arrays in tally.counters.items():
         add_to_totals(state, owner_of(segment), counters=arrays)
     for deployment, counts in tally.counts.items():

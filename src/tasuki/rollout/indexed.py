@@ -1,7 +1,7 @@
 """Keeps what has been derived from the state, for as long as what it was derived from is unchanged."""
 
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import cached_property
 from typing import Any, Self, TypeVar, TypeVarTuple
 
@@ -70,3 +70,10 @@ class IndexedTable(dict[Key, Record]):
         raise TypeError("An indexed table changes only by setting and deleting one key.")
 
     pop = popitem = clear = update = __ior__ = _refuse
+
+
+def differ(first: Mapping[Any, Any], second: Mapping[Any, Any]) -> bool:
+    """Compare two tables, at no cost if one is an untouched copy of the other."""
+    if isinstance(first, IndexedTable) and isinstance(second, IndexedTable) and first.stamp is second.stamp:
+        return False
+    return first != second

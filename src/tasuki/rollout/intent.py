@@ -88,11 +88,7 @@ def check_vnis(state: State, deployment: str, service: Service) -> None:
 
     def shared_with(serial: int | None) -> int | None:
         release = state.release(serial)
-        return (
-            min(ports.keys() & {p.vni for p in release.chain.service.ports}, default=None)
-            if release
-            else None
-        )
+        return min(release.vnis.intersection(ports), default=None) if release else None
 
     for other in state.deployments.values():
         for serial in (other.target, other.serving if other.paused else None):

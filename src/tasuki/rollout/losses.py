@@ -12,7 +12,7 @@ when it failed. So a packet of which such copies are lost counts once, however m
 """
 
 from collections import defaultdict
-from collections.abc import Container, Iterator, Mapping, Set
+from collections.abc import Container, Iterable, Iterator, Mapping, Set
 from dataclasses import replace
 from itertools import pairwise
 
@@ -206,13 +206,13 @@ def _has_joined(situation: Situation, endpoint: str, generation: Generation) -> 
     return False if is_known else None
 
 
-def date_reports(situation: Situation, before: State) -> None:
+def date_reports(situation: Situation, before: State, reporters: Iterable[str]) -> None:
     """Note beside an endpoint's or a copier's new report what the others had said, in case it is its last."""
     state, reports = situation.state, situation.observed.reports
-    sources = set(situation.fabric.endpoints).union(
-        *(each.routing.copiers for each in state.generations.values())
-    )
-    for source in sources & reports.keys():
+    copiers = set[str]().union(*(each.routing.copiers for each in state.generations.values()))
+    for source in reporters:
+        if source not in situation.fabric.endpoints and source not in copiers:
+            continue
         tally = state.tallies[source]
         if tally is before.tallies.get(source):
             continue

@@ -49,8 +49,13 @@ def step(given: Situation) -> Procedure[State]:
 
 
 def _take_in_reports(situation: Situation, before: State) -> None:
-    restarted = []
-    for node, report in situation.observed.reports.items():
+    observed, restarted = situation.observed, []
+    stamp, arrival = situation.memory.taken_in or (None, 0)
+    reporters = sorted(
+        observed.reported_since(arrival) if stamp is before.tallies.stamp else observed.reports
+    )
+    for node in reporters:
+        report = observed.reports[node]
         tally, known = before.tallies.get(node), before.nodes.get(node)
         if tally and known and tally.sequence == report.sequence and tally.boot == report.boot == known.boot:
             continue
@@ -59,7 +64,8 @@ def _take_in_reports(situation: Situation, before: State) -> None:
                 restarted.append(node)
             _admit_boot(situation, node, report.boot)
         accounts.absorb(situation.state, node, report, situation.observed.before_restart.get(node))
-    losses.date_reports(situation, before)
+    losses.date_reports(situation, before, reporters)
+    situation.memory.taken_in = situation.state.tallies.stamp, observed.last_arrival
     if restarted:
         switches.reload(situation, restarted)
 

@@ -332,8 +332,12 @@ class Reconciler:
 
         The planner is level-triggered, so the next step does all that this one would have.
         """
-        ticket = self._step_ticket
-        if ticket is None or self._hit_before_step or not Damage(self.situation()).hit:
+        ticket, has_anything_failed = self._step_ticket, self._observed.down or self._observed.troubled
+        if (
+            ticket is None
+            or self._hit_before_step
+            or not (has_anything_failed and Damage(self.situation()).hit)
+        ):
             return
         self._procedures.pop(ticket).close()
         self._runnable.pop(ticket, None)

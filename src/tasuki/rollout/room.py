@@ -86,7 +86,12 @@ def _programs(release: Release) -> dict[str, str]:
 
 def stale_switches(state: State) -> frozenset[str]:
     """Return the switches that hold retired segments and no others."""
-    return state.nodes.with_segments - _hosts(state)
+    return _difference(state.nodes.with_segments, _hosts(state))
+
+
+@cached_while_alive
+def _difference(these: frozenset[str], but_not: frozenset[str]) -> frozenset[str]:
+    return frozenset(name for name in these if name not in but_not)
 
 
 @cached_by_intent

@@ -7,6 +7,7 @@ import contextlib
 from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
+from itertools import count, takewhile
 from typing import Any
 
 from cachetools import LRUCache
@@ -56,6 +57,16 @@ class Observed:
     """The highest that any node has reported."""
     pipelines: Stamp = field(default_factory=Stamp)
     """Stays the same until a node comes, goes, or reports another pipeline."""
+    arrivals: dict[str, int] = field(default_factory=dict)
+    """Each node's latest report by its number among all that have come, and in that order."""
+
+    def reported_since(self, arrival: int) -> list[str]:
+        """List the nodes whose latest report came after the one with this number."""
+        return list(takewhile(lambda node: self.arrivals[node] > arrival, reversed(self.arrivals.keys())))
+
+    @property
+    def last_arrival(self) -> int:
+        return next(reversed(self.arrivals.values()), 0)
 
     def faultless_on(self, generation: int) -> frozenset[str]:
         return self.faultless.get(generation, frozenset())
@@ -82,6 +93,8 @@ class Observer:
     def __init__(self, nodes: Iterable[str]) -> None:
         self._unheard = set(nodes)
         self._reports: dict[str, NodeReport] = {}
+        self._arrivals: dict[str, int] = {}
+        self._arrival_numbers = count(1)
         self._down: dict[str, float] = {}
         self._dead: set[str] = set()
         self._back: dict[str, float] = {}
@@ -106,6 +119,7 @@ class Observer:
                 is_complete=not self._unheard,
                 news=self._news,
                 pipelines=self._pipelines,
+                arrivals=self._arrivals.copy(),
                 faultless=dict(self._faultless),
                 troubled=frozenset[int]().union(*self._troubles.values()),
                 latest_revision=self._latest_revision,
@@ -127,6 +141,8 @@ class Observer:
             self._down.setdefault(node, now_s)
         else:
             self._reports[node] = report
+            self._arrivals.pop(node, None)
+            self._arrivals[node] = next(self._arrival_numbers)
             self._dead.discard(node)
             self._latest_revision = max(self._latest_revision, report.revision)
             if earlier and earlier.boot != report.boot:
@@ -204,6 +220,8 @@ class Memory:
     """The links that each rehearsed detour fills, since every edit rehearses the unfinished rollouts."""
     swept_s: dict[tuple[str, str], float] = field(default_factory=dict)
     """By node and deployment, when its buffered packets were last swept, or else first seen."""
+    taken_in: tuple[Stamp, int] | None = None
+    """The tallies with this stamp have taken in the reports up to this one of the `Observed.arrivals`."""
     faults: list[tuple[str | None, Exception]] = field(default_factory=list)
     """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
 

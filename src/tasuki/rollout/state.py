@@ -10,7 +10,7 @@ from tasuki.fabric import Reason
 from tasuki.forwarding import Deliver, Pipeline, Preset, Run
 from tasuki.place import Chain, ChainSegment, Copy, Load, Placed, Placement, Routing
 from tasuki.rollout.hardware.records import Machine, Topology
-from tasuki.rollout.indexed import IndexedTable
+from tasuki.rollout.indexed import IndexedTable, differ
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.retention import name_prefix, to_forget
 
@@ -99,6 +99,10 @@ class Release:
         for segment, copies in zip(self.chain.segments, self.placement.copies, strict=True):
             for copy in copies:
                 yield segment, copy
+
+    @cached_property
+    def vnis(self) -> frozenset[int]:
+        return frozenset(port.vni for port in self.chain.service.ports)
 
     @cached_property
     def switches(self) -> frozenset[str]:
@@ -202,6 +206,12 @@ class Node:
     def is_restarting(self) -> bool:
         return self.ended_boot == self.boot
 
+    @property
+    def is_usual(self) -> bool:
+        return self.admin_state is AdminState.IN_SERVICE and not (
+            self.blocked or self.recalled or self.stopped
+        )
+
     @cached_property
     def segments(self) -> frozenset[str]:
         """The ids of those in its pipeline."""
@@ -294,13 +304,30 @@ class Tenant:
 
 
 class Nodes(IndexedTable[str, Node]):
+    def __setitem__(self, name: str, node: Node) -> None:
+        """Carry over the indexes that take a walk of all nodes: a wave changes hundreds, one by one."""
+        unusual, with_segments = vars(self).get("_unusual"), vars(self).get("with_segments")
+        super().__setitem__(name, node)
+        if unusual is not None:
+            self._unusual = unusual = {**unusual, name: node}
+            if node.is_usual:
+                del unusual[name]
+        if with_segments is not None:
+            has_changed = (name in with_segments) != bool(node.pipeline.segments)
+            self.with_segments = with_segments ^ {name} if has_changed else with_segments
+
+    @cached_property
+    def _unusual(self) -> Mapping[str, Node]:
+        return {name: node for name, node in self.items() if not node.is_usual}
+
     @cached_property
     def out_of_service(self) -> Mapping[str, Node]:
-        return {name: node for name, node in self.items() if node.admin_state is not AdminState.IN_SERVICE}
+        unusual = self._unusual.items()
+        return {name: node for name, node in unusual if node.admin_state is not AdminState.IN_SERVICE}
 
     @cached_property
     def are_stopped(self) -> bool:
-        return any(node.stopped for node in self.values())
+        return any(node.stopped for node in self._unusual.values())
 
     @cached_property
     def with_segments(self) -> frozenset[str]:
@@ -308,7 +335,7 @@ class Nodes(IndexedTable[str, Node]):
 
     @cached_property
     def blocked(self) -> Mapping[str, Node]:
-        return {name: node for name, node in self.items() if node.blocked}
+        return {name: node for name, node in sorted(self._unusual.items()) if node.blocked}
 
     @cached_property
     def restarting(self) -> Mapping[str, Node]:
@@ -316,7 +343,7 @@ class Nodes(IndexedTable[str, Node]):
 
     @cached_property
     def recalled(self) -> Mapping[str, Node]:
-        return {name: node for name, node in self.items() if node.recalled}
+        return {name: node for name, node in sorted(self._unusual.items()) if node.recalled}
 
 
 class Generations(IndexedTable[int, Generation]):
@@ -347,9 +374,9 @@ class State:
     hold_downs: dict[str, float] = field(default_factory=dict)
     maintenance: dict[str, Maintenance] = field(default_factory=dict)
     tenants: dict[str, Tenant] = field(default_factory=dict)
-    tallies: dict[str, Tally] = field(default_factory=dict)
+    tallies: IndexedTable[str, Tally] = field(default_factory=IndexedTable)
     totals: dict[str, Totals] = field(default_factory=dict)
-    events: dict[int, Event] = field(default_factory=dict)
+    events: IndexedTable[int, Event] = field(default_factory=IndexedTable)
     saved_cells: dict[str, Preset] = field(default_factory=dict)
     topologies: dict[str, Topology] = field(default_factory=dict)
     machines: dict[str, Machine] = field(default_factory=dict)
@@ -374,7 +401,7 @@ class State:
         return State(self.serial, **{name: getattr(self, name) for name in OUTLINED_TABLES})
 
     def changed_tables(self, other: "State") -> set[str]:
-        return {table for table in TABLES if getattr(self, table) != getattr(other, table)}
+        return {table for table in TABLES if differ(getattr(self, table), getattr(other, table))}
 
     def next_serial(self) -> int:
         self.serial += 1

@@ -119,7 +119,7 @@ def _save(given: Situation, cells: Mapping[str, Preset]) -> State:
     state = situation.state
     for node, report in situation.observed.reports.items():
         accounts.absorb(state, node, report, situation.observed.before_restart.get(node))
-    losses.date_reports(situation, given.state)
+    losses.date_reports(situation, given.state, situation.observed.reports)
     for generation in _closing(state):
         accounts.book_lost_registers(situation, generation, generation.routing.holders.keys() - cells.keys())
     state.saved_cells.update(cells)

@@ -130,7 +130,7 @@ def _finish_loading(situation: Situation, switch: str) -> None:
         _end_loading(situation, switch)
         situation.record("reprogrammed", f"{switch} is reprogrammed.", switches=(switch,))
         # If it lacks yet another segment it must be claimed anew: buffered packets cannot wait for ever.
-        if switch in situation.reprogramming() and _are_flows_waiting(situation):
+        if _are_flows_waiting(situation) and switch in situation.reprogramming():
             situation.transition(switch, Cause.NEEDED)
     elif report.rejected and report.rejected_revision >= ordered.number:
         _end_loading(situation, switch)

@@ -23,6 +23,7 @@ from tasuki.store.backends.interface import MAX_OPERATIONS, KeyRange, Write
 from tasuki.store.fence import Fence
 
 PREFIX = "blobs/"
+_SMALL_BYTES = 1 << 20
 _LARGEST_DIFFERENCE_SHARE = 0.25
 """A blob that has drifted further from its base stays as it is, and is the base of those that follow."""
 
@@ -50,14 +51,20 @@ class Blobs:
 
     async def put(self, blobs: Sequence[bytes]) -> list[str]:
         """One that is there already is read back, so that a put heals it and never confirms a damaged one."""
-        contents = await asyncio.to_thread(lambda: [(digest(blob), blob) for blob in blobs])
-        names = [name for name, _ in contents]
-        suspects = await self._unreadable(self._whole.intersection(names))
+        names = await asyncio.to_thread(lambda: [digest(blob) for blob in blobs])
+        contents = dict(zip(names, blobs, strict=True))
+        suspects = await self._not_seen_intact(
+            {name: contents[name] for name in self._whole.intersection(names)}
+        )
+        compressed = await _compress_all({name: contents[name] for name in contents.keys() - self._whole})
         async with self._turn:
             self._fence.check()
             await self._delete(await self._unreadable(suspects))  # Another put may have healed them by now.
-            missing = {name: blob for name, blob in contents if name not in self._whole}
-            packed = {PREFIX + name: await records.compress(blob) for name, blob in missing.items()}
+            missing = [name for name in contents if name not in self._whole]
+            compressed |= await _compress_all(
+                {name: contents[name] for name in missing if name not in compressed}
+            )
+            packed = {PREFIX + name: compressed[name] for name in missing}
             for write in records.writes_for(packed):
                 await self._fence.write(write)
             self._whole.update(names)
@@ -99,6 +106,16 @@ class Blobs:
             self._whole.difference_update(batch)
             self._partial.difference_update(batch)
             self._base_of = {name: base for name, base in self._base_of.items() if name in self._whole}
+
+    async def _not_seen_intact(self, contents: Mapping[str, bytes]) -> list[str]:
+        """Read small blobs back many at a time, since an edit leaves most of its segments as they were."""
+        small = [name for name, blob in contents.items() if len(blob) < _SMALL_BYTES]
+        found: dict[str, bytes] = {}
+        for start in range(0, len(small), MAX_OPERATIONS):
+            ranges = [_keys_of(name) for name in small[start : start + MAX_OPERATIONS]]
+            found |= records.assemble(await self._fence.scan_several(ranges))
+        intact = await asyncio.to_thread(_intact_among, found) if found else set()
+        return await self._unreadable(contents.keys() - intact)
 
     async def _unreadable(self, names: Collection[str]) -> list[str]:
         readable = await asyncio.gather(*map(self._is_readable, names))
@@ -172,6 +189,26 @@ def _unpack(name: str, packed: bytes, base: bytes) -> bytes:
         if digest(content) == name:
             return content
     raise NotFoundError(f"The blob {name} is damaged.")
+
+
+def _intact_among(found: Mapping[str, bytes]) -> set[str]:
+    """Return the blobs that these records hold in full and undamaged."""
+    intact = set()
+    for record, packed in found.items():
+        name, base = name_and_base(record)
+        with suppress(NotFoundError):
+            if not base:
+                _unpack(name, packed, b"")
+                intact.add(name)
+    return intact
+
+
+async def _compress_all(contents: Mapping[str, bytes]) -> dict[str, bytes]:
+    if not contents:
+        return {}
+    return await asyncio.to_thread(
+        lambda: {name: records.compress_now(blob) for name, blob in contents.items()}
+    )
 
 
 def _keys_of(name: str) -> KeyRange:

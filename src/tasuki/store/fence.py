@@ -12,7 +12,7 @@ Clocks decide only when to give up, never what is written.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import NoReturn, Self, TypeVar
 
@@ -63,6 +63,9 @@ class Fence:
 
     async def scan(self, keys: KeyRange, *, keys_only: bool = False) -> dict[str, bytes]:
         return await self._persist(lambda: self._store.scan(keys, keys_only=keys_only))
+
+    async def scan_several(self, ranges: Sequence[KeyRange]) -> dict[str, bytes]:
+        return await self._persist(lambda: self._store.scan_several(ranges))
 
     async def confirm(self) -> None:
         value = await self._persist(lambda: self._store.get(HEAD_KEY))

@@ -17,11 +17,14 @@ _WORTH_A_THREAD_BYTES = 256 << 10
 _DIFFERENCE_LEVEL = 7  # the default misses most of what two requests share
 
 
+def compress_now(data: bytes) -> bytes:
+    return zstandard.ZstdCompressor(write_checksum=True).compress(data)
+
+
 async def compress(data: bytes) -> bytes:
-    compressor = zstandard.ZstdCompressor(write_checksum=True)
     if len(data) < _WORTH_A_THREAD_BYTES:
-        return compressor.compress(data)
-    return await asyncio.to_thread(compressor.compress, data)
+        return compress_now(data)
+    return await asyncio.to_thread(compress_now, data)
 
 
 def difference(data: bytes, base: bytes) -> bytes:

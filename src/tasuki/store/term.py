@@ -15,7 +15,8 @@ from tasuki.store.ledger import Changes, Ledger
 
 T = TypeVar("T")
 
-_GATHER_S = 0.01
+_SHORTEST_GATHER_S, _LONGEST_GATHER_S = 0.01, 0.03
+_GATHER_EACH_S = 0.002
 _CHECKPOINT_PERIOD_S = 0.5
 COMPACT_PERIOD_S = 1.0
 """etcd's file never shrinks, so it stays as large as the longest wait for a compaction made it."""
@@ -41,7 +42,7 @@ class Term:
         self._next_confirmation: asyncio.Task[None] | None = None
         self._confirming = asyncio.Lock()
         self._callers = 0
-        self._was_shared = False
+        self._last_callers = 0
 
     async def begin(self, *, heartbeat_s: float) -> None:
         """Read what earlier terms left. The heartbeat starts first, since reading may take a while."""
@@ -63,7 +64,7 @@ class Term:
         """Return only if this term was the latest at some instant after the call began.
 
         A read that is already under way proves nothing to a new caller, so callers share the next one.
-        In a crowd that one waits a moment for more of them. A lone caller does not wait.
+        The larger the crowd, the longer that one waits for more of them. A lone caller does not wait.
         """
         if self._next_confirmation is None:
             self._next_confirmation = self._start(self._confirm())
@@ -110,9 +111,10 @@ class Term:
 
     async def _confirm(self) -> None:
         async with self._confirming:
-            if self._was_shared:
-                await asyncio.sleep(_GATHER_S)
-            self._next_confirmation, self._was_shared, self._callers = None, self._callers > 1, 0
+            if self._last_callers > 1:
+                gather_s = _SHORTEST_GATHER_S + self._last_callers * _GATHER_EACH_S
+                await asyncio.sleep(min(gather_s, _LONGEST_GATHER_S))
+            self._next_confirmation, self._last_callers, self._callers = None, self._callers, 0
             await self._fence.confirm()
 
     async def _compact(self) -> None:

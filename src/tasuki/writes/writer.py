@@ -88,6 +88,7 @@ class Writer:
         self._to_delete: StoreChanges = {}
         self._owners: dict[int, DeploymentWrites] = {}
         self._followed: dict[str, object] = {}
+        self._plans: object = None
         self._compacting: Compact | None = None
         self._outputs: list[Output] = []
         self.follow(situation)
@@ -107,6 +108,23 @@ class Writer:
     def follow(self, situation: Situation) -> None:
         """Take in the state and the reports. Call it before any node hears of that state, and often."""
         self._situation, state = situation, situation.state
+        plans = state.deployments.stamp, state.releases.stamp, state.generations.stamp
+        if plans != self._plans:
+            self._plans = plans
+            self._follow_plans(situation)
+        for name, writes in self._deployments.items():
+            generations = state.generations.by_deployment.get(name, [])
+            if len(generations) > 1:  # The reports matter only while there is a superseded generation.
+                writes.follow(situation, state.deployments[name], generations)
+            if writes.has_garbage:
+                self._to_save[name] = None
+            if writes.revision:
+                self._consider_compacting(writes, is_settled=len(generations) <= 1)
+                if not writes.feeding.is_idle or name in self._not_live:
+                    self._to_feed[name] = None
+
+    def _follow_plans(self, situation: Situation) -> None:
+        state = situation.state
         for name in self._deployments.keys() - state.deployments.keys():
             self._to_delete.update(dict.fromkeys(self._deployments.pop(name).all_keys()))
             self._to_feed[name] = None
@@ -117,18 +135,11 @@ class Writer:
                 self._deployments[name] = DeploymentWrites(name, log.Stored())
             writes, generations = self._deployments[name], state.generations_of(name)
             plans = deployment, generations, state.releases_of(deployment)
-            # The reports matter only while there is a superseded generation.
-            if len(generations) > 1 or plans != self._followed.get(name):
+            if plans != self._followed.get(name):
                 writes.follow(situation, deployment, generations)
                 self._followed[name] = plans
             for generation in generations:
                 self._owners[generation.number] = writes
-            if writes.has_garbage:
-                self._to_save[name] = None
-            if writes.revision:
-                self._consider_compacting(writes, is_settled=len(generations) <= 1)
-                if not writes.feeding.is_idle or name in self._not_live:
-                    self._to_feed[name] = None
 
     def wait(self, ticket: int, deployment: str, *, live: int) -> None:
         """Have a ticket answered once all that is decided by now is durable, and revision `live` is live."""

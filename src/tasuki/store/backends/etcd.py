@@ -45,11 +45,21 @@ class EtcdStore:
         found: dict[str, bytes] = {}
         while True:
             page = await self._call("KV/Range", request, allowance_s=_PAGE_ALLOWANCE_S)
-            found.update((pair.key.removeprefix(_PREFIX).decode(), pair.value) for pair in page.kvs)
+            found.update(_pairs_in(page))
             if not page.more:
                 return found
             request.key = page.kvs[-1].key + b"\0"
             request.revision = request.revision or page.header.revision
+
+    async def scan_several(self, ranges: Sequence[KeyRange]) -> dict[str, bytes]:
+        request = messages.TxnRequest()
+        for keys in ranges:
+            scan = request.success.add().request_range
+            scan.key, scan.range_end = _encode(keys.start), _encode(keys.end)
+        found: dict[str, bytes] = {}
+        for answer in (await self._call("KV/Txn", request, allowance_s=_PAGE_ALLOWANCE_S)).responses:
+            found.update(_pairs_in(answer.response_range))
+        return found
 
     async def swap(self, key: str, old: bytes | None, new: bytes, write: Write) -> bytes | None:
         request = messages.TxnRequest(compare=[_holds(key, old)])
@@ -108,6 +118,10 @@ def _holds(key: str, value: bytes | None) -> Any:
     if value is None:
         return messages.Compare(key=_encode(key), target=messages.Compare.VERSION, version=0)
     return messages.Compare(key=_encode(key), target=messages.Compare.VALUE, value=value)
+
+
+def _pairs_in(reply: Any) -> dict[str, bytes]:
+    return {pair.key.removeprefix(_PREFIX).decode(): pair.value for pair in reply.kvs}
 
 
 def _only_value(reply: Any) -> bytes | None:

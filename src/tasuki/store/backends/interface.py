@@ -52,6 +52,9 @@ class Store(Protocol):
     async def scan(self, keys: KeyRange, *, keys_only: bool = False) -> dict[str, bytes]:
         """The range as it was at one instant, in order. With `keys_only`, every value is empty."""
 
+    async def scan_several(self, ranges: Sequence[KeyRange]) -> dict[str, bytes]:
+        """Up to MAX_OPERATIONS small ranges, at the cost of one call."""
+
     async def swap(self, key: str, old: bytes | None, new: bytes, write: Write) -> bytes | None:
         """If `key` holds `old`, make it `new` and apply `write`, atomically and durably.
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -37,6 +37,11 @@ class SqliteStore:
         value = "x''" if keys_only else "value"
         query = f"SELECT key, {value} FROM pairs WHERE key >= ? AND key < ? ORDER BY key"
         return await self._run(lambda database: dict(database.execute(query, (keys.start, keys.end))))
+
+    async def scan_several(self, ranges: Sequence[KeyRange]) -> dict[str, bytes]:
+        query = "SELECT key, value FROM pairs WHERE " + " OR ".join(["key >= ? AND key < ?"] * len(ranges))
+        bounds = [bound for keys in ranges for bound in (keys.start, keys.end)]
+        return await self._run(lambda database: dict(database.execute(query, bounds)))
 
     async def swap(self, key: str, old: bytes | None, new: bytes, write: Write) -> bytes | None:
         def transaction(database: sqlite3.Connection) -> bytes | None:

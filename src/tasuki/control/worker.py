@@ -1,0 +1,144 @@
+"""One worker process, from both ends of its socket.
+
+A process pool would give each worker two threads in the leader. On a full machine, every hand-over of the
+interpreter's lock between those and the event loop waits for a core. So the loop itself talks to workers.
+"""
+
+import asyncio
+import gc
+import os
+import pickle
+import resource
+import select
+import signal
+import socket
+import threading
+import traceback
+from collections.abc import Callable
+from multiprocessing import connection, parent_process
+from multiprocessing.context import ForkServerContext
+from multiprocessing.reduction import ForkingPickler
+from typing import TypeVar, cast
+
+from tasuki.errors import InputError, TasukiError, UnavailableError
+
+LONGEST_JOB_S = 60
+MOST_MEMORY_BYTES = 8 << 30
+
+_LENGTH_BYTES = 8
+_OBJECTS_TO_COLLECT_IN_A_JOB = 3_000_000
+"""Collecting in a job mostly walks a program that is still in use, and took up to a third of a split."""
+_IDLE_BEFORE_COLLECTING_S = 0.5
+_OBJECTS_WORTH_COLLECTING = 50_000
+
+Result = TypeVar("Result")
+
+
+class WorkerLostError(UnavailableError):
+    """The process has died, and its job with it."""
+
+
+class Worker:
+    """Runs one job at a time. The first starts the process, which calls `set_up`."""
+
+    def __init__(self, context: ForkServerContext, set_up: Callable[[], None]) -> None:
+        self._context = context
+        self._set_up = set_up
+        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+
+    async def run(self, job: Callable[[], Result]) -> Result:
+        """Return or raise what a picklable job does. A worker whose caller is cancelled must be closed."""
+        request = _framed(job)
+        try:
+            reader, writer = self._streams = self._streams or await self._start()
+            writer.writelines(request)
+            length = int.from_bytes(await reader.readexactly(_LENGTH_BYTES))
+            reply = await reader.readexactly(length)
+        except (EOFError, OSError) as error:
+            self.close()
+            raise WorkerLostError("A solver process died. Nothing has changed.") from error
+        outcome = pickle.loads(reply)
+        if isinstance(outcome, Exception):
+            raise outcome
+        return cast(Result, outcome)
+
+    def close(self) -> None:
+        """The process ends once it has finished its job."""
+        if self._streams:
+            self._streams[1].transport.abort()
+
+    async def _start(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        ours, theirs = socket.socketpair()
+        with theirs:
+            process = self._context.Process(target=_serve, args=(theirs, self._set_up), daemon=True)
+            try:
+                await asyncio.to_thread(process.start)
+            except BaseException:
+                ours.close()
+                raise
+        return await asyncio.open_unix_connection(sock=ours, limit=1 << 24)
+
+
+def _framed(message: object) -> tuple[bytes, bytes]:
+    pickled = bytes(ForkingPickler.dumps(message, pickle.HIGHEST_PROTOCOL))
+    return len(pickled).to_bytes(_LENGTH_BYTES), pickled
+
+
+# In the worker
+
+
+def _serve(sock: socket.socket, set_up: Callable[[], None]) -> None:
+    _confine()
+    set_up()
+    sock.setblocking(True)
+    with sock.makefile("rb") as incoming:
+        try:
+            while length := int.from_bytes(incoming.read(_LENGTH_BYTES)):
+                sock.sendall(b"".join(_reply_to(incoming.read(length))))
+                _collect_when_idle(sock)
+        except ConnectionError:
+            return
+
+
+def _confine() -> None:
+    gc.freeze()
+    gc.set_threshold(_OBJECTS_TO_COLLECT_IN_A_JOB, 1, 1)
+    resource.setrlimit(resource.RLIMIT_DATA, (MOST_MEMORY_BYTES, resource.getrlimit(resource.RLIMIT_DATA)[1]))
+    signal.signal(signal.SIGPROF, _give_up)
+    # It leaves Ctrl-C to the orchestrator, and ends when that does, however that ends.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=_die_with_parent, daemon=True).start()
+
+
+def _die_with_parent() -> None:
+    if parent := parent_process():
+        connection.wait([parent.sentinel])
+        os._exit(0)
+
+
+def _give_up(*_: object) -> None:
+    raise InputError(f"The deployment is too large: compiling it takes more than {LONGEST_JOB_S} s.")
+
+
+def _reply_to(request: bytes) -> tuple[bytes, bytes]:
+    try:
+        signal.setitimer(signal.ITIMER_PROF, LONGEST_JOB_S)
+        try:
+            return _framed(pickle.loads(request)())
+        finally:
+            signal.setitimer(signal.ITIMER_PROF, 0)
+    except MemoryError:
+        return _framed(InputError("The deployment is too large: compiling it takes too much memory."))
+    except Exception as error:
+        if not isinstance(error, TasukiError):
+            error.add_note(f"In a worker:\n{traceback.format_exc()}")
+        return _framed(error)
+
+
+def _collect_when_idle(sock: socket.socket) -> None:
+    """An edit's next job often comes at once, and should not wait for the garbage of its last."""
+    if gc.get_count()[0] > _OBJECTS_WORTH_COLLECTING:
+        poller = select.poll()
+        poller.register(sock, select.POLLIN)
+        if not poller.poll(1000 * _IDLE_BEFORE_COLLECTING_S):
+            gc.collect()
