@@ -64,6 +64,8 @@ class Leader:
     While it `is_slow`, saves and jobs take time. While it `is_stalled`, it only listens.
     """
 
+    is_stalled = False
+
     def __init__(self, world: "World") -> None:
         self.world, self.rng, self.store = world, world.rng, world.store
         self.epoch = self.store.epoch = self.store.epoch + 1
@@ -73,7 +75,7 @@ class Leader:
             world.network, state, world.now_s, epoch=self.epoch, splitters=2, policy=world.policy
         )
         self.crash_rate = 0.0
-        self.is_slow = self.is_stalled = False
+        self.is_slow = False
         self.deleted: set[str] = set()
         self.answers: dict[int, object] = {}
         self._observer = Observer(world.fabric.neighbours)
@@ -110,10 +112,10 @@ class Leader:
 
     def work(self) -> None:
         """Runs it until it has nothing more to do at this instant."""
-        if self.is_stalled:
-            return
         now_s = self.world.now_s
         for _ in range(MOST_TICKS_IN_AN_INSTANT):
+            if self.is_stalled:
+                return
             due = [finish for at_s, finish in self._under_way if at_s <= now_s]
             self._under_way = [each for each in self._under_way if each[0] > now_s]
             for finish in due:

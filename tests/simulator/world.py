@@ -30,7 +30,6 @@ from tests.simulator.nodes import Wiring
 from tests.simulator.promises import ALL_OR_NOTHING, DURABLE, NO_DROPS, PROGRESS, Promises, expect
 from tests.simulator.tenants import Setting
 
-TICK_S = 0.1
 TURNS_PER_TICK = 3
 SETTLE_S = 90.0
 STILL_S = 12.0
@@ -64,6 +63,7 @@ class World:
     leader_type = Leader
     promises_type = Promises
     policy = DEFAULT_POLICY
+    tick_s = 0.1
 
     def __init__(
         self,
@@ -132,7 +132,7 @@ class World:
             self.settle(self._undecided)
             before, end_s = self.leader.state, self.now_s + STILL_S
             while self.now_s < end_s and self._is_as(before):
-                self.now_s += 1 - TICK_S  # Only the leader's timers are running.
+                self.now_s += 1 - self.tick_s  # Only the leader's timers are running.
                 self.tick(lambda: None)
             if self._is_as(before):
                 return self._check_rest(before)
@@ -178,7 +178,7 @@ class World:
         return {deployment.id: waiting_for(situation, deployment) for deployment in behind}
 
     def tick(self, happen: Callable[[], None]) -> None:
-        self.now_s += TICK_S
+        self.now_s += self.tick_s
         due, self._later = (
             [a for a in self._later if a[0] <= self.now_s],
             [a for a in self._later if a[0] > self.now_s],
@@ -264,13 +264,15 @@ class World:
                 deployment, tenants.first_build(self.rng, self.fabric, deployment, name, self.setting)
             )
 
-    def send_version(self, deployment: str, build: Build) -> int:
+    def send_version(
+        self, deployment: str, build: Build, judge: Callable[[object], None] | None = None
+    ) -> int:
         """Submits a version, and gives the ticket of its answer."""
         document, chain = self.new_document(deployment, build), build.chain
         fresh_id = f"{deployment}+" if deployment in self.leader.state.deployments else deployment
         submission = Submission(chain.name, chain.service, document, Caller("tenant"), fresh_id)
         return self.leader.ask(
-            reconciler.Submit(submission), partial(self._judge_answer, self.leader, document)
+            reconciler.Submit(submission), judge or partial(self._judge_answer, self.leader, document)
         )
 
     def new_document(self, deployment: str, build: Build) -> str:
