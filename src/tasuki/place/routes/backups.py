@@ -19,7 +19,17 @@ from itertools import pairwise
 from tasuki.forwarding import TO_STANDBY, Deliver, Ingress, Run
 from tasuki.p4 import PASS_PORT
 from tasuki.place.routes.graph import Graph, NextHopGroups, NextHops
-from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Obstacles, Path, Pathfinder, add_load
+from tasuki.place.routes.paths import (
+    SPARING,
+    Ledger,
+    Link,
+    Loads,
+    Margin,
+    Obstacles,
+    Path,
+    Pathfinder,
+    add_load,
+)
 from tasuki.place.routes.registers import Hosts
 from tasuki.place.routes.traffic import EcmpPath, Traffic
 
@@ -27,7 +37,7 @@ _SLACK_HOPS = 4
 """How much longer than the distance a bypass may be, if that keeps it off new switches."""
 
 _MOST_VISITS = 128
-_MARGINS = (Margin(spares=True), Margin())
+_MARGINS = (SPARING, Margin())
 
 
 @dataclass(frozen=True, slots=True)
@@ -230,7 +240,13 @@ class Protector:
             admits = self._ledger.admits(mbps, margin, shifted)
             if admits and path and not all(map(admits, pairwise(path))):
                 roomy = self._finder.find(
-                    start, goal, obstacles, admits, slack_hops=_SLACK_HOPS, most_visits=_MOST_VISITS
+                    start,
+                    goal,
+                    obstacles,
+                    admits,
+                    slack_hops=_SLACK_HOPS,
+                    most_hops=len(path) - 1 + margin.worth_hops,
+                    most_visits=_MOST_VISITS,
                 )
                 if roomy is None:
                     continue

@@ -9,7 +9,17 @@ from typing import NamedTuple
 
 from tasuki.place.model import Load
 from tasuki.place.network import FAR
-from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Path, Pathfinder, add_load, larger_load
+from tasuki.place.routes.paths import (
+    SPARING,
+    Ledger,
+    Link,
+    Loads,
+    Margin,
+    Path,
+    Pathfinder,
+    add_load,
+    larger_load,
+)
 from tasuki.place.routes.traffic import EcmpPath, Traffic, loads_by_port
 
 COMFORTABLE_FILL = 0.85
@@ -24,7 +34,7 @@ _NOTHING = 1e-12
 _IDLE_PAIR_MBPS = 1e-6
 
 # From generous to desperate: how full links may get, and the least part of a share that is worth a path.
-_GENEROUS_ATTEMPTS = ((Margin(fill=COMFORTABLE_FILL, spares=True), 1.0), (Margin(spares=True), 0.5))
+_GENEROUS_ATTEMPTS = ((SPARING._replace(fill=COMFORTABLE_FILL), 1.0), (SPARING, 0.5))
 _PLAIN_ATTEMPTS = ((Margin(), 1.0), (Margin(), 0.25), (Margin(), 0.001))
 
 _Hops = Callable[[str, str], int]
@@ -139,7 +149,10 @@ class EcmpRouter:
             pending = dict(laid)
             found: list[Path] = []
             for ends, mbps in wanted:
-                leg = self._finder.find(*ends, admits=self._ledger.admits(share * mbps, margin, pending))
+                admits = self._ledger.admits(share * mbps, margin, pending)
+                leg = self._finder.find(
+                    *ends, admits=admits, most_hops=self._view.hops(*ends) + margin.worth_hops
+                )
                 if leg is None or len(leg) - 1 > hops(*ends):
                     lengths[ends] = len(leg) - 1 if leg else FAR
                     break

@@ -5,8 +5,9 @@ import math
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from functools import cache, partial
 from itertools import pairwise
+from typing import NamedTuple
 
 from tasuki.place.model import GENERATIONS, TOLERANCE_MBPS, Chain, Load, Occupancy
 from tasuki.place.network import FAR, Network, View
@@ -57,20 +58,42 @@ def entries_are_scarce(network: Network, chain: Chain, occupancy: Occupancy) -> 
     return 4 * sum(is_short) >= len(is_short)
 
 
-@dataclass(frozen=True, slots=True)
-class Margin:
-    """What may be used of a link: `fill` of its capacity, less the others' backups if it `spares` them."""
+class Margin(NamedTuple):
+    """What may be used of a link: `fill` of its capacity, less the others' backups if it `spares` them.
+
+    A margin is a courtesy, and is worth a path that is `worth_hops` longer. A path that went further for it
+    would take more from the other links than it left on these.
+    """
 
     fill: float = 1.0
     spares: bool = False
+    worth_hops: int = FAR
+
+
+SPARING = Margin(spares=True, worth_hops=2)
+
+
+class _LeftByOthers(dict[Link, float]):
+    """What the other deployments leave of each link, within a margin. Each is worked out when first asked."""
+
+    def __init__(self, capacity_mbps: Load, occupancy: Occupancy, margin: Margin) -> None:
+        self._capacity_mbps = capacity_mbps
+        self._occupancy = occupancy
+        self._margin = margin
+
+    def __missing__(self, link: Link) -> float:
+        taken = self._occupancy.load.get(link, 0.0)
+        if self._margin.spares:
+            taken += self._occupancy.spare_load.get(link, 0.0)
+        left = self[link] = self._capacity_mbps.get(link, math.inf) * self._margin.fill - taken
+        return left
 
 
 class Ledger:
     """The room on each link, as a deployment's own load is added."""
 
     def __init__(self, capacity_mbps: Load, occupancy: Occupancy) -> None:
-        self._capacity_mbps = capacity_mbps
-        self._occupancy = occupancy
+        self._left = cache(partial(_LeftByOthers, capacity_mbps, occupancy))
         self._own: Loads = {}
 
     def add(self, load: Load, times: float = 1.0) -> None:
@@ -78,20 +101,17 @@ class Ledger:
             self._own[link] = self._own.get(link, 0.0) + mbps * times
 
     def room_mbps(self, link: Link, margin: Margin) -> float:
-        taken = self._occupancy.load.get(link, 0.0) + self._own.get(link, 0.0)
-        if margin.spares:
-            taken += self._occupancy.spare_load.get(link, 0.0)
-        return self._capacity_mbps.get(link, math.inf) * margin.fill - taken
+        return self._left(margin)[link] - self._own.get(link, 0.0)
 
     def admits(self, mbps: float, margin: Margin, besides: Load) -> Callable[[Link], bool] | None:
         """Returns a test of whether a link has room for this much more. None where every link has."""
         if not mbps:
             return None
-        return lambda link: self.room_mbps(link, margin) - besides.get(link, 0.0) >= mbps - TOLERANCE_MBPS
+        left, own, needed = self._left(margin), self._own, mbps - TOLERANCE_MBPS
+        return lambda link: left[link] - own.get(link, 0.0) - besides.get(link, 0.0) >= needed
 
 
-@dataclass(frozen=True, slots=True)
-class Obstacles:
+class Obstacles(NamedTuple):
     """What a path must keep off. It may start at one of `nodes`. `links` has both directions."""
 
     nodes: frozenset[str] = frozenset()
@@ -150,31 +170,33 @@ class Pathfinder:
         admits: Callable[[Link], bool] | None = None,
         *,
         slack_hops: int = 0,
+        most_hops: int = FAR,
         most_visits: int = FAR,
     ) -> Path | None:
         """Finds a path of one link or more, whose links pass the test `admits`.
 
-        It may be `slack_hops` longer than need be, to stay in the footprint. The search gives up
-        after looking beyond `most_visits` switches.
+        It may be `slack_hops` longer than need be, to stay in the footprint, and never longer than
+        `most_hops`. The search gives up after looking beyond `most_visits` switches.
         """
         fewest = self.view.hops(start, goal)
         if fewest >= FAR or goal in obstacles.nodes:
             return None
-        near = self._known_path(start, goal, obstacles, admits)
+        query = _Query(start, goal, obstacles, admits, most_hops)
+        near = self._known_path(query)
         if near is None or len(near) - 1 > fewest + slack_hops:
-            query = _Query(start, goal, obstacles, admits)
             near = near or self._search(query, self.footprint, FAR)
             if near is None or len(near) - 1 > fewest + slack_hops:
-                far = self._search(query, None, most_visits)
-                near = min(filter(None, (near, far)), key=len, default=None)
+                shorter = query._replace(most_hops=len(near) - 2) if near else query
+                near = self._search(shorter, None, most_visits) or near
             if near:
                 self.remember(near)
         return near
 
     def find_with_room(self, start: str, goal: str, ledger: Ledger, mbps: float) -> Path | None:
         """A path that spares the others' backups, or else one with room for this load, or else any."""
-        for margin in (Margin(spares=True), Margin()):
-            if path := self.find(start, goal, admits=ledger.admits(mbps, margin, {})):
+        for margin in (SPARING, Margin()):
+            most_hops = self.view.hops(start, goal) + margin.worth_hops
+            if path := self.find(start, goal, admits=ledger.admits(mbps, margin, {}), most_hops=most_hops):
                 return path
         return self.find(start, goal)
 
@@ -184,57 +206,64 @@ class Pathfinder:
         """A path that crosses the draining switches only where there is no other way."""
         return self.find(start, goal, Obstacles(draining), slack_hops=slack_hops) or self.find(start, goal)
 
-    def _known_path(
-        self, start: str, goal: str, obstacles: Obstacles, admits: Callable[[Link], bool] | None
-    ) -> Path | None:
-        for path in self._known[start, goal]:
-            if obstacles.allow(path) and (admits is None or all(map(admits, pairwise(path)))):
+    def _known_path(self, query: "_Query") -> Path | None:
+        for path in self._known[query.start, query.goal]:
+            is_allowed = len(path) - 1 <= query.most_hops and query.obstacles.allow(path)
+            if is_allowed and (query.admits is None or all(map(query.admits, pairwise(path)))):
                 return path
         return None
 
     def _search(self, query: "_Query", within: set[str] | None, most_visits: int) -> Path | None:
         """Searches greedily towards the goal (weighted A*), among the switches `within` or else all."""
-        view, goal, banned = self.view, query.goal, query.obstacles.nodes
-        last_steps = {node for node in view.beside(goal) if query.allows((node, goal))}
-        last_steps -= banned - {query.start}
-        if query.start in view.network.fabric.endpoints and goal in view.beside(query.start):
-            last_steps.add(query.start)
+        start, goal, obstacles, _, most_hops = query
+        view, allows, footprint, metrics = self.view, query.link_test(), self.footprint, self._metrics
+        last_steps = set(view.beside(goal)) - (obstacles.nodes - {start})
+        if start in view.network.fabric.endpoints and goal in view.beside(start):
+            last_steps.add(start)
+        if not any(allows((node, goal)) for node in last_steps):
+            return None
         index, distances = view.network.index, view.distances(goal)
-        heap: list[tuple[float, float, Path]] = [(0.0, 0.0, (query.start,))]
-        closed = {goal, *banned} - {query.start}
-        while heap and last_steps and most_visits:
+        heap: list[tuple[float, float, Path]] = [(0.0, 0.0, (start,))]
+        closed = {goal, *obstacles.nodes} - {start}
+        while heap and most_visits:
             _, cost, path = heapq.heappop(heap)
             node = path[-1]
-            if node in closed or (len(path) > 1 and not query.allows((path[-2], node))):
+            if node in closed or (len(path) > 1 and not allows((path[-2], node))):
                 continue
-            if node in last_steps and query.allows((node, goal)):
+            if node in last_steps and allows((node, goal)):
                 return (*path, goal)
             closed.add(node)
             most_visits -= 1
             steps = view.beside(node) if within is None else view.beside(node) & within
             for step in steps - closed:
-                reached = cost + 1 + self._link_metric(step)
-                heapq.heappush(heap, (reached + _GREED * distances[index[step]], reached, (*path, step)))
+                hops_left = distances[index[step]]
+                if len(path) + hops_left <= most_hops:
+                    reached = cost + 1 + (metrics.get(step) or self._link_metric(step))
+                    reached += 0.0 if step in footprint else _NEW_SWITCH_METRIC
+                    heapq.heappush(heap, (reached + _GREED * hops_left, reached, (*path, step)))
         return None
 
     def _link_metric(self, switch: str) -> float:
-        """What a hop to this switch costs beyond the hop itself."""
-        if switch not in self._metrics:
-            # Idle switches are kept clear for edits. The scatter spreads deployments over equal paths.
-            metric = 0.0 if switch in self._occupancy.stages else _IDLE_SWITCH_METRIC
-            metric += _SCATTER_METRIC * (zlib.crc32(switch.encode()) * (self._salt | 1) % 1009) / 1009
-            if self.most_entries(switch) < self._entries_wanted:
-                metric += _CROWDED_SWITCH_METRIC
-            self._metrics[switch] = metric
-        return self._metrics[switch] + (0.0 if switch in self.footprint else _NEW_SWITCH_METRIC)
+        """Works out what a hop to this switch costs beyond the hop itself."""
+        # Idle switches are kept clear for edits. The scatter spreads deployments over equal paths.
+        metric = 0.0 if switch in self._occupancy.stages else _IDLE_SWITCH_METRIC
+        metric += _SCATTER_METRIC * (zlib.crc32(switch.encode()) * (self._salt | 1) % 1009) / 1009
+        if self.most_entries(switch) < self._entries_wanted:
+            metric += _CROWDED_SWITCH_METRIC
+        self._metrics[switch] = metric
+        return metric
 
 
-@dataclass(frozen=True, slots=True)
-class _Query:
+class _Query(NamedTuple):
     start: str
     goal: str
     obstacles: Obstacles
     admits: Callable[[Link], bool] | None
+    most_hops: int
 
-    def allows(self, link: Link) -> bool:
-        return link not in self.obstacles.links and (self.admits is None or self.admits(link))
+    def link_test(self) -> Callable[[Link], bool]:
+        """Returns a test of whether the path may take a link."""
+        banned, admits = self.obstacles.links, self.admits
+        if admits and not banned:
+            return admits
+        return lambda link: link not in banned and (admits is None or admits(link))
