@@ -50,7 +50,9 @@ class Record:
         for kind, waits_s in sorted(self.waits_s.items()):
             ranked = sorted(waits_s)
             median_s, p99_s = ranked[len(ranked) // 2], ranked[len(ranked) * 99 // 100]
-            lines.append(f"{len(ranked)} {kind}: median {median_s:.1f} s, p99 {p99_s:.1f}, worst {ranked[-1]:.1f}")
+            lines.append(
+                f"{len(ranked)} {kind}: median {median_s:.1f} s, p99 {p99_s:.1f}, worst {ranked[-1]:.1f}"
+            )
         lines.append(", ".join(f"{count} {name}" for name, count in sorted(self.counts.items())))
         lines.append(", ".join(f"{name} {took_s:.1f} s" for name, took_s in self.processor_s.most_common()))
         return "\n".join(f"    {line}" for line in lines)
@@ -219,7 +221,9 @@ def main() -> None:
     options = parser().parse_args()
     seeds = range(options.first_seed, options.first_seed + options.seeds)
     with ProcessPoolExecutor(options.cores) as pool:
-        runs = {shape: [pool.submit(measure, shape, seed, options) for seed in seeds] for shape in options.shapes}
+        runs = {
+            shape: [pool.submit(measure, shape, seed, options) for seed in seeds] for shape in options.shapes
+        }
         for shape, futures in runs.items():
             total = Record()
             for future in futures:

@@ -9,20 +9,24 @@ The rehearsal starts from a fabric at rest, with every passing detour ended and 
 planner may get through sooner. But if it does not, the fabric does come to rest, and it tries again then.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, replace
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.place import Load, Occupancy, Outage, Placement, Routing, is_overloaded
+from tasuki.place import TOLERANCE_MBPS, Load, Occupancy, Outage, Placement, Routing, is_overloaded
 from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.room import Charges, charge_for, largest_charge, others_of, wanted_by
+from tasuki.rollout.room import charge_for, largest_charge, others_of, wanted_by
 from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release
 
 _ROOMY_SHARE = 0.85
 """Where backups would fill no link beyond this share, a detour is sure to be found, and is not worked out."""
+
+_DETOURS = ""
+"""Stands in for a deployment's id where the detours of several are charged."""
 
 _Hosts = tuple[tuple[str, ...], ...]
 _Copies = set[tuple[str, str]]
@@ -205,7 +209,7 @@ class _Rehearsal:
         self._state = state = situation.state
         self._absent = absent
         self._newest = state.newest_generations()
-        self._routed: dict[tuple[int, _Hosts, bool], Routing] = {}
+        self._routed: dict[tuple[int, _Hosts], Routing] = {}
         self._running: dict[str, Release] = {}
         self._charges: dict[str, Occupancy] = {}
         for deployment in state.deployments.values():
@@ -214,6 +218,7 @@ class _Rehearsal:
             newest = self._newest.get(deployment.id)
             lasting = [newest] if newest and self._is_at_rest(newest) else []
             self._charges[deployment.id] = charge_for(*state.releases_of(deployment), *lasting)
+        self._total = others_of(self._charges, None)
 
         # Any of them may be the first to take its detour, so none is made to leave room for another's.
         self._detours = {
@@ -296,13 +301,8 @@ class _Rehearsal:
         hosts = self._hosts(coming, held)
         if self._is_as_placed(coming, hosts) and not (serving and self._are_divided(serving, coming)):
             return None  # The gate has reserved room for just these routes.
-        old = NO_ROUTES
-        if serving:
-            old = self._routes_at_rest(deployment, serving, self._hosts(serving, held), with_backups=False)
-        job = RouteJob(
-            deployment, coming.chain, hosts, coming.placement.routes, Outage(self._absent), old.holders
-        )
-        reasons = harm(old, self._run(replace(job, with_backups=False), self._charges))
+        old = self._routes_at_rest(deployment, serving, self._hosts(serving, held)) if serving else NO_ROUTES
+        reasons = harm(old, self._route(deployment, coming, hosts, after=old))
         if not reasons and not all(hosts):
             reasons = (Reason("copies", "All copies of a segment are on switches under maintenance."),)
         if not reasons:
@@ -328,51 +328,43 @@ class _Rehearsal:
         """Route everyone around a switch, in the planner's order, and say what harm that does."""
         crossing = {}
         for name, release in self.others(subject).items():
-            is_on_detour = name in self._detours and switch in self._detours[name].lasting
-            if is_on_detour or switch in release.placement.route_entries or switch in release.switches:
+            if (
+                name in self._detours
+                or switch in release.placement.route_entries
+                or switch in release.switches
+            ):
                 crossing[name] = release, self._hosts_at_rest(name, release)
         if serving:
             crossing[subject] = serving, self._hosts(serving, held)
         routes = {name: self._known_routes(name, *crossing[name]) for name in crossing}
-        moving = [each for each in routes.values() if _carries_through(each, switch)]
+        moving = {name: each for name, each in routes.items() if _carries_through(each, switch)}
 
-        charges = dict(self._charges)
+        added: dict[tuple[str, str], float] = defaultdict(float)
         for name, (release, hosts) in sorted(crossing.items()):
             if self._is_indispensable(switch, release, hosts):
                 return (Reason("no_path", "It has a segment's last copy, or is a rack's last switch."),)
-            if _has_backups(release, routes[name]) and self._has_room(routes[name], moving):
+            if name in moving:
+                is_sure = _has_backups(release, routes[name]) and self._has_room(
+                    routes[name], moving.values()
+                )
+            else:
+                is_sure = _has_backups(release, routes[name]) or not self._divides(switch)
+            if is_sure:
                 continue
-            if reasons := self._route_around(switch, name, release, hosts, charges):
-                return reasons
-        return ()
-
-    def _route_around(
-        self, switch: str, deployment: str, release: Release, hosts: _Hosts, charges: dict[str, Occupancy]
-    ) -> tuple[Reason, ...]:
-        """Add one deployment's detour to the `charges`, unless there are reasons against it."""
-        remembered, key = self._situation.memory.detours, (release, hosts, switch, self._absent)
-        added = remembered.get(key)
-        if added is None or not self._are_roomy(added, others_of(charges, deployment)):
-            old = self._routes_at_rest(deployment, release, hosts, with_backups=False)
-            others = tuple(tuple(host for host in row if host != switch) for row in hosts)
-            outage = Outage(self._absent, draining=frozenset([switch]))
-            job = RouteJob(deployment, release.chain, others, release.placement.routes, outage, old.holders)
-            new = self._run(replace(job, with_backups=False), charges)
+            old = self._routes_at_rest(name, release, hosts)
+            new = self._route(name, release, hosts, after=old, draining=switch, beside=added)
             if reasons := harm(old, new):
                 return reasons
-            reserved = release.placement.load
-            added = {link: mbps for link, mbps in new.load.items() if mbps > reserved.get(link, 0.0)}
-            remembered[key] = added
-        charge = charges[deployment]
-        charges[deployment] = largest_charge([charge, Occupancy(load=added)], charge.route_entries)
+            for link, mbps in new.load.items():
+                added[link] += max(0.0, mbps - self._charges[name].load.get(link, 0.0))
         return ()
 
-    def _are_roomy(self, load: Load, others: Occupancy) -> bool:
-        capacity_mbps = self._situation.fabric.capacity_mbps
-        return all(
-            mbps + others.load.get(link, 0.0) <= _ROOMY_SHARE * capacity_mbps.get(link, 0.0)
-            for link, mbps in load.items()
-        )
+    def _divides(self, switch: str) -> bool:
+        """Say whether two neighbours of a switch have no path between them but through it."""
+        network = self._situation.network
+        beside = network.without(Outage(self._absent)).beside(switch)
+        view = network.without(Outage(self._absent | {switch}))
+        return len(set(map(view.island, beside))) > 1
 
     def _is_indispensable(self, switch: str, release: Release, hosts: _Hosts) -> bool:
         """Say whether the planner would keep a switch for a release, even one whose flows are stranded."""
@@ -382,14 +374,14 @@ class _Rehearsal:
         ]
         return (switch,) in hosts or {switch} in uplinks
 
-    def _has_room(self, routes: Placement | Routing, moving: list[Placement | Routing]) -> bool:
+    def _has_room(self, routes: Placement | Routing, moving: Collection[Placement | Routing]) -> bool:
         """Say whether a deployment's backups have ample room, beside those of all that must be `moving`."""
-        if not any(routes is each for each in moving):
-            return True
-        detoured = {
-            link: sum(each.spare_load.get(link, 0.0) for each in moving) for link in routes.spare_load
-        }
-        return self._are_roomy(detoured, self._total)
+        capacity_mbps = self._situation.fabric.capacity_mbps
+        for link in routes.spare_load:
+            detoured_mbps = sum(each.spare_load.get(link, 0.0) for each in moving)
+            if self._total.load.get(link, 0.0) + detoured_mbps > _ROOMY_SHARE * capacity_mbps.get(link, 0.0):
+                return False
+        return True
 
     # Copies and routes at rest
 
@@ -436,30 +428,70 @@ class _Rehearsal:
             return self._detours.get(deployment) or self.healed_routes(deployment, release)
         return self._routes_at_rest(deployment, release, hosts)
 
-    def _routes_at_rest(
-        self, deployment: str, release: Release, hosts: _Hosts, *, with_backups: bool = True
-    ) -> Routing:
-        """Return a release's routes on these copies. Judging harm needs no backups, which take longest."""
+    def _routes_at_rest(self, deployment: str, release: Release, hosts: _Hosts) -> Routing:
+        """Return a release's routes on these copies."""
         newest = self._newest.get(deployment)
         if newest and (newest.release, newest.hosts) == (release.serial, hosts) and self._is_at_rest(newest):
             return newest.routing
-        key = release.serial, hosts, with_backups
-        if key not in self._routed:
-            outage = Outage(self._absent)
-            job = RouteJob(deployment, release.chain, hosts, release.placement.routes, outage, {})
-            self._routed[key] = self._run(replace(job, with_backups=with_backups), self._charges)
-        return self._routed[key]
+        if (release.serial, hosts) not in self._routed:
+            self._routed[release.serial, hosts] = self._route(deployment, release, hosts, after=NO_ROUTES)
+        return self._routed[release.serial, hosts]
 
-    def _run(self, job: RouteJob, charges: Charges) -> Routing:
-        """Route a deployment. One that cannot be routed at all stands in nobody's way here."""
-        with self._situation.containing_faults(job.deployment):
-            return job.run(self._situation.network, charges)
-        return NO_ROUTES
+    def _route(
+        self,
+        deployment: str,
+        release: Release,
+        hosts: _Hosts,
+        *,
+        after: Routing,
+        draining: str | None = None,
+        beside: Load | None = None,
+    ) -> Routing:
+        """Route a release `beside` others' detours. Judging harm needs no backups, which take longest.
+
+        Every edit rehearses all unfinished rollouts again. So routes are remembered, and serve while they fit.
+        """
+        outage, beside = (
+            Outage(self._absent, draining=frozenset([draining] if draining else [])),
+            beside or {},
+        )
+        remembered, key = (
+            self._situation.memory.detours,
+            (release, hosts, outage, tuple(after.holders.items())),
+        )
+        routing = remembered.get(key)
+        if routing and self._fits(deployment, routing.load, beside):
+            return routing
+        left = tuple(tuple(host for host in row if host != draining) for row in hosts)
+        job = RouteJob(
+            deployment,
+            release.chain,
+            left,
+            release.placement.routes,
+            outage,
+            after.holders,
+            with_backups=False,
+        )
+        # One that cannot be routed at all stands in nobody's way here.
+        routing = NO_ROUTES
+        with self._situation.containing_faults(deployment):
+            routing = job.run(self._situation.network, {**self._charges, _DETOURS: Occupancy(load=beside)})
+            if not is_overloaded(routing):
+                remembered[key] = routing
+        return routing
+
+    def _fits(self, deployment: str, load: Load, beside: Load) -> bool:
+        capacity_mbps, own = self._situation.fabric.capacity_mbps, self._charges[deployment].load
+        for link, mbps in load.items():
+            others_mbps = self._total.load.get(link, 0.0) - own.get(link, 0.0) + beside.get(link, 0.0)
+            if others_mbps + mbps > capacity_mbps[link] + TOLERANCE_MBPS:
+                return False
+        return True
 
 
 def _has_backups(release: Release, routes: Placement | Routing) -> bool:
-    """Say whether all flows have a way round any one switch, whatever room is on it."""
-    if isinstance(routes, Routing) and routes.stranded:
+    """Say whether all flows are known to have a way round any one switch, whatever room is on it."""
+    if all(route.share for route in routes.routes) or (isinstance(routes, Routing) and routes.stranded):
         return False
     is_sound = all(warning.code == "backup_capacity" for warning in routes.warnings)
     return is_sound and release.chain.service.copies > 1

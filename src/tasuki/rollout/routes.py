@@ -438,7 +438,11 @@ def still_fits(
     before: Charges,
     now: Charges,
 ) -> bool:
-    """Say whether each link of a routing that others have taken since has room for all loads and backups."""
+    """Say whether each link of a routing that others have taken since has room for all loads and backups.
+
+    Backups that were short of room anyway would be so again, and then only the loads count.
+    """
+    backups_fitted = all(warning.code != "backup_capacity" for warning in routing.warnings)
     own = routing.load.keys() | routing.spare_load.keys()
     contested: set[tuple[str, str]] = set()
     for name, charge in now.items():
@@ -446,10 +450,14 @@ def still_fits(
             contested |= own.intersection(charge.load) | own.intersection(charge.spare_load)
     earlier, others = others_of(before, deployment), others_of(now, deployment)
     for link in contested:
-        load, spare = others.load.get(link, 0.0), others.spare_load.get(link, 0.0)
-        has_grown = load > earlier.load.get(link, 0.0) or spare > earlier.spare_load.get(link, 0.0)
-        mine = routing.load.get(link, 0.0) + routing.spare_load.get(link, 0.0)
-        if has_grown and load + spare + mine > capacity_mbps[link]:
+        taken, earlier_taken = others.load.get(link, 0.0), earlier.load.get(link, 0.0)
+        mine = routing.load.get(link, 0.0)
+        has_grown = taken > earlier_taken
+        if backups_fitted:
+            has_grown |= others.spare_load.get(link, 0.0) > earlier.spare_load.get(link, 0.0)
+            taken += others.spare_load.get(link, 0.0)
+            mine += routing.spare_load.get(link, 0.0)
+        if has_grown and mine and taken + mine > capacity_mbps[link] + TOLERANCE_MBPS:
             return False
     return True
 

@@ -14,14 +14,14 @@ from cachetools import LRUCache
 
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import NodeReport, Phase, Progress
-from tasuki.place import Load, Network, Outage
+from tasuki.place import Network, Outage, Routing
 from tasuki.rollout.indexed import Stamp, known_while
 from tasuki.rollout.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.state import Deployment, Event, Generation, Release, State, link_ends
 
-_KEPT_DETOURS = 512
 _KEPT_OUTLINES = 1 << 15
+_KEPT_DETOURS = 1024
 
 
 @dataclass(frozen=True)
@@ -216,8 +216,8 @@ class Memory:
     routes: dict[str, Setback] = field(default_factory=dict)
     moves: dict[str, Setback] = field(default_factory=dict)
     """Both by deployment."""
-    detours: LRUCache[Hashable, Load] = field(default_factory=lambda: LRUCache(_KEPT_DETOURS))
-    """The links that each rehearsed detour fills, since every edit rehearses the unfinished rollouts."""
+    detours: LRUCache[Hashable, Routing] = field(default_factory=lambda: LRUCache(_KEPT_DETOURS))
+    """The routes that rehearsals have found, since every edit rehearses the unfinished rollouts."""
     swept_s: dict[tuple[str, str], float] = field(default_factory=dict)
     """By node and deployment, when its buffered packets were last swept, or else first seen."""
     taken_in: tuple[Stamp, int] | None = None
