@@ -123,6 +123,9 @@ class Churn(Scenario):
         for chain in chains:
             self._send(chain, "first versions")
             self._finish()
+        for _ in range(options.in_turn):
+            self._edit(self._random.choice(sorted(self._chains)), "edits in turn")
+            self._finish()
         self._edits_per_s = options.rate
         for name in self._chains:
             self._edit_later(name)
@@ -158,16 +161,17 @@ class Churn(Scenario):
             self._not_yet_live.append((chain.name, answer.version, sent_s, kind))
         else:
             why = answer.reasons[0].code if isinstance(answer, Refusal) else type(answer).__name__
+            self.note(f"{chain.name} is not admitted: {answer}")
             self.record.counts[f"{kind} REFUSED ({why})"] += 1
         self._edit_later(chain.name)
 
-    def _edit_later(self, name: str) -> None:
-        def edit() -> None:
-            if self._edits_per_s:
-                self._send(redraw_segment(self._chains[name], f"{self.now_s:.3f}", self._random), "edits")
+    def _edit(self, name: str, kind: str) -> None:
+        self._send(redraw_segment(self._chains[name], f"{self.now_s:.3f}", self._random), kind)
 
+    def _edit_later(self, name: str) -> None:
         if self._edits_per_s:
-            self.after(self._random.expovariate(self._edits_per_s / len(self._chains)), edit)
+            gap_s = self._random.expovariate(self._edits_per_s / len(self._chains))
+            self.after(gap_s, lambda: self._edits_per_s and self._edit(name, "edits"))
 
     def _drain(self) -> None:
         switches = self._random.sample(sorted(self.fabric.switches), self._random.randint(1, MOST_IN_A_DRAIN))
@@ -209,6 +213,7 @@ def parser() -> argparse.ArgumentParser:
     parser.add_argument("--seeds", type=int, default=2)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--fill", type=float, default=0.5)
+    parser.add_argument("--in-turn", type=int, default=0, help="first this many edits, one at a time")
     parser.add_argument("--rate", type=float, default=3.0, help="edits a second, of all tenants together")
     parser.add_argument("--seconds", type=float, default=60.0)
     parser.add_argument("--drains", action=argparse.BooleanOptionalAction, default=True)

@@ -27,7 +27,7 @@ from tasuki.cluster import running_cluster
 from tasuki.fabric import Fabric, Refusal
 from tasuki.offline import place_workload, read_workload
 from tasuki.place import Bookings, Chain, Network, NoRoom, Placed, Placement, gate, make_room, place
-from tasuki.workload import Planting, clos, draw_chain, mixed, plant, redraw_segment, wan
+from tasuki.workload import RMT, Planting, clos, draw_chain, mixed, plant, redraw_segment, wan
 from tasuki.workload.fabrics import ring, single_homed, sparse_wan
 
 
@@ -39,6 +39,19 @@ def mixed_wan(random: Random) -> Fabric:
     return mixed(wan(20, random), random)
 
 
+def few_large(random: Random) -> Fabric:
+    """A Clos of small switches, of which one in eight has been replaced by a large one."""
+    fabric = clos(pods=4, racks=3, planes=3, spines=3, model=replace(RMT, name="small", stages=6))
+    switches = dict(fabric.switches)
+    for name in random.sample(sorted(switches), len(switches) // 8):
+        switches[name] = replace(switches[name], model=replace(RMT, name="large", stages=20))
+    return replace(fabric, switches=switches)
+
+
+def small_clos(random: Random) -> Fabric:
+    return mixed(clos(pods=2, racks=2, planes=2, spines=1), random)
+
+
 SHAPES: dict[str, tuple[Callable[[Random], Fabric], Planting]] = {
     "clos": (mixed_clos, Planting()),
     "wan": (mixed_wan, Planting()),
@@ -46,6 +59,9 @@ SHAPES: dict[str, tuple[Callable[[Random], Fabric], Planting]] = {
     "wan-tight-links": (mixed_wan, Planting(link_fill=0.9)),
     "ring": (lambda random: mixed(ring(24), random), Planting()),
     "sparse-wan": (lambda random: mixed(sparse_wan(40, random), random), Planting()),
+    "long-wan": (lambda random: mixed(wan(50, random), random), Planting()),
+    "few-large": (few_large, Planting()),
+    "small": (small_clos, Planting(copies=(1, 2))),
     "single-homed": (lambda random: single_homed(mixed_clos(random)), Planting()),
     "tight-hops": (mixed_clos, Planting(spare_hops=0)),
     "wan-tight-hops": (mixed_wan, Planting(spare_hops=0)),

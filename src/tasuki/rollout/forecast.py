@@ -84,7 +84,7 @@ def forecast_drain(
 ) -> Procedure[DrainForecast]:
     """Move the copies and claim the switches, with the real placer and the real planner."""
     asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
-    draft = replace(present, state=asked, memory=Memory())
+    draft = replace(present, state=asked, memory=Memory(), policy=replace(present.policy, wait_for_rest_s=0))
     moved, stuck = [], {}
     for key, move in wanted_moves(draft).items():
         deployment = draft.state.deployments[key]

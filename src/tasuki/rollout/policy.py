@@ -51,6 +51,8 @@ class Policy:
     """A harmless detour is kept this long, since the next wave may well need it again."""
     waves_to_wait_for_a_copy: int = 2
     """A release that could run on one copy waits this many reprogrammings for the others."""
+    wait_for_a_spare_s: float = 30.0
+    """It waits this long for one whose switch cannot be drained, since a failure may be all that hinders."""
     stop_waits_s: float = 5.0
     """A planned stop waits this long for traffic to come to rest, and as long for registers to be read."""
     fewest_in_a_crowd: int = 8
@@ -60,7 +62,9 @@ class Policy:
     """A crowd of first versions is routed together after such a lull, and one of moves when it has ended."""
     retry_drain_s: float = 1.0
     """A blocked drain is tried again only once the facts have changed, and no sooner than this."""
-    move_after_s: float = 3.0
+    wait_for_rest_s: float = 10.0
+    """A drain or an edit that lacks room has the right of way until all is at rest, or for this long."""
+    move_after_s: float = 1.0
     """A rollout that has been obstructed for this long is placed again."""
     retry_move_s: float = 5.0
     """A move that found no room is tried again only once the facts have changed, and no sooner than this."""

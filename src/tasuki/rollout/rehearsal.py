@@ -445,20 +445,15 @@ class _Rehearsal:
         *,
         after: Routing,
         draining: str | None = None,
-        beside: Load | None = None,
+        beside: Load = NO_ROUTES.load,
     ) -> Routing:
         """Route a release `beside` others' detours. Judging harm needs no backups, which take longest.
 
-        Every edit rehearses all unfinished rollouts again. So routes are remembered, and serve while they fit.
+        Every edit rehearses all unfinished rollouts again. So routes are kept while they fit.
         """
-        outage, beside = (
-            Outage(self._absent, draining=frozenset([draining] if draining else [])),
-            beside or {},
-        )
-        remembered, key = (
-            self._situation.memory.detours,
-            (release, hosts, outage, tuple(after.holders.items())),
-        )
+        outage = Outage(self._absent, draining=frozenset([draining] if draining else []))
+        remembered = self._situation.memory.detours
+        key = release, hosts, outage, tuple(after.holders.items())
         routing = remembered.get(key)
         if routing and self._fits(deployment, routing.load, beside):
             return routing

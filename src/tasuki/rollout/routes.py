@@ -12,7 +12,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase
 from tasuki.forwarding.packets import TAGS
 from tasuki.place import TOLERANCE_MBPS, Routing, is_overloaded, pairs_without_an_endpoint
-from tasuki.rollout import buffering
+from tasuki.rollout import buffering, rest
 from tasuki.rollout.hardware.misfits import is_outdated
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState, Cause
@@ -92,18 +92,14 @@ def _has_lost_a_part(situation: Situation, current: Generation) -> bool:
 
 def _gains_from_what_is_back(situation: Situation, current: Generation, release: Release) -> bool:
     """Say whether something that it had to do without has returned, and is worth new routes yet."""
-    back = set()
     for name in current.missing & situation.reprogramming() if current.routing.stranded else ():
         # It has restarted since, and is being loaded. Stranded packets can be buffered until it is back.
         if not current.waits and situation.state.node(name).pipeline.number > current.number:
             return True
-    for name in current.missing:
-        is_node = name in situation.fabric.neighbours
-        if situation.in_service(name) if is_node else name not in situation.state.hold_downs:
-            back.add(name)
+    back = rest.what_is_back(situation, current)
     if not back:
         return False
-    if _is_flawed(current.routing, release):
+    if _is_flawed(current.routing, release) or situation.memory.awaiting_rest:
         return True
     for endpoint in situation.endpoints_of(current):
         uplinks = situation.fabric.endpoints[endpoint].switches
@@ -148,7 +144,7 @@ def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release
 
     It is safer on all of them, so it waits a little for a switch that is being loaded. It waits for one that
     has yet to be drained too, because its own traffic could make that impossible after the flip. It stops
-    only once that copy can be neither loaded nor moved.
+    only once that copy can be neither loaded nor moved, and a failure that is to blame has had time to heal.
     """
     state = situation.state
     current = state.current(deployment.id)
@@ -162,7 +158,10 @@ def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release
             if situation.now_s < coming.created_s + situation.policy.waves_to_wait_for_a_copy * wave_s:
                 return True
         elif situation.in_service(switch) and not copy.late and not is_dropping:
-            is_unobtainable = state.node(switch).blocked or switch in state.under_maintenance()
+            is_overdue = situation.now_s > coming.created_s + situation.policy.wait_for_a_spare_s
+            is_unobtainable = switch in state.under_maintenance() or (
+                state.node(switch).blocked and is_overdue
+            )
             if not (is_unobtainable and deployment.is_stuck_on(coming)):
                 return True
     return False

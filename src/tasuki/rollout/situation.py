@@ -216,6 +216,8 @@ class Memory:
     routes: dict[str, Setback] = field(default_factory=dict)
     moves: dict[str, Setback] = field(default_factory=dict)
     """Both by deployment."""
+    awaiting_rest: dict[str, float] = field(default_factory=dict)
+    """The switches and the deployments that have the right of way (see `rest.py`), and since when."""
     detours: LRUCache[Hashable, Routing] = field(default_factory=lambda: LRUCache(_KEPT_DETOURS))
     """The routes that rehearsals have found, since every edit rehearses the unfinished rollouts."""
     swept_s: dict[tuple[str, str], float] = field(default_factory=dict)

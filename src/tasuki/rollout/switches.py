@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Phase, Pipeline
-from tasuki.rollout import buffering, fairness, rehearsal
+from tasuki.rollout import buffering, fairness, rehearsal, rest
 from tasuki.rollout.hardware import restarts
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
@@ -168,7 +168,11 @@ def claim(situation: Situation) -> Procedure[Situation]:
         if switch not in maintained and switch not in lacking and switch not in restarts.due(situation):
             situation.update_node(switch, blocked=())
 
-    ready = _ready_to_drain(situation)
+    ready, worthwhile = _ready_to_drain(situation), fairness.without_waiting(situation, wanted)
+    lacking = [switch for switch in lacking if _lacks_a_segment(situation, switch, worthwhile)]
+    for switch in _awaiting_rest(situation):
+        if situation.admin_state(switch) is not AdminState.IN_SERVICE or switch not in (*ready, *lacking):
+            del situation.memory.awaiting_rest[switch]
     to_drain = _due(situation, ready)
     situation = yield from _claim_harmless(situation, to_drain)
     if not situation.reprogramming():
@@ -182,12 +186,17 @@ def claim(situation: Situation) -> Procedure[Situation]:
     if _are_flows_waiting(situation):
         # They have no routes yet, so nothing would show that they need the next switch too.
         return situation
-    worthwhile = fairness.without_waiting(situation, wanted)
-    lacking = [switch for switch in lacking if _lacks_a_segment(situation, switch, worthwhile)]
-    to_load = _due(situation, lacking) or _due(
-        situation, restarts.to_claim(situation) or _to_collect(situation)
-    )
+    to_load = _due(situation, lacking)
+    if _awaiting_rest(situation) and not rest.are_routes_at_rest(situation):
+        to_load = [switch for switch in to_load if switch in situation.memory.awaiting_rest]
+    elif not to_load:
+        to_load = _due(situation, restarts.to_claim(situation) or _to_collect(situation))
     return (yield from _claim_harmless(situation, to_load))
+
+
+def _awaiting_rest(situation: Situation) -> list[str]:
+    """List the switches that have the right of way, the one that has waited longest first."""
+    return [name for name in situation.memory.awaiting_rest if name in situation.fabric.switches]
 
 
 def _recall_for_edits(situation: Situation) -> None:
@@ -253,13 +262,27 @@ def _awaiting_moves(state: State) -> set[str]:
 
 
 def _due(situation: Situation, switches: list[str]) -> list[str]:
-    """Keep the switches that are in service, and have not been tried in vain against the present facts."""
+    """Keep the switches that are in service, and have not been tried in vain against the present facts.
+
+    Those with the right of way go first, and at once if the rest that they await has come.
+    """
     in_service = [switch for switch in switches if situation.admin_state(switch) is AdminState.IN_SERVICE]
     setbacks, after_s = situation.memory.drains, situation.policy.retry_drain_s
     if setbacks.keys().isdisjoint(in_service):
         return in_service
     facts = situation.facts()
-    return [s for s in in_service if situation.may_retry(setbacks.get(s), facts, after_s=after_s)]
+    due = [s for s in in_service if situation.may_retry(setbacks.get(s), facts, after_s=after_s)]
+    first = [
+        s for s in _awaiting_rest(situation) if s in due or (s in in_service and _has_waited(situation, s))
+    ]
+    return first + [switch for switch in due if switch not in first]
+
+
+def _has_waited(situation: Situation, switch: str) -> bool:
+    """Say whether a failure to drain a switch would now be final."""
+    since_s = situation.memory.awaiting_rest.get(switch, situation.now_s)
+    is_overdue = not since_s <= situation.now_s < since_s + situation.policy.wait_for_rest_s
+    return is_overdue or rest.are_routes_at_rest(situation)
 
 
 def _claim_harmless(situation: Situation, switches: list[str]) -> Procedure[Situation]:
@@ -335,15 +358,17 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
     if len(switches) == 1 and harmed and reasons[0].code == "link_capacity":
         # Another's detour may have taken the only room that this one could use.
         trial, reasons, _ = yield from _try_claiming(situation, switches, harmed, allow_drops=allow_drops)
+    may_pass = bool(reasons)
     if not reasons and switches[0] in situation.state.under_maintenance():
         reasons = yield from _lasting_harm(trial, switches, allow_drops=allow_drops)
     if not reasons:
         trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
         for switch in switches:
             situation.memory.drains.pop(switch, None)
+            situation.memory.awaiting_rest.pop(switch, None)
         return trial
     if len(switches) == 1:
-        _block(situation, switches[0], reasons)
+        _block(situation, switches[0], reasons, may_pass=may_pass)
         return situation
     middle = len(switches) // 2
     situation = yield from _claim_or_halve(situation, switches[:middle], allow_drops=allow_drops)
@@ -419,11 +444,20 @@ def _detour(
     return ()
 
 
-def _block(situation: Situation, switch: str, reasons: tuple[Reason, ...]) -> None:
-    node, setbacks = situation.state.node(switch), situation.memory.drains
-    since_s = node.blocked_s if node.blocked else situation.now_s
-    situation.update_node(switch, blocked=reasons, blocked_s=since_s)
-    setbacks[switch] = situation.setback(setbacks.get(switch), situation.facts(), reasons)
+def _block(situation: Situation, switch: str, reasons: tuple[Reason, ...], *, may_pass: bool = False) -> None:
+    """Note why a switch cannot be drained. If that `may_pass` with others' detours, it first awaits rest."""
+    node, memory = situation.state.node(switch), situation.memory
+    memory.drains[switch] = situation.setback(memory.drains.get(switch), situation.facts(), reasons)
+    is_awaited = switch in situation.state.under_maintenance() or _lacks_a_segment(
+        situation, switch, wanted_segments(situation.state)
+    )
+    if may_pass and is_awaited and not node.blocked and not _has_waited(situation, switch):
+        memory.awaiting_rest.setdefault(switch, situation.now_s)
+        return
+    memory.awaiting_rest.pop(switch, None)
+    situation.update_node(
+        switch, blocked=reasons, blocked_s=node.blocked_s if node.blocked else situation.now_s
+    )
 
 
 # Garbage collection

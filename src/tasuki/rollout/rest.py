@@ -1,0 +1,81 @@
+"""The fabric at rest: every rollout that can finish has, and every passing detour has ended.
+
+Each of those holds room twice over, so on full links much that fails beside them would succeed at rest. A
+failure is therefore final only at rest. Until then, whoever has failed has the *right of way*: new work
+stands back, and detours end at once. Without that, steady edits would never let the fabric come to rest.
+"""
+
+from dataclasses import replace
+
+from tasuki.rollout.lifecycle import AdminState, Cause
+from tasuki.rollout.room import wanted_segments
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Deployment, Generation, Stage
+
+
+def what_is_back(situation: Situation, generation: Generation) -> set[str]:
+    """Return the nodes and links that a generation had to do without, and that have returned."""
+    back = set()
+    for name in generation.missing:
+        is_node = name in situation.fabric.neighbours
+        if situation.in_service(name) if is_node else name not in situation.state.hold_downs:
+            back.add(name)
+    return back
+
+
+def are_routes_at_rest(situation: Situation) -> bool:
+    """Say whether no switch is away for a moment, and no deployment's routes are about to change."""
+    deployments = situation.state.deployments.values()
+    return not situation.reprogramming() and not any(_is_between_routes(situation, d) for d in deployments)
+
+
+def is_at_rest(situation: Situation) -> bool:
+    """Say whether nobody holds room that will be released by itself."""
+    deployments = situation.state.deployments.values()
+    return are_routes_at_rest(situation) and not any(_is_rolling_out(situation, d) for d in deployments)
+
+
+def at_rest(given: Situation) -> Situation:
+    """Return a draft of how things will be at rest. It is for trying placements on, and never stored."""
+    situation = given.draft()
+    state = situation.state
+    for deployment in given.state.deployments.values():
+        is_rolling_out = _is_rolling_out(given, deployment)
+        if is_rolling_out or _is_between_routes(given, deployment):
+            for generation in state.generations_of(deployment.id):
+                del state.generations[generation.number]
+        if deployment.target is None:
+            del state.deployments[deployment.id]
+        elif is_rolling_out and (coming := state.next_release(deployment)):
+            situation.update_deployment(deployment, serving=coming.serial)
+    for switch in given.reprogramming():
+        if situation.admin_state(switch) is AdminState.REPROGRAMMING:
+            situation.transition(switch, Cause.LOADING_ENDED)
+        situation.transition(switch, Cause.RELEASED)
+    for switch, segments in wanted_segments(state).items():
+        node = state.node(switch)
+        if not node.blocked and not node.segments.issuperset(segments):
+            situation.update_node(switch, pipeline=replace(node.pipeline, segments=tuple(segments.values())))
+    return situation
+
+
+def _is_between_routes(situation: Situation, deployment: Deployment) -> bool:
+    """Say whether a deployment is changing its routes, or is on a detour that it can now leave."""
+    generations = situation.state.generations_of(deployment.id)
+    running = [generation for generation in generations if generation.stage is not Stage.CLOSED]
+    if len(running) != 1:
+        return bool(running)
+    could_not_leave = deployment.id in situation.memory.routes
+    return running[0].stage is Stage.PENDING or (
+        bool(what_is_back(situation, running[0])) and not could_not_leave
+    )
+
+
+def _is_rolling_out(situation: Situation, deployment: Deployment) -> bool:
+    """Say whether another release is to take over, or none, and nothing is known to obstruct that."""
+    state = situation.state
+    coming = state.next_release(deployment)
+    if coming is state.release(deployment.serving) or deployment.is_stuck_on(coming):
+        return False
+    away = state.requested().union(situation.observed.down)
+    return coming is None or coming.switches.isdisjoint(away)
