@@ -6,7 +6,7 @@ from tasuki.forwarding import NO_DEPLOYMENT
 from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario
 from tests.simulator.promises import NO_DROPS, expect
-from tests.simulator.world import Weather, World
+from tests.simulator.world import TICK_S, Weather, World
 
 RECOVERY_S = 1.0
 
@@ -33,7 +33,7 @@ class LeaderlessWorld(World):
         self._check_losses_are_exact()
 
     def _pass(self, seconds, happen):
-        for _ in range(round(seconds / World.tick_s)):
+        for _ in range(round(seconds / TICK_S)):
             self.tick(happen)
 
     def _lose_the_leader(self):

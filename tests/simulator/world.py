@@ -30,6 +30,7 @@ from tests.simulator.nodes import Wiring
 from tests.simulator.promises import ALL_OR_NOTHING, DURABLE, NO_DROPS, PROGRESS, Promises, expect
 from tests.simulator.tenants import Setting
 
+TICK_S = 0.1
 TURNS_PER_TICK = 3
 SETTLE_S = 90.0
 STILL_S = 12.0
@@ -63,7 +64,7 @@ class World:
     leader_type = Leader
     promises_type = Promises
     policy = DEFAULT_POLICY
-    tick_s = 0.1
+    tick_s = TICK_S
 
     def __init__(
         self,

@@ -17,7 +17,7 @@ from functools import partial
 
 from tasuki.errors import TasukiError
 from tasuki.fabric import Refusal
-from tasuki.place import Load
+from tasuki.place import Routing
 from tasuki.rollout import rehearsal
 from tasuki.rollout.jobs import Procedure, commit, in_worker, until
 from tasuki.rollout.rehearsal import Obstacle
@@ -100,12 +100,12 @@ class Candidates:
             _renumber(candidate, next(self._own_serials))
         name, granted = candidate.after.id, rehearsal.grants(outlook)
 
-        def store(detour_load: Load, situation: Situation) -> State | Refusal:
+        def store(detour: Routing, situation: Situation) -> State | Refusal:
             is_overtaken = situation.state.deployments.get(name) != candidate.before
             is_withdrawn = self._by_deployment.get(name) is not candidate
             if is_overtaken or is_withdrawn or not rehearsal.grants(situation) <= granted:
                 return _OUT_OF_DATE
-            return _with_detour(situation.state, decide(situation), detour_load)
+            return _with_detour(situation.state, decide(situation), detour)
 
         self._by_deployment[name] = candidate
         outcome: State | Refusal = _OUT_OF_DATE
@@ -151,15 +151,15 @@ def _renumber(candidate: Candidate, serial: int) -> None:
     candidate.release = replace(candidate.release, serial=serial)
 
 
-def _with_detour(before: State, decided: State | Refusal, detour_load: Load) -> State | Refusal:
+def _with_detour(before: State, decided: State | Refusal, detour: Routing) -> State | Refusal:
     """Give the new release the way round drained switches that its rehearsal has reserved."""
-    if isinstance(decided, State) and detour_load:
+    if isinstance(decided, State) and detour.routes:
         release = _candidate_between(before, decided).release
-        decided.releases[release.serial] = replace(release, detour_load=detour_load)
+        decided.releases[release.serial] = release.with_detour(detour)
     return decided
 
 
-def _rehearse(candidate: Candidate, before: Situation) -> Obstacle | Load:
+def _rehearse(candidate: Candidate, before: Situation) -> Obstacle | Routing:
     after = before.draft()
     candidate.put_into(after.state)
     is_edit = candidate.before is None or candidate.before.version != candidate.after.version

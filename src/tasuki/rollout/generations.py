@@ -6,7 +6,6 @@ they send nothing into it before they have got it from a switch. See docs/forwar
 """
 
 from collections.abc import Collection
-from dataclasses import replace
 
 from tasuki.forwarding import Phase
 from tasuki.rollout import accounts, losses
@@ -68,8 +67,6 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
     situation.update_deployment(deployment, serving=pending.release)
     forget_saved_cells(situation.state, deployment, keeping=_without_a_standby(situation.state, pending))
     release = situation.state.release(pending.release)
-    if release and release.detour_load:
-        situation.state.releases[release.serial] = replace(release, detour_load={})
     if release and pending.release != deployment.serving:
         moments_s = {"routed_s": pending.created_s, "flipped_s": situation.now_s}
         note_moments(situation, deployment.id, release.version, **moments_s)

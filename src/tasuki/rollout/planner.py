@@ -212,7 +212,7 @@ def _is_repairing(situation: Situation) -> bool:
 
 
 def _forget(situation: Situation) -> None:
-    """Drop the deleted deployments that have left the fabric, and the releases that nothing runs."""
+    """Drop the deleted deployments that have left the fabric, unused releases, and past detours."""
     state = situation.state
     for deployment in [each for each in state.deployments.values() if each.target is None]:
         remaining = state.generations_of(deployment.id)
@@ -231,3 +231,6 @@ def _forget(situation: Situation) -> None:
         used.update((deployment.serving, deployment.interim, deployment.target))
     for serial in state.releases.keys() - used:
         del state.releases[serial]
+    for release in [each for each in state.releases.values() if each.detour_load or each.detour_routes]:
+        if state.requested().isdisjoint(release.carrying):
+            state.releases[release.serial] = release.with_detour(routes.NO_ROUTES)

@@ -43,18 +43,17 @@ class Obstacle(Refusal):
 
 def rehearse(
     before: Situation, draft: Situation, deployment: Deployment, release: Release, *, is_edit: bool
-) -> Obstacle | Load:
-    """Give what would stop a new release's rollout, or else the load to reserve for it as `detour_load`.
+) -> Obstacle | Routing:
+    """Give what would stop a new release's rollout, or else the way round drained switches to reserve for it.
 
     `before` and `draft` are without the release and with it.
     """
-    if is_edit:
-        # The reservation is rehearsed too: it may take the room that a drain on the way needs.
-        reserve_detour(draft, deployment, release)
-        release = draft.state.releases[release.serial]
-    # A failure may delay an edit, and must not refuse it. So for one, no switch is taken to be dead for good.
+    # The reservation is rehearsed too: it may take the room that a drain on the way needs.
+    detour = _reserve_detour(draft, deployment, release, _granted(draft))
+    release = draft.state.releases[release.serial]
+    # A failure may delay an edit, and must not refuse it. A move must serve whether or not it heals.
     dead = frozenset(() if is_edit else draft.observed.down.keys() & draft.fabric.switches.keys())
-    return find_obstacle(before, draft, deployment, release, dead=dead) or release.detour_load
+    return _find_obstacle(before, draft, deployment, release, dead=dead) or detour
 
 
 def grants(situation: Situation) -> frozenset[str | int]:
@@ -63,7 +62,7 @@ def grants(situation: Situation) -> frozenset[str | int]:
     return frozenset((*_granted(situation), *detours))
 
 
-def find_obstacle(
+def _find_obstacle(
     before: Situation, after: Situation, deployment: Deployment, release: Release, *, dead: frozenset[str]
 ) -> Obstacle | None:
     """Rehearse a deployment's new release, and the other rollouts, which it must not hold up for good.
@@ -79,55 +78,77 @@ def find_obstacle(
     for rehearsal in tried:
         if obstacle := next(rehearsal.roll_out(after.state.deployments[deployment.id], release), None):
             return obstacle
-    # A dead switch may yet return, and no other's edit may have been spoiled by then.
     if dead:
+        # They may yet return. Flows that they strand now must then have a path, and no edit be spoiled.
         absent = _granted(after)
         rehearsals = _rehearsals(after, absent)
+        for obstacle in rehearsals[0].roll_out(after.state.deployments[deployment.id], release):
+            if obstacle.is_at_flip:
+                return obstacle
     if _spoiled_rollout(before, absent, after, rehearsals, besides=deployment.id):
         message = "Another deployment's rollout, which is not finished, needs the same switches or links."
         return Obstacle((Reason("rollout", message, remedy="Try again once that has finished."),))
     return None
 
 
-def reserve_detour(situation: Situation, deployment: Deployment, release: Release) -> None:
-    """Reserve the way round drained switches for a release that is yet to serve, or others may take it."""
-    granted = _granted(situation)
-    if release.serial != deployment.serving and not granted.isdisjoint(release.placement.route_entries):
-        detour = _Rehearsal(situation, granted, others_flipped=False).healed_routes(deployment.id, release)
-        if not is_overloaded(detour):
-            situation.state.releases[release.serial] = replace(release, detour_load=detour.load)
+def _reserve_detour(
+    draft: Situation, deployment: Deployment, release: Release, granted: frozenset[str]
+) -> Routing:
+    """Reserve a release's way round drained switches, if it needs and has one, or others may take it."""
+    if granted.isdisjoint(release.carrying):
+        return NO_ROUTES
+    detour = _Rehearsal(draft, granted, others_flipped=False).healed_routes(deployment.id, release)
+    if is_overloaded(detour):
+        detour = NO_ROUTES
+    draft.state.releases[release.serial] = release.with_detour(detour)
+    return detour
 
 
-def lasting_harm(
+def rehearse_drain(
     situation: Situation, switches: Collection[str], *, allow_drops: bool = False
-) -> tuple[Reason, ...]:
+) -> Refusal | dict[int, Routing]:
     """Say what granting these switches for maintenance would cost later, though it costs nothing now.
 
-    A rollout may need them, and so may flows that a failure has stranded, once that has healed.
+    A rollout may need them, and so may flows that a failure has stranded, once that has healed. If it costs
+    nothing, give by the serials of their releases the detours that must be reserved for that to stay so.
     """
-    if not is_anything_unfinished(situation):
-        return ()
-    state = situation.state
-    stranded = []
-    for name, newest in state.newest_generations().items():
-        if newest.routing.stranded and (release := state.release(newest.release)):
-            stranded.append((state.deployments[name], release))
-    granted = _granted(situation) - set(switches)
-    rehearsals = _rehearsals(situation, granted.union(switches))
-    if spoiled := _spoiled_rollout(situation, granted, situation, rehearsals, besides=None):
-        return (_needed_by(situation, spoiled),)
-    before = _Rehearsal(situation, granted, others_flipped=False)
-    for deployment, serving in stranded:
+    granted, draft = _granted(situation).union(switches), situation.draft()
+    detours = {}
+    for deployment, release in _at_stake(situation):
+        detour = _reserve_detour(draft, deployment, draft.state.releases[release.serial], granted)
+        if detour.routes or release.detour_routes:
+            detours[release.serial] = detour
+    rehearsals, granted_before = _rehearsals(draft, granted), granted.difference(switches)
+    if spoiled := _spoiled_rollout(situation, granted_before, draft, rehearsals, besides=None):
+        return Refusal((_needed_by(situation, spoiled),))
+    before = _Rehearsal(situation, granted_before, others_flipped=False)
+    for deployment, serving in _stranded(draft):
         old, new = (each.healed_routes(deployment.id, serving) for each in (before, rehearsals[0]))
         if reasons := harm(old, new, allow_drops=allow_drops):
-            return reasons
-    return ()
+            return Refusal(reasons)
+    return detours
 
 
-def is_anything_unfinished(situation: Situation) -> bool:
-    """Say whether there is a rollout or a stranded flow, to which `lasting_harm` could be done."""
-    newest = situation.state.newest_generations().values()
-    return any(generation.routing.stranded for generation in newest) or any(_unfinished(situation))
+def is_anything_at_stake(situation: Situation) -> bool:
+    """Say whether `rehearse_drain` has anything to look at."""
+    return any(_at_stake(situation))
+
+
+def _at_stake(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
+    """Yield the releases whose present routes do not show what a drain will cost them."""
+    yield from _stranded(situation)
+    yield from _unfinished(situation)
+    for deployment in situation.state.deployments.values():
+        serving = situation.state.release(deployment.serving)
+        if serving and serving.detour_routes:
+            yield deployment, serving
+
+
+def _stranded(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
+    state = situation.state
+    for name, newest in state.newest_generations().items():
+        if newest.routing.stranded and (release := state.release(newest.release)):
+            yield state.deployments[name], release
 
 
 def _needed_by(situation: Situation, deployment: Deployment) -> Reason:
@@ -153,7 +174,8 @@ def _spoiled_rollout(
             continue
         failing = set[str]().union(*_failing_steps(rehearsals, deployment, coming))
         if failing:
-            earlier = _failing_steps(_rehearsals(before, absent_before), deployment, coming)
+            as_it_was = before.state.releases[coming.serial]
+            earlier = _failing_steps(_rehearsals(before, absent_before), deployment, as_it_was)
             if not all(failing <= steps for steps in earlier):
                 return deployment
     return None
@@ -462,7 +484,7 @@ class _Rehearsal:
             deployment,
             release.chain,
             left,
-            release.placement.routes,
+            release.routes_without(self._absent),
             outage,
             after.holders,
             with_backups=False,

@@ -79,6 +79,23 @@ def wanted_by(serving: Release | None, coming: Release | None) -> list[tuple[str
     return staying + arriving
 
 
+@cached_by_intent
+def wanted_when_empty(state: State) -> Wanted:
+    """Add to `wanted_segments` the copies of paused releases that take nobody's place.
+
+    No switch is drained for those. But once it carries traffic again, it may be impossible to drain.
+    """
+    wanted = dict(wanted_segments(state))
+    for deployment in state.deployments.values():
+        if state.is_held(deployment) and deployment.interim in (None, deployment.serving):
+            target = state.target(deployment)
+            in_turns = {copy.switch for _, copy in target.copies() if copy.late or copy.evicts}
+            for switch, segment in wanted_by(None, target):
+                if switch not in in_turns:
+                    wanted[switch] = {segment.id: segment, **wanted.get(switch, {})}
+    return wanted
+
+
 def _programs(release: Release) -> dict[str, str]:
     ids = [segment.id for segment in release.chain.segments]
     return dict(zip(ids, release.build.programs, strict=True))
@@ -247,7 +264,7 @@ def _occupancy(
             for switch, use in _stage_uses(*releases):
                 uses[switch].append(use)
             crossings.update(_primary_switches(releases[-1]))
-            carrying |= _carrying(releases[-1])
+            carrying |= releases[-1].carrying
             backups.update(releases[-1].placement.route_entries)
             if current := state.current(deployment.id):
                 carrying |= current.routing.carrying
@@ -288,16 +305,7 @@ def _sum_of_stages(*uses: tuple[StageUse, ...]) -> tuple[StageUse, ...]:
 @cached_while_alive
 def _primary_switches(release: Release) -> frozenset[str]:
     """Return the switches that hold its copies, or carry its traffic while nothing fails."""
-    return release.switches | _carrying(release)
-
-
-@cached_while_alive
-def _carrying(release: Release) -> frozenset[str]:
-    switches: set[str] = set()
-    for route in release.placement.routes:
-        if route.share:
-            switches.update(route.path)
-    return frozenset(switches)
+    return release.switches | release.carrying
 
 
 def _busy(situation: Situation) -> set[str]:

@@ -17,7 +17,7 @@ from tasuki.rollout.hardware.misfits import is_outdated
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.losses import is_hit
-from tasuki.rollout.room import Charges, charges_of, others_of
+from tasuki.rollout.room import Charges, charge_for, charges_of, others_of
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release, Stage, State, link_ends
 
@@ -261,7 +261,7 @@ def _worsened_beyond_reservation(
     beyond = []
     for reason in worsened:
         link = reason.subjects[0], reason.subjects[1]
-        if proposal.routing.load[link] > release.placement.load.get(link, 0.0) + TOLERANCE_MBPS:
+        if proposal.routing.load[link] > charge_for(release).load.get(link, 0.0) + TOLERANCE_MBPS:
             beyond.append(reason)
     return tuple(beyond)
 
@@ -303,6 +303,8 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
     elif current and (reasons := needless_harm(situation, current, proposal)):
         obstacles = reasons
     elif need is not Need.FLIP or not obstacles:
+        if current and need is Need.REPAIR:
+            _keep_room_of_detour(situation.state, current)
         install(situation.state, proposal)
     if current and not situation.state.pending(deployment.id):
         # The routes that were to free these switches were never committed, and there are no others now.
@@ -315,6 +317,14 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
     earlier = setbacks.pop(deployment.id, None)
     if obstacles:
         setbacks[deployment.id] = situation.setback(earlier, _facts(situation, deployment), obstacles)
+
+
+def _keep_room_of_detour(state: State, current: Generation) -> None:
+    """Reserve a way round drained switches that a repair is about to leave. It may be the only one."""
+    release, drained = state.release(current.release), state.under_maintenance()
+    is_lasting = bool(current.missing) and current.missing <= drained and not harm(NO_ROUTES, current.routing)
+    if release and is_lasting and not release.detour_routes and not drained.isdisjoint(release.carrying):
+        state.releases[release.serial] = release.with_detour(current.routing)
 
 
 def _recall_switches(
@@ -468,7 +478,7 @@ def _job(situation: Situation, deployment: Deployment, release: Release) -> Rout
         deployment=deployment.id,
         chain=release.chain,
         hosts=situation.hosts(release),
-        primary=release.placement.routes,
+        primary=release.routes_without(outage.nodes | outage.draining),
         outage=replace(outage, nodes=outage.nodes - situation.silent_endpoints()),
         holders=holders_of(situation, situation.state.current(deployment.id)),
         pickups=buffering.pickups(situation, deployment.id, release),

@@ -8,7 +8,7 @@ from functools import cached_property
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
 from tasuki.forwarding import Deliver, Pipeline, Preset, Run
-from tasuki.place import Chain, ChainSegment, Copy, Load, Placed, Placement, Routing
+from tasuki.place import Chain, ChainSegment, Copy, Load, Placed, Placement, Route, Routing
 from tasuki.rollout.hardware.records import Machine, Topology
 from tasuki.rollout.indexed import IndexedTable, differ
 from tasuki.rollout.lifecycle import AdminState
@@ -84,7 +84,17 @@ class Release:
     placement: Placement
     created_s: float
     detour_load: Load = field(default_factory=dict)
-    """Reserved until it serves, if its primary paths cross a switch that is drained."""
+    detour_routes: tuple[Route, ...] = ()
+    """Its way round drained switches, which is reserved if no generation keeps that room for it."""
+
+    def with_detour(self, detour: Routing) -> "Release":
+        routes = tuple(route for route in detour.routes if route.share)
+        return replace(self, detour_load=detour.load, detour_routes=routes)
+
+    def routes_without(self, absent: frozenset[str]) -> tuple[Route, ...]:
+        """Return the paths to keep to while these switches are away."""
+        is_detoured = self.detour_routes and not absent.isdisjoint(self.carrying)
+        return self.detour_routes if is_detoured else self.placement.routes
 
     @property
     def chain(self) -> Chain:
@@ -108,6 +118,12 @@ class Release:
     def switches(self) -> frozenset[str]:
         """The switches that are to hold a copy."""
         return frozenset(copy.switch for _, copy in self.copies())
+
+    @cached_property
+    def carrying(self) -> frozenset[str]:
+        """The switches that its packets and register writes cross while nothing is away."""
+        paths = [route.path for route in self.placement.routes if route.share]
+        return frozenset[str]().union(*paths, *self.placement.load)
 
 
 @dataclass(frozen=True, slots=True)

@@ -10,13 +10,14 @@ from functools import partial
 from typing import NamedTuple
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.forwarding import LoadedSegment, Phase, Pipeline
+from tasuki.forwarding import Phase, Pipeline
+from tasuki.place import Routing
 from tasuki.rollout import buffering, fairness, rehearsal, rest
 from tasuki.rollout.hardware import restarts
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_detour, note_moments
-from tasuki.rollout.room import Wanted, stale_switches, wanted_by, wanted_segments
+from tasuki.rollout.room import Wanted, stale_switches, wanted_by, wanted_segments, wanted_when_empty
 from tasuki.rollout.routes import Router, harm, install, needless_harm
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import Deployment, Release, Stage, State
@@ -36,8 +37,8 @@ def advance(situation: Situation) -> None:
     for switch in situation.switches_in(AdminState.DRAINED):
         if switch in maintained or state.node(switch).is_restarting:
             continue
-        if _lacks_a_segment(situation, switch, wanted):
-            _start_loading(situation, switch, wanted[switch], Cause.EMPTY_FOR_LOADING)
+        if _lacks_a_segment(situation, switch, wanted_when_empty(state)):
+            _start_loading(situation, switch, Cause.EMPTY_FOR_LOADING)
         else:
             situation.transition(switch, Cause.RELEASED)
     to_collect, worthwhile = _being_collected(situation), fairness.without_waiting(situation, wanted)
@@ -54,19 +55,19 @@ def advance(situation: Situation) -> None:
         if state.node(switch).blocked or not is_to_be_loaded:
             situation.transition(switch, Cause.RELEASED)
         elif _is_empty(situation, switch):
-            _start_loading(situation, switch, wanted.get(switch, {}), Cause.EMPTY_FOR_LOADING)
+            _start_loading(situation, switch, Cause.EMPTY_FOR_LOADING)
 
 
 def reload(situation: Situation, restarted: list[str]) -> None:
     """Load switches that have restarted, before routes return: on full links those may never leave again."""
-    wanted, maintained = wanted_segments(situation.state), situation.state.under_maintenance()
+    wanted, maintained = wanted_when_empty(situation.state), situation.state.under_maintenance()
     for switch in restarted:
         if situation.admin_state(switch) is AdminState.REPROGRAMMING:
             _end_loading(situation, switch)
         admin_state = situation.admin_state(switch)
         is_leaving = admin_state is AdminState.DRAINING and switch in maintained
         if switch in wanted and not is_leaving and admin_state is not AdminState.DRAINED:
-            _start_loading(situation, switch, wanted[switch], Cause.EMPTY_AFTER_RESTART)
+            _start_loading(situation, switch, Cause.EMPTY_AFTER_RESTART)
 
 
 def _lacks_a_segment(situation: Situation, switch: str, wanted: Wanted) -> bool:
@@ -99,10 +100,10 @@ def _is_empty(situation: Situation, switch: str) -> bool:
     return True
 
 
-def _start_loading(
-    situation: Situation, switch: str, segments: Mapping[str, LoadedSegment], cause: Cause
-) -> None:
-    state, added = situation.state, segments.keys() - situation.loaded(switch)
+def _start_loading(situation: Situation, switch: str, cause: Cause) -> None:
+    state = situation.state
+    segments = wanted_when_empty(state).get(switch, {})
+    added = segments.keys() - situation.loaded(switch)
     pipeline = Pipeline(state.next_serial(), tuple(segments[name] for name in sorted(segments)))
     situation.transition(switch, cause)
     situation.update_node(switch, pipeline=pipeline)
@@ -120,7 +121,9 @@ def _start_loading(
 def _finish_loading(situation: Situation, switch: str) -> None:
     if not situation.up(switch):
         # It stays out of service, since its order may yet be carried out.
-        if switch in situation.state.under_maintenance() and not rehearsal.lasting_harm(situation, [switch]):
+        if switch in situation.state.under_maintenance() and not _reserve(
+            situation, rehearsal.rehearse_drain(situation, [switch])
+        ):
             situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
         return
     report, ordered = situation.observed.reports[switch], situation.state.node(switch).pipeline
@@ -378,10 +381,19 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
 def _lasting_harm(
     trial: Situation, switches: list[str], *, allow_drops: bool
 ) -> Procedure[tuple[Reason, ...]]:
-    if not rehearsal.is_anything_unfinished(trial):
+    if not rehearsal.is_anything_at_stake(trial):
         return ()
-    rehearsing = partial(rehearsal.lasting_harm, switches=switches, allow_drops=allow_drops)
-    return (yield from in_worker(trial, rehearsing, is_the_planners=True))
+    rehearsing = partial(rehearsal.rehearse_drain, switches=switches, allow_drops=allow_drops)
+    return _reserve(trial, (yield from in_worker(trial, rehearsing, is_the_planners=True)))
+
+
+def _reserve(situation: Situation, verdict: Refusal | Mapping[int, Routing]) -> tuple[Reason, ...]:
+    """Reserve the detours that the rehearsal of a drain has found, or else return its reasons."""
+    if isinstance(verdict, Refusal):
+        return verdict.reasons
+    for serial, detour in verdict.items():
+        situation.state.releases[serial] = situation.state.releases[serial].with_detour(detour)
+    return ()
 
 
 def _try_claiming(

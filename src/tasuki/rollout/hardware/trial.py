@@ -166,7 +166,7 @@ def _place(draft: Situation, deployment: Deployment, move: Move, build: Build | 
 def _suppose_moved(draft: Situation, deployment: Deployment, old: Release, new: Release) -> None:
     """Edit the draft as if the rollout of a new release had ended, and left the old one's room."""
     state = draft.state
-    release = replace(new, serial=state.next_serial(), detour_load={})
+    release = replace(new, serial=state.next_serial(), detour_load={}, detour_routes=())
     state.releases[release.serial] = release
     if old.serial == deployment.target:
         draft.update_deployment(deployment, target=release.serial)
