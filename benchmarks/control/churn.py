@@ -98,7 +98,7 @@ class Churn(Scenario):
     """Each tenant sends its next edit a while after the last was answered, live or not."""
 
     leader_type = TimedLeader
-    tick_s = 0.025
+    tick_s = 0.05
 
     def __init__(self, fabric: Fabric, random: Random) -> None:
         self.record = Record()
@@ -199,12 +199,19 @@ class Churn(Scenario):
         self.after(self._random.expovariate(1 / CALM_S), fail)
 
 
-def measure(shape: str, seed: int, options: argparse.Namespace) -> Record:
+def prepared(shape: str, seed: int, options: argparse.Namespace) -> tuple[Churn, list[Chain]]:
+    """Returns an empty cluster, and the deployments that were planted in it, in a random order."""
     random = Random(seed)
     draw_fabric, planting = SHAPES[shape]
-    planted = plant(draw_fabric(random), replace(planting, fill=options.fill), draw_chain, random)
+    planting = replace(planting, fill=options.fill, link_fill=options.link_fill or planting.link_fill)
+    planted = plant(draw_fabric(random), planting, draw_chain, random)
     chains = [chain for chain, _ in planted.deployments]
-    return Churn(planted.fabric, random).play(random.sample(chains, len(chains)), options)
+    return Churn(planted.fabric, random), random.sample(chains, len(chains))
+
+
+def measure(shape: str, seed: int, options: argparse.Namespace) -> Record:
+    cluster, chains = prepared(shape, seed, options)
+    return cluster.play(chains, options)
 
 
 def parser() -> argparse.ArgumentParser:
@@ -213,6 +220,7 @@ def parser() -> argparse.ArgumentParser:
     parser.add_argument("--seeds", type=int, default=2)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--fill", type=float, default=0.5)
+    parser.add_argument("--link-fill", type=float, help="instead of the shape's")
     parser.add_argument("--in-turn", type=int, default=0, help="first this many edits, one at a time")
     parser.add_argument("--rate", type=float, default=3.0, help="edits a second, of all tenants together")
     parser.add_argument("--seconds", type=float, default=60.0)

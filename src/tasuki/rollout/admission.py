@@ -10,8 +10,8 @@ from typing import TypeVar
 
 from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
 from tasuki.fabric import Refusal, Service
-from tasuki.place import Attempt, Chain, Placement, first_limits, next_limits, refusal_of
-from tasuki.rollout import intent, making_room, tenancy
+from tasuki.place import Attempt, Chain, Placement, each_copy, first_limits, next_limits, refusal_of
+from tasuki.rollout import intent, making_room, rest, tenancy
 from tasuki.rollout.candidates import Candidates, try_out, were_all_accepted
 from tasuki.rollout.fairness import quota_of
 from tasuki.rollout.hardware.misfits import is_outgrown
@@ -36,7 +36,6 @@ Fitted = TypeVar("Fitted")
 
 Decide = Callable[[Situation, Placement], State | Refusal]
 
-_MOST_WAITS_FOR_ROOM = 2
 _MOST_BLIND_RETRIES = 2
 """After an obstacle that blames no switch, only the seed can change."""
 
@@ -115,6 +114,7 @@ class _Placing:
     move: Move | None
     dry: bool
     tenant: str | None
+    at_rest: bool = False
 
 
 class Admission:
@@ -125,7 +125,7 @@ class Admission:
         self._splitters = splitters
         self._tenants_by_name: dict[str, str | None] = {}
         self._tenants_placing: set[str] = set()
-        self._is_making_room = False
+        self._right_of_way = rest.RightOfWay(now)
         self.candidates = Candidates(now)
         self.compiling = 0
         self.placing = 0
@@ -145,16 +145,12 @@ class Admission:
 
         subject, tried = _subject(edit, submission), []
 
-        def store(compiled: Compiled, *, is_best: bool) -> Procedure[State | Refusal]:
+        def store(compiled: Compiled) -> Procedure[State | Refusal]:
             build = compiled.build
             decide = partial(_acknowledge, replace(edit, split_s=self._now().now_s), build)
             tried.append(build)
             yield ForBlobs(compiled.blobs)
-            return (
-                yield from self.place(
-                    edit.deployment, build.chain, decide, may_wait=is_best, tenant=subject.tenant
-                )
-            )
+            return (yield from self.place(edit.deployment, build.chain, decide, tenant=subject.tenant))
 
         self._tenants_by_name[name] = submission.caller.tenant
         try:
@@ -179,14 +175,13 @@ class Admission:
             latest = replace(self._edit(submission), deployment=edit.deployment)
             return _acknowledge(latest, build, situation, placement)
 
-        def propose(compiled: Compiled, *, is_best: bool) -> Procedure[Proposal | Refusal]:
+        def propose(compiled: Compiled) -> Procedure[Proposal | Refusal]:
             build = compiled.build
             tried.append(build)
             outcome = yield from self.place(
                 edit.deployment,
                 build.chain,
                 partial(decide, build),
-                may_wait=is_best,
                 dry=True,
                 tenant=subject.tenant,
             )
@@ -237,7 +232,7 @@ class Admission:
             tenancy.check_rights(submission.caller.rights, submission.service)
         if quota := quota_of(self._now(), submission.caller.tenant, edit.deployment):
             quota.check_ports(submission.service)
-        deadline_s = self._now().now_s + self._now().policy.wait_for_room_s
+        deadline_s = self._now().now_s + self._now().policy.wait_for_a_vni_s
 
         def is_decided() -> bool:
             try:
@@ -253,19 +248,18 @@ class Admission:
     # Splitting
 
     def first_split_that_fits(
-        self, subject: Subject, fit: Callable[..., Procedure[Fitted | Refusal]]
+        self, subject: Subject, fit: Callable[[Compiled], Procedure[Fitted | Refusal]]
     ) -> Procedure[Fitted | Refusal]:
         """Give `fit` the best split, and then each next best, which gives up bytes to suit the room left."""
         network, policy = self._now().network, self._now().policy
         attempts: list[Attempt] = []
         limits: Limits | None = first_limits(network, subject.service, self._now().switches_to_avoid())
         while limits and len(attempts) < policy.most_splits:
-            is_best = not any(attempt.segments for attempt in attempts)
             compiled = yield from self._split(subject, limits, is_first=not attempts)
             if isinstance(compiled, Refusal):
                 attempts.append(Attempt(limits, compiled))
             else:
-                outcome = yield from fit(compiled, is_best=is_best)
+                outcome = yield from fit(compiled)
                 if not isinstance(outcome, Refusal):
                     return outcome
                 attempts.append(Attempt(limits, outcome, len(compiled.build.chain.segments)))
@@ -316,21 +310,15 @@ class Admission:
     ) -> Procedure[State | None]:
         """Move others for one of these builds, and commit what `decide` makes of its placement.
 
-        One version does so at a time, or they would undo each other's work.
+        Only one that has a plan holds up the other edits.
         """
         room_maker = self._room_maker(subject, decide)
-        if not tried:
-            return None
-        yield from until(lambda: not self._is_making_room)
-        self._is_making_room = True
-        try:
-            for build in _worth_making_room_for(tried):
-                while plan := (yield from room_maker.plan(build)):
-                    if state := (yield from room_maker.carry_out(build, plan)):
-                        return state
-            return None
-        finally:
-            self._is_making_room = False
+        for build in _worth_making_room_for(tried):
+            if plan := (yield from room_maker.plan(build)):
+                return (
+                    yield from self._right_of_way.take(subject.deployment, room_maker.carry_out(build, plan))
+                )
+        return None
 
     def split_again(
         self, payer: str | None, other: Deployment, limits: Limits
@@ -356,40 +344,32 @@ class Admission:
         decide: Decide,
         *,
         move: Move | None = None,
-        may_wait: bool = False,
+        may_wait: bool = True,
         dry: bool = False,
         tenant: str | None = None,
     ) -> Procedure[State | Refusal]:
         """Place a chain, and commit what `decide` makes of that placement, unless the run is `dry`.
 
-        Other rollouts hold room for two releases, and it `may_wait` for them to release some. A
+        If it fits only once other rollouts have ended, it `may_wait` for that, ahead of later edits. A
         `tenant` who asks is held to its quota, and to one placement at a time.
         """
-        deadline_s = self._now().now_s + self._now().policy.wait_for_room_s
         placing = _Placing(deployment, chain, decide, move, dry, tenant)
+        if move is None and not dry:
+            yield from self._right_of_way.give_way()
+        was_at_rest = rest.is_at_rest(self._now())
         outcome = yield from self._place_in_turn(placing)
-        for _ in range(_MOST_WAITS_FOR_ROOM if may_wait else 0):
-            if not isinstance(outcome, Refusal) or _is_proven(outcome):
-                break
-            has_waited = yield from self._wait_for_room(outcome, deadline_s)
-            if not has_waited:
-                break
-            outcome = yield from self._place_in_turn(placing)
+        if not (may_wait and isinstance(outcome, Refusal)) or _is_proven(outcome):
+            return outcome
+        if was_at_rest and rest.is_at_rest(self._now()):
+            return outcome
+
+        outcome = yield from self._place_in_turn(replace(placing, dry=True, at_rest=True))
+        if dry or isinstance(outcome, Refusal):
+            return outcome
+        outcome = yield from self._right_of_way.take(deployment, self._place_in_turn(placing))
+        if isinstance(outcome, Refusal) and move is None and not rest.is_at_rest(self._now()):
+            raise UnavailableError(f"Other rollouts still hold the room for {chain.name}. Try again shortly.")
         return outcome
-
-    def _wait_for_room(self, refusal: Refusal, deadline_s: float) -> Procedure[bool]:
-        """Wait for the rollouts and detours that are under way now. Say whether there were any."""
-        links = any(reason.code == "link_capacity" for reason in refusal.reasons)
-        awaited = _holding_extra_room(self._now(), links=links)
-        if not awaited or self._now().now_s >= deadline_s:
-            return False
-
-        def have_ended() -> bool:
-            awaited.intersection_update(_holding_extra_room(self._now(), links=links))
-            return not awaited or self._now().now_s >= deadline_s
-
-        yield from until(have_ended)
-        return True
 
     def _place_in_turn(self, placing: _Placing) -> Procedure[State | Refusal]:
         tenants = {placing.tenant} if placing.tenant else set()
@@ -399,6 +379,10 @@ class Admission:
             return (yield from self._place_until_accepted(placing))
         finally:
             self._tenants_placing -= tenants
+
+    def _supposed(self, placing: _Placing) -> Situation:
+        """Return the situation on which a dry run is made."""
+        return rest.at_rest(self._now()) if placing.at_rest else self._now()
 
     def _place_until_accepted(self, placing: _Placing) -> Procedure[State | Refusal]:
         """Place again whenever another deployment took the room first, or the rollout could not finish."""
@@ -411,7 +395,7 @@ class Admission:
                 return obstacle or placement
             deciding = partial(_decide_on, placing.decide, placement)
             if placing.dry:
-                outcome = yield from try_out(self._now(), deciding)
+                outcome = yield from try_out(self._supposed(placing), deciding)
             else:
                 outcome = yield from self.candidates.accept(placing.deployment, deciding)
             if isinstance(outcome, State):
@@ -436,7 +420,9 @@ class Admission:
         placers = self._now().policy.placers - (1 if placing.move else 0)
         for is_last_try in (False, False, True):
             yield from until(lambda: self.placing < placers)
-            outlook, rivals = (self._now(), []) if placing.dry or is_last_try else self.candidates.outlook()
+            outlook, rivals = (
+                (self._supposed(placing), []) if placing.dry or is_last_try else self.candidates.outlook()
+            )
             self.placing += 1
             try:
                 placement = yield from in_worker(outlook, partial(find_placement, *arguments))
@@ -459,7 +445,8 @@ def find_placement(
     """Place an edit or a move, and give up one precaution after another if it does not fit."""
     job, network = place_job(situation, deployment, chain, move, undrainable, seed), situation.network
     placement = job.run(network)
-    if isinstance(placement, Refusal) and move is None and situation.switches_to_avoid():
+    earlier_hosts = {copy.switch for placed in (job.previous, job.serving) for _, copy in each_copy(placed)}
+    if isinstance(placement, Refusal) and move is None and earlier_hosts & situation.switches_to_avoid():
         # An edit moves its copies off absent switches only if there is room.
         job = replace(job, avoid=job.avoid & undrainable)
         placement = job.run(network)
@@ -513,29 +500,6 @@ def place_job(
         seed=seed,
         loosely=bool(move and move.loosely),
     )
-
-
-def _holding_extra_room(situation: Situation, *, links: bool) -> set[str]:
-    """Return the deployments that will release room by themselves. With `links`, passing detours count."""
-    state, holding = situation.state, set()
-    for deployment in state.deployments.values():
-        coming = state.next_release(deployment)
-        is_flipping = coming is not state.release(deployment.serving) and not _is_obstructed(
-            situation, coming
-        )
-        generations = state.generations_of(deployment.id)
-        is_detoured = len(generations) > 1 or any(
-            situation.in_service(node) for generation in generations for node in generation.missing
-        )
-        if (is_flipping and not deployment.stuck) or (links and is_detoured):
-            holding.add(deployment.id)
-    return holding
-
-
-def _is_obstructed(situation: Situation, release: Release | None) -> bool:
-    """Say whether a release has a copy on a switch that is not about to take it."""
-    away = situation.state.requested().union(situation.observed.down)
-    return release is not None and not release.switches.isdisjoint(away)
 
 
 def _worth_making_room_for(tried: list[Build]) -> list[Build]:

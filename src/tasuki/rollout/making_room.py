@@ -13,7 +13,7 @@ from itertools import islice
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Chain, NoRoom, Occupancy, Placement, RoomMade, limits_for_giving_way
-from tasuki.rollout import intent
+from tasuki.rollout import intent, rest
 from tasuki.rollout.candidates import Candidates, try_out
 from tasuki.rollout.jobs import Compiled, ForBlobs, ForJob, Procedure, RoomJob, until
 from tasuki.rollout.rehearsal import Obstacle
@@ -75,13 +75,14 @@ class RoomMaker:
         self._searches = 0
 
     def plan(self, build: Build) -> Procedure[RoomPlan | None]:
-        """Find moves after which the version can be acknowledged, and change nothing."""
+        """Find moves after which the version fits the fabric at rest, and change nothing."""
         while self._searches < self._now().policy.most_searches_for_room:
-            movable = _movable(self._now().state)
-            known = self._now().state.deployments.get(self._deployment)
+            situation = rest.at_rest(self._now())
+            movable = _movable(situation.state)
+            known = situation.state.deployments.get(self._deployment)
             if not movable.keys() - {build.chain.name} or (known and known.name not in movable):
                 return None
-            found: RoomMade | NoRoom = yield ForJob(self._job(build.chain, movable), self._tenant)
+            found: RoomMade | NoRoom = yield ForJob(self._job(situation, build.chain, movable), self._tenant)
             self._searches += 1
             if isinstance(found, NoRoom):
                 has_new_splits = yield from self._split_the_immovable(found, movable)
@@ -89,7 +90,7 @@ class RoomMaker:
                     return None
                 continue
             plan = RoomPlan(self._planned_moves(found, movable), found.placement)
-            refusal = yield from self._rehearse(build, plan)
+            refusal = yield from self._rehearse(situation, build, plan)
             if refusal is None:
                 return plan
             if isinstance(refusal, Obstacle):
@@ -97,7 +98,15 @@ class RoomMaker:
         return None
 
     def carry_out(self, build: Build, plan: RoomPlan) -> Procedure[State | None]:
-        """Make the moves and acknowledge the version. Give None if another change got in the way."""
+        """Make the moves and acknowledge the version. If another change gets in the way, plan again."""
+        while not (state := (yield from self._follow(build, plan))):
+            next_plan = yield from self.plan(build)
+            if next_plan is None:
+                return None
+            plan = next_plan
+        return state
+
+    def _follow(self, build: Build, plan: RoomPlan) -> Procedure[State | None]:
         for move in plan.moves:
             if move.compiled.blobs:
                 yield ForBlobs(move.compiled.blobs)
@@ -108,8 +117,7 @@ class RoomMaker:
         outcome = yield from self._candidates.accept(self._deployment, partial(self._finish, build, plan))
         return outcome if isinstance(outcome, State) else None
 
-    def _job(self, chain: Chain, movable: _Movable) -> RoomJob:
-        situation = self._now()
+    def _job(self, situation: Situation, chain: Chain, movable: _Movable) -> RoomJob:
         fixed = occupancy_without(situation, {deployment.id for deployment, _ in movable.values()})
         other_splits = {}
         for name, (_, release) in movable.items():
@@ -154,18 +162,13 @@ class RoomMaker:
             builds[chain.name] = compiled.build
         return tuple(moves)
 
-    def _rehearse(self, build: Build, plan: RoomPlan) -> Procedure[Refusal | None]:
+    def _rehearse(self, situation: Situation, build: Build, plan: RoomPlan) -> Procedure[Refusal | None]:
         """Try the whole plan on a draft, in which each move has finished as soon as it has begun."""
-        situation = self._now()
         for move in plan.moves:
             outcome = yield from try_out(situation, partial(self._begin, move))
             if isinstance(outcome, Refusal):
                 return outcome
-            situation = replace(situation, state=outcome)
-            moved = outcome.deployments[move.deployment]
-            situation.update_deployment(moved, serving=moved.target)
-            for generation in outcome.generations_of(move.deployment):
-                del outcome.generations[generation.number]
+            situation = rest.at_rest(replace(situation, state=outcome))
         outcome = yield from try_out(situation, partial(self._finish, build, plan))
         return outcome if isinstance(outcome, Refusal) else None
 
@@ -181,7 +184,7 @@ class RoomMaker:
         return self._decide(build, situation, plan.placement)
 
     def _wait_until_moved(self, moving: str) -> Procedure[None]:
-        """Wait until a deployment has let go of its old room."""
+        """Wait until a deployment has let go of its old room, and the others of their detours for it."""
         deadline_s = self._now().now_s + self._now().policy.wait_for_a_move_s
 
         def has_moved() -> bool:
@@ -190,7 +193,9 @@ class RoomMaker:
             has_flipped = deployment is None or deployment.serving == deployment.target
             return has_flipped and len(state.generations_of(moving)) <= 1
 
-        yield from until(lambda: has_moved() or self._now().now_s > deadline_s)
+        yield from until(
+            lambda: (has_moved() and rest.is_at_rest(self._now())) or self._now().now_s > deadline_s
+        )
         if not has_moved():
             raise UnavailableError("Another deployment is still moving to make room. Try again shortly.")
 

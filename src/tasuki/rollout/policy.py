@@ -84,8 +84,8 @@ class Policy:
     """Of one split. Each learns from why the last was turned back."""
     placers: int = 6
     """Placements made side by side may want the same room, so more of them would mostly be thrown away."""
-    wait_for_room_s: float = 10.0
-    """An edit waits this long for a VNI or for room that other rollouts are about to release."""
+    wait_for_a_vni_s: float = 10.0
+    """An edit waits this long for a VNI that its last user is about to release."""
     most_searches_for_room: int = 4
     """For moves of others, on behalf of one version. Each learns from why the last was turned back."""
     most_split_to_give_way: int = 3

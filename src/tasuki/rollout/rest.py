@@ -5,8 +5,10 @@ failure is therefore final only at rest. Until then, whoever has failed has the 
 stands back, and detours end at once. Without that, steady edits would never let the fabric come to rest.
 """
 
+from collections.abc import Callable
 from dataclasses import replace
 
+from tasuki.rollout.jobs import Outcome, Procedure, until
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.room import wanted_segments
 from tasuki.rollout.situation import Situation
@@ -59,6 +61,36 @@ def at_rest(given: Situation) -> Situation:
     return situation
 
 
+class RightOfWay:
+    """The line of edits and moves that are known to fit at rest. That of switches is in `switches.py`."""
+
+    def __init__(self, now: Callable[[], Situation]) -> None:
+        self._now = now
+        self._line: list[object] = []
+
+    def take(self, deployment: str, work: Procedure[Outcome]) -> Procedure[Outcome]:
+        """Do the work once those ahead of it have done theirs, and the fabric is at rest."""
+        awaiting_rest = self._now().memory.awaiting_rest
+        self._line.append(work)
+        try:
+            yield from until(lambda: self._line[0] is work)
+            awaiting_rest[deployment] = self._now().now_s
+            yield from self._for_a_while(lambda: is_at_rest(self._now()))
+            return (yield from work)
+        finally:
+            if self._line[0] is work:
+                awaiting_rest.pop(deployment, None)
+            self._line.remove(work)
+
+    def give_way(self) -> Procedure[None]:
+        """Wait until nobody is in line."""
+        yield from self._for_a_while(lambda: not self._line)
+
+    def _for_a_while(self, has_ended: Callable[[], bool]) -> Procedure[None]:
+        deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
+        yield from until(lambda: has_ended() or self._now().now_s >= deadline_s)
+
+
 def _is_between_routes(situation: Situation, deployment: Deployment) -> bool:
     """Say whether a deployment is changing its routes, or is on a detour that it can now leave."""
     generations = situation.state.generations_of(deployment.id)
@@ -77,5 +109,5 @@ def _is_rolling_out(situation: Situation, deployment: Deployment) -> bool:
     coming = state.next_release(deployment)
     if coming is state.release(deployment.serving) or deployment.is_stuck_on(coming):
         return False
-    away = state.requested().union(situation.observed.down)
+    away = state.requested().union(situation.observed.down, state.nodes.blocked)
     return coming is None or coming.switches.isdisjoint(away)

@@ -74,13 +74,13 @@ class Upkeep:
             message = "It has been placed again several times, and each rollout was obstructed."
             outcome = Refusal((Reason("rollout", message),))
         else:
-            outcome = yield from fit(Compiled(old.build, {}), is_best=True)
+            outcome = yield from fit(Compiled(old.build, {}))
             may_insist = not (deployment.is_stuck_on(old) or move.successor)
             if isinstance(outcome, Refusal) and may_insist and lacks_room(outcome):
                 outcome = (yield from self._make_room(deployment, old, why)) or outcome
             if isinstance(outcome, Refusal) and may_insist:
                 outcome = yield from self._admission.first_split_that_fits(
-                    self._subject(deployment, old), lambda compiled, is_best: fit(compiled, is_best=False)
+                    self._subject(deployment, old), fit
                 )
         if isinstance(outcome, Refusal):
             yield from commit(partial(intent.note_stuck, old=old, refusal=outcome))
@@ -105,7 +105,7 @@ class Upkeep:
         return self._moves_made[deployment.id] >= situation.policy.most_moves
 
     def _rearrange(
-        self, deployment: Deployment, move: Move, why: str, new: Compiled, *, is_best: bool
+        self, deployment: Deployment, move: Move, why: str, new: Compiled, *, may_wait: bool = True
     ) -> Procedure[State | Refusal]:
         def decide(situation: Situation, placement: Placement) -> State | Refusal:
             return intent.rearrange(situation, move.old, new.build, placement, why)
@@ -113,7 +113,7 @@ class Upkeep:
         if new.blobs:
             yield ForBlobs(new.blobs)
         chain = new.build.chain
-        return (yield from self._admission.place(deployment.id, chain, decide, move=move, may_wait=is_best))
+        return (yield from self._admission.place(deployment.id, chain, decide, move=move, may_wait=may_wait))
 
     def _subject(self, deployment: Deployment, release: Release) -> Subject:
         version = self._now().state.versions.get(version_key(deployment.id, release.version))
@@ -143,7 +143,7 @@ class Upkeep:
         ):
             move = Move(old, self._now().switches_to_avoid())
             try:
-                yield from self._rearrange(deployment, move, why, compiled, is_best=False)
+                yield from self._rearrange(deployment, move, why, compiled, may_wait=False)
             except ConflictError:
                 self._searches.take_back(deployment.id)
 
