@@ -8,6 +8,7 @@ stands back, and detours end at once. Without that, steady edits would never let
 from collections.abc import Callable
 from dataclasses import replace
 
+from tasuki.rollout.indexed import Stamp
 from tasuki.rollout.jobs import Outcome, Procedure, until
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.room import wanted_segments
@@ -32,7 +33,9 @@ def are_routes_at_rest(situation: Situation) -> bool:
 
 
 def is_at_rest(situation: Situation) -> bool:
-    """Say whether nobody holds room that will be released by itself."""
+    """Say whether nobody holds room that will be released by itself, and no switch is expected back."""
+    if _just_failed(situation):
+        return False
     deployments = situation.state.deployments.values()
     return are_routes_at_rest(situation) and not any(_is_rolling_out(situation, d) for d in deployments)
 
@@ -40,10 +43,13 @@ def is_at_rest(situation: Situation) -> bool:
 def at_rest(given: Situation) -> Situation:
     """Return a draft of how things will be at rest. It is for trying placements on, and never stored."""
     situation = given.draft()
+    if returning := _just_failed(given):
+        down = {name: since_s for name, since_s in given.observed.down.items() if name not in returning}
+        situation = replace(situation, observed=replace(given.observed, down=down, pipelines=Stamp()))
     state = situation.state
     for deployment in given.state.deployments.values():
-        is_rolling_out = _is_rolling_out(given, deployment)
-        if is_rolling_out or _is_between_routes(given, deployment):
+        is_rolling_out = _is_rolling_out(situation, deployment)
+        if is_rolling_out or _is_between_routes(situation, deployment):
             for generation in state.generations_of(deployment.id):
                 del state.generations[generation.number]
         if deployment.target is None:
@@ -89,6 +95,12 @@ class RightOfWay:
     def _for_a_while(self, has_ended: Callable[[], bool]) -> Procedure[None]:
         deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
         yield from until(lambda: has_ended() or self._now().now_s >= deadline_s)
+
+
+def _just_failed(situation: Situation) -> set[str]:
+    """Return the switches that are down, and have not been for long enough to be given up."""
+    down = situation.observed.down.keys() & situation.fabric.switches.keys()
+    return (down & situation.observed.reports.keys()) - situation.switches_to_avoid()
 
 
 def _is_between_routes(situation: Situation, deployment: Deployment) -> bool:

@@ -1,0 +1,123 @@
+"""What lacks room only while others roll out is neither refused nor starved, and keeps what it was given."""
+
+from tasuki.errors import UnavailableError
+from tasuki.fabric import Refusal
+from tasuki.rollout import AdminState, Receipt, intent, maintenance_progress, reconciler
+from tasuki.rollout.admission import Caller, Proposal, Submission
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_full_links import fabric
+from tests.rollout.test_maintenance import drain
+
+
+def three_hosts() -> Scenario:
+    """`a` fills one of three switches, and a second while an edit of it rolls out."""
+    cluster = Scenario(fabric("wf99 fe99 wg99 ge99 wh99 he99", "fgh", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "x", blocks=9, copies=1)
+    return cluster
+
+
+def keep_editing(cluster: Scenario, name: str, **options) -> None:
+    """Sends a new program as soon as the last one is answered."""
+    letters = iter("bcdefghijklmnopqrstuvw" * 100)
+
+    def send(_answer: object = None) -> None:
+        build = cluster.build(name, next(letters), **options)
+        cluster.after(0.1, lambda: cluster.send_version(name, build, send))
+
+    send()
+
+
+def test_a_version_that_fits_at_rest_is_acknowledged_although_another_tenant_never_stops_editing():
+    cluster = three_hosts()
+    keep_editing(cluster, "a", blocks=9, copies=1)
+    cluster.wait(1)
+    build, answers = cluster.build("b", "x", blocks=9), []
+    cluster.send_version("b", build, answers.append)
+    cluster.until(lambda: answers)
+    assert isinstance(answers[0], Receipt)
+
+
+def test_a_version_that_does_not_fit_at_rest_is_refused_without_waiting():
+    cluster = three_hosts()
+    cluster.submit("a", "y", blocks=9, copies=1)
+    asked_s = cluster.now_s
+    assert isinstance(cluster.submit("b", "xy", blocks=9), Refusal)
+    assert cluster.now_s == asked_s
+
+
+def test_a_dry_run_answers_for_the_fabric_at_rest():
+    cluster = three_hosts()
+    cluster.submit("a", "y", blocks=9, copies=1)
+    build = cluster.build("b", "x", blocks=9)
+    submission = Submission("b", build.chain.service, cluster.new_document("b", build), Caller("tenant"), "b")
+    assert isinstance(cluster.answer(cluster.leader.ask(reconciler.DryRun(submission))), Proposal)
+
+
+def test_a_switch_that_is_down_for_a_moment_delays_a_version_that_needs_it():
+    cluster = three_hosts()
+    cluster.fail_node(
+        min({*"fgh"} - cluster.leader.state.target(cluster.deployment("a")).switches), "kill", 3
+    )
+    cluster.wait(1)
+    assert cluster.submit("b", "x", blocks=9) is None
+
+
+def test_a_version_whose_room_is_not_released_in_time_is_told_to_try_again():
+    cluster = three_hosts()
+    cluster.submit("a", "y", blocks=9, copies=1)
+    cluster.leader.drive_nodes = lambda: None
+    answer = cluster.answer(cluster.send_version("b", cluster.build("b", "x", blocks=9)))
+    assert isinstance(answer, UnavailableError)
+
+
+def sharing_a_detour() -> Scenario:
+    """The traffic of `a` crosses p and that of `b` crosses q. Only one at a time has room through t."""
+    links = "gp3 pe3 hq3 qe3 gt9 ht9 te3"
+    cluster = Scenario(fabric(links, "gh", a_rack="g", b_rack="h", to_rack="e"))
+    cluster.deploy("a", "x", copies=1, racks=(0, 2))
+    cluster.deploy("b", "x", copies=1, racks=(1, 2))
+    return cluster
+
+
+def test_a_drain_is_not_called_blocked_for_a_detour_that_can_end():
+    cluster = sharing_a_detour()
+    crossed = {name: cluster.leader.state.target(cluster.deployment(name)).carrying for name in "ab"}
+    first, second = (min(crossed[name] - {*"ghe"}) for name in "ab")
+    assert drain(cluster, [first]).state == "ready"
+    cluster.change(intent.request_maintenance, "m", (second,), "operator", allow_drops=False)
+    asked_s = cluster.now_s
+    while cluster.situation.admin_state(second) is not AdminState.DRAINED:
+        assert (
+            maintenance_progress(cluster.situation, cluster.leader.state.maintenance["m"]).state != "blocked"
+        )
+        assert cluster.now_s < asked_s + cluster.policy.detour_lasts_s / 2
+        cluster.tick(cluster.send_packets)
+    cluster.expect_nothing_lost()
+
+
+def test_a_switch_that_restarts_gets_the_copies_of_a_paused_version_back():
+    cluster = three_hosts()
+    cluster.submit("a", "y", blocks=9, copies=1)
+    [host] = cluster.leader.state.target(cluster.deployment("a")).switches
+    cluster.until(lambda: cluster.situation.admin_state(host) is AdminState.REPROGRAMMING)
+    cluster.change(intent.pause, "a", "tenant", paused=True)
+    cluster.wait(1)
+    cluster.fail_node(host, "kill", 1)
+    cluster.wait(3)
+    assert cluster.deployment("a").live_version == 1
+    assert cluster.situation.loaded(host) == {"a:y0"}
+
+
+def test_the_room_of_a_way_round_a_drained_switch_is_kept_while_a_failure_strands_its_flows():
+    cluster = Scenario(fabric("wg9 gp3 pe3 gt3 te3 wh9 hg9", "gh", from_rack="w", to_rack="e"))
+    build = cluster.build("a", "x", copies=1)
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset("h")))
+    cluster.settle()
+    [crossed] = cluster.leader.state.target(cluster.deployment("a")).carrying & {*"pt"}
+    assert drain(cluster, [crossed]).state == "ready"
+    cluster.fail_node("g", "kill", 4)
+    cluster.until(lambda: cluster.leader.state.current("a").routing.stranded)
+    assert cluster.leader.state.target(cluster.deployment("a")).detour_load
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.settle()
+    assert not cluster.leader.state.target(cluster.deployment("a")).detour_load
