@@ -176,10 +176,7 @@ def test_edits_of_a_deployment_with_one_copy_do_not_pin_ever_more_switches():
         assert len(old[1].hosts()) <= at_first <= 2
 
 
-MISSED = pytest.mark.xfail(reason="Negotiation does not find the one way in which these three fit.")
-
-
-@pytest.mark.parametrize("seed", [pytest.param(seed, marks=[MISSED] * (seed == 12)) for seed in range(30)])
+@pytest.mark.parametrize("seed", range(30))
 def test_a_very_small_fabric_refuses_just_what_an_exhaustive_search_cannot_place(seed):
     assert [v for v in play(seed, judge_all=True) if v.was_placed != v.has_placement] == []
 

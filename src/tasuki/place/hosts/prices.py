@@ -33,6 +33,7 @@ _EVICTION = 30.0
 _LOADED_ANYWAY = 0.6
 _PINNING = 12.0
 _DISPLACING = 10.0
+_FOUGHT_OVER = 0.2
 _SAME_DOMAIN = 1.5
 _SPARE_HOP = 0.25
 _SPARE_HOP_FOR_FEW_ENTRIES = 2.0
@@ -176,7 +177,10 @@ def _scarcity(site: Site) -> Vector:
 
 
 def _displacing(site: Site, segment: ChainSegment) -> Vector | float:
-    """Prices the switches where deployments that could move would probably have to."""
+    """Prices the switches where deployments that could move would probably have to.
+
+    Past fights multiply that, as in PathFinder. Were they only added, they would soon drown it everywhere.
+    """
     if site.contest is None:
         return 0.0
     network = site.network
@@ -185,4 +189,4 @@ def _displacing(site: Site, segment: ChainSegment) -> Vector | float:
     likelihood = held.any(axis=1) * np.minimum(fullness, 1) ** 2
     likelihood[network.mask(site.contest.held.pinned)] = 1
     penalties = network.vector(site.contest.switch_penalties)
-    return np.asarray(_DISPLACING * (likelihood + penalties))
+    return np.asarray(_DISPLACING * (likelihood * (1 + penalties) + _FOUGHT_OVER * penalties))
