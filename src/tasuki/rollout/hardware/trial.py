@@ -18,6 +18,7 @@ from tasuki.rollout import intent
 from tasuki.rollout.admission import Admission, Move
 from tasuki.rollout.hardware import changes
 from tasuki.rollout.hardware.misfits import misfits
+from tasuki.rollout.indexed import IndexedTable
 from tasuki.rollout.jobs import CallJob, Compiled, ForJob, Procedure, RouteJob, commit, run_here
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.room import charges_of, wanted_by
@@ -55,7 +56,7 @@ def try_and_commit(
         return Verdict(reasons=asked.reasons)
     if not asked.changed_tables(before.state):
         return Verdict()
-    needed = replace(asked, events={}, receipts={}, tallies={}, totals={})
+    needed = replace(asked, events=IndexedTable(), receipts={}, tallies=IndexedTable(), totals={})
     needed.set_topology(changes.topology_of(replace(before, state=asked)))
     attempt = partial(_try, needed, before.observed, before.now_s, before.policy)
     builds: dict[str, Build] = {}
@@ -158,7 +159,9 @@ def _place(draft: Situation, deployment: Deployment, move: Move, build: Build | 
     def decide(situation: Situation, placement: Placement) -> State | Refusal:
         return intent.rearrange(situation, move.old, build, placement, "")
 
-    placing = Admission(lambda: draft, 1).place(deployment.id, build.chain, decide, move=move, dry=True)
+    placing = Admission(lambda: draft, 1).place(
+        deployment.id, build.chain, decide, move=move, dry=True, may_wait=False
+    )
     outcome = run_here(placing, draft.network)
     return outcome if isinstance(outcome, Refusal) else outcome.releases[max(outcome.releases)]
 
