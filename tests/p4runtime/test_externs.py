@@ -53,11 +53,9 @@ def test_a_controller_turns_a_digest_on_and_hears_of_each_stranger_until_it_ackn
     switch = new_switch(entries={"table_entries": [host(1)]}, **externs.KEYS)
     controller, entry = switch.primary(), turning_on("stranger_t", ack_timeout_ns=1000 * SECOND_NS)
     assert controller.write((MODIFY, entry), (DELETE, entry)) == ["NOT_FOUND"] * 2
-    assert controller.write((INSERT, entry), (INSERT, entry), (INSERT, row(2))) == [
-        "OK",
-        "ALREADY_EXISTS",
-        "OK",
-    ]
+    assert controller.write(
+        (INSERT, turning_on("stranger_t")), (INSERT, entry), (MODIFY, entry), (INSERT, row(2))
+    ) == ["OK", "ALREADY_EXISTS", "OK", "OK"]
     assert controller.read(p4r.DigestEntry()) == [entry]
 
     findings(switch, frame(1), frame(2), frame(5), frame(5))

@@ -80,8 +80,6 @@ class Digest:
 
 
 def read_config(message: p4r.DigestEntry) -> p4.DigestConfig:
-    if not message.HasField("config"):
-        raise invalid("A digest entry needs a config.")
     given = {name: getattr(message.config, name) for name in p4.DigestConfig.__struct_fields__}
     try:
         return msgspec.convert(given, p4.DigestConfig)

@@ -65,7 +65,8 @@ async def write(switch: Switch, call: Call) -> None:
     with switch.controllers.changing():
         batch = await _plan(request, (await switch.config()).pipeline)
         switch.require_access()
-        await _edit_program(switch, request, batch)
+        if any(plan.settings for plan in batch.plans.values()):
+            batch = await _edit_program(switch, request, batch)
         await _check(switch, batch, {at: plan.before for at, plan in batch.plans.items() if plan.before})
         batch.stop_if_atomic()
 
@@ -89,7 +90,13 @@ async def _plan(request: p4r.WriteRequest, pipeline: Pipeline) -> _Batch:
         raise invalid("The request's atomicity is none that P4Runtime has.")
     batch = _Batch(len(request.updates), is_atomic=request.atomicity in _ATOMIC)
     for position, update in enumerate(request.updates):
-        _plan_update(batch, position, update, pipeline)
+        try:
+            kind, message = kind_of(update.entity)
+            if update.type not in _VERBS:
+                raise invalid("An update is an INSERT, a MODIFY or a DELETE.")
+            batch.plans[position] = kind.plan(pipeline, _VERBS[update.type], message)
+        except GRPCError as error:
+            batch.reject(position, error.with_traceback(None))
         if (position + 1) % _PARTS_IN_A_STEP == 0:
             await asyncio.sleep(0)
     if batch.is_atomic and len(request.updates) > 1 and any(map(_sets_value_set, batch.plans.values())):
@@ -97,16 +104,6 @@ async def _plan(request: p4r.WriteRequest, pipeline: Pipeline) -> _Batch:
     if batch.is_atomic and any(map(_sets_cells, batch.plans.values())):
         raise GRPCError(Status.UNIMPLEMENTED, "Counters and registers cannot be set in an atomic batch.")
     return batch
-
-
-def _plan_update(batch: _Batch, position: int, update: p4r.Update, pipeline: Pipeline) -> None:
-    try:
-        kind, message = kind_of(update.entity)
-        if update.type not in _VERBS:
-            raise invalid("An update is an INSERT, a MODIFY or a DELETE.")
-        batch.plans[position] = kind.plan(pipeline, _VERBS[update.type], message)
-    except GRPCError as error:
-        batch.reject(position, error.with_traceback(None))
 
 
 def _sets_cells(plan: Plan) -> bool:
@@ -117,30 +114,23 @@ def _sets_value_set(plan: Plan) -> bool:
     return bool(plan.settings and plan.settings.value_sets)
 
 
-async def _edit_program(switch: Switch, request: p4r.WriteRequest, batch: _Batch) -> None:
-    """Give the program, in one edit, all the settings that a batch needs. Most need none."""
-    needs = {position: plan.settings for position, plan in batch.plans.items() if plan.settings}
-    if not needs:
-        return
+async def _edit_program(switch: Switch, request: p4r.WriteRequest, batch: _Batch) -> _Batch:
+    """Give the program all the settings that a batch needs, in one edit. Return the batch planned again."""
     batch.stop_if_atomic()
+    needs = [plan.settings for plan in batch.plans.values() if plan.settings]
+    failure = None
     try:
-        await configs.add_settings(switch, reduce(p4.Settings.overridden_by, needs.values()))
-    except (api.RefusedError, ConflictError, InputError) as error:
-        status = (
-            Status.RESOURCE_EXHAUSTED if isinstance(error, api.RefusedError) else Status.FAILED_PRECONDITION
-        )
-        for position in needs:
-            batch.reject(position, GRPCError(status, f"This needs an edit of the program. {error}"))
-        return
+        await configs.add_settings(switch, reduce(p4.Settings.overridden_by, needs))
+    except api.RefusedError as error:
+        failure = GRPCError(Status.RESOURCE_EXHAUSTED, f"This needs an edit of the program. {error}")
+    except (ConflictError, InputError) as error:
+        failure = GRPCError(Status.FAILED_PRECONDITION, f"This needs an edit of the program. {error}")
     switch.controllers.arbiter.require_primary(request)
-    pipeline = (await switch.config()).pipeline
-    for count, position in enumerate(needs, 1):
-        if not _sets_value_set(batch.plans[position]):
-            _plan_update(batch, position, request.updates[position], pipeline)
-            if batch.plans.get(position, Plan()).settings:
-                batch.reject(position, GRPCError(Status.ABORTED, "Another edit of the program came between."))
-        if count % _PARTS_IN_A_STEP == 0:
-            await asyncio.sleep(0)
+    batch = await _plan(request, (await switch.config()).pipeline)
+    for position, plan in list(batch.plans.items()):
+        if plan.settings and (failure or not _sets_value_set(plan)):
+            batch.reject(position, failure or GRPCError(Status.ABORTED, "Another edit came in between."))
+    return batch
 
 
 async def _check(switch: Switch, batch: _Batch, checks: Mapping[int, Callable[[View], None]]) -> None:

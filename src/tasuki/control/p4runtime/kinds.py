@@ -33,8 +33,7 @@ class Plan:
 
     `before` and `after` look at the entries on either side of the batch's write, and raise to reject it.
     A `twin` is the same update to a second table, which always has the same rows, and so the same outcome.
-    With `settings`, the program must first be given those. If they only name something, the update is then
-    planned again.
+    With `settings`, the program must first be given those, and the whole batch be planned again.
     """
 
     before: Callable[[View], None] | None = None
