@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from tasuki.rollout import Release
 from tests.simulator.promises import NO_DROPS, Packet, expect
+from tests.simulator.tenants import ROOMY, Setting
 from tests.simulator.world import TICK_S, Weather, World
 
 GRACE_S = 1.0
@@ -23,8 +24,8 @@ class Failure:
 
 
 class ReturningWorld(World):
-    def __init__(self, seed: int, log: Callable[[str], None] | None = None) -> None:
-        super().__init__(seed, Weather(maintenance=0), log)
+    def __init__(self, seed: int, log: Callable[[str], None] | None, setting: Setting) -> None:
+        super().__init__(seed, Weather(maintenance=0), log, setting=setting)
         self._failures: list[Failure] = []
         self._with_a_path: list[tuple[float, Packet]] = []
         self._releases: list[Release] = []
@@ -33,7 +34,9 @@ class ReturningWorld(World):
 
     @classmethod
     def of(cls, seed: int, kind: str | None = None, log: Callable[[str], None] | None = None) -> World:
-        return cls(seed, log)
+        """Unless a kind is named, every other seed is tight."""
+        is_tight = "tight" in kind if kind else seed % 2
+        return cls(seed, log, Setting.of(seed) if is_tight else ROOMY)
 
     def run(self) -> None:
         self._pass(self.rng.uniform(3, 8), self.storm)
@@ -43,7 +46,7 @@ class ReturningWorld(World):
             self._fail()
             self._pass(self.rng.uniform(0, 1.5), self.storm)
         self._pass(GRACE_S, self.storm)
-        self.wiring.long_silent.update(failure.node for failure in self._failures)
+        self.wiring.long_silent.update(self.fabric.neighbours)
         self._pass(16, self._send_and_note_paths)
         self._pass(self.rng.choice([0, 25]), lambda: None)
 
@@ -87,8 +90,15 @@ class ReturningWorld(World):
             self._failures.append(Failure(name, math.inf))
             return
         seconds = self.rng.choice([2, 4, 7, 12])
-        self.fail_node(name, "pause", seconds)
+        self.fail_node(name, self.rng.choice(["pause", "pause", "isolate", "partition"]), seconds)
         self._failures.append(Failure(name, self.now_s + seconds))
+
+    def fail_node(self, name: str, kind: str, seconds: float) -> None:
+        """A node behind a partition keeps running, out of reach of its neighbours and its controller."""
+        if kind == "partition":
+            self.out_of_reach.add(name)
+            self.after(seconds, lambda: self.out_of_reach.discard(name))
+        super().fail_node(name, "isolate" if kind == "partition" else kind, seconds)
 
     def _note_releases(self) -> None:
         if self.leader:

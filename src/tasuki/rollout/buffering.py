@@ -334,8 +334,9 @@ def sweep(situation: Situation) -> None:
     sweeps: dict[str, dict[str, int]] = defaultdict(dict)
     for (node, deployment), every_s in _sweep_intervals_s(situation).items():
         swept_s[node, deployment] = earlier_s.get((node, deployment), situation.now_s)
-        is_first = (node, deployment) not in earlier_s and every_s < situation.policy.sweep_every_s
-        if is_first or situation.now_s >= swept_s[node, deployment] + every_s:
+        is_begun = (node, deployment) in earlier_s and deployment in state.node(node).sweeps
+        is_urgent = every_s < situation.policy.sweep_every_s and not is_begun
+        if is_urgent or situation.now_s >= swept_s[node, deployment] + every_s:
             swept_s[node, deployment], sweeps[node][deployment] = situation.now_s, state.next_serial()
         elif deployment in state.node(node).sweeps:
             sweeps[node][deployment] = state.node(node).sweeps[deployment]

@@ -204,7 +204,7 @@ class NodeMachine:
     def receive(self, neighbour: str, message: Message) -> None:
         """A message that fits no open edge is ignored: its generation may just have been removed."""
         if isinstance(message, Commit):
-            self.commit(message.deployment, message.generations)
+            self.commit(message.deployment, self._commits_to_heed(message))
             return
         if isinstance(message, Invite) and self._may_accept(neighbour, message):
             self._accept(message.routes)
@@ -478,6 +478,13 @@ class NodeMachine:
             self._wake(generation)
 
     # Messages
+
+    def _commits_to_heed(self, commit: Commit) -> tuple[int, ...]:
+        """An endpoint takes no neighbour's word that it is left out, since its invitation may be to come."""
+        if self._name not in self._traffic.endpoints:
+            return commit.generations
+        newest_held = max(self._generations.keys() & commit.generations, default=0)
+        return tuple(number for number in commit.generations if number <= newest_held)
 
     def _receive_about_unknown(self, neighbour: str, message: Message) -> None:
         if isinstance(message, Bind):
