@@ -57,7 +57,7 @@ hold-down. Hold-down is our own caution and no fact about the fabric, so it now 
 What is sent to a switch in the 0.17 s after it freezes is still lost, and is counted exactly: the two ends exchange their counts as they rebind.
 
 **Still open.** A leader that outlasts the pause lays routes without the node. If it then dies before the node wakes, nothing
-can take the node back until the next one comes. For an endpoint, that cuts off its rack.
+can take the node back until the next one comes. For an endpoint, that cut off its rack, [until it was kept in the routes](a-returning-endpoint.md).
 
 Of 2,500 leaderless runs, one dropped two packets. They were half processed when the deployment flipped to other segments, and
 then met two failures. A superseded generation does not rebind, and only their own build could have finished them.

@@ -86,14 +86,26 @@ match the time for which their entrance had no power.
 
 | | what was found | what came of it |
 |---|---|---|
-| A | An endpoint that was paused or cut off is left out of the routes. Once it was back, its flows were dropped as `no_path` until the next flip: up to 2.4 s after a pause, and 5.7 s after a partition. Twice the flip that stranded them came after it had woken. | [Narrowed](a-returning-endpoint.md), and still open: 3.2 s after the partition of run 112. In run 109 it woke while there was no leader, and the last loss was 24 s later. In run 116, which was worse than run 95, a leader whose steps took up to 8.4 s needed 19 s. |
+| A | An endpoint that was paused or cut off is left out of the routes. Once it was back, its flows were dropped as `no_path` until the next flip: up to 2.4 s after a pause, and 5.7 s after a partition. Twice the flip that stranded them came after it had woken. | [Fixed](a-returning-endpoint.md) at the second attempt. The first left 3.2 s after the partition of run 112. In run 109 it woke while there was no leader, and the last loss was 24 s later. In run 116, which was worse than run 95, a leader whose steps took up to 8.4 s needed 19 s. |
 | B | A drain that allowed drops never began. It waited for a moment with no reprogramming anywhere, which steady edits never left. | Fixed. |
 | C | On links that are half full, the leader spent half its time in slow steps. Edits got no answer in 150 s, drains did not end in 60 s, and one rollout had not ended after 306 s. Where the checker gave up and the edit landed later, it also blamed a version that nobody had acknowledged. | Open. It also makes A longer. |
 | D | A write waited 180 s on a leader whose machine had lost power, while another was leading. | The client probes idle connections. Such a write then took 6.5 s. |
 | E | Packets that were moved to a later generation's buffer went behind newer ones, so they came out in reverse and could overstay. | Fixed. |
 | F | After half the fabric restarted, packets were still buffered, and so overtaken, up to 19 s later. The check allows 10 s for a flow's order to return. | Open. Not seen in run 112. |
-| G | After that power loss, 546 packets were blamed in run 98 and 1,230 in run 112. For all but 41, the check had no reading of the copies, and the leader said that none was left. Its readings had stalled, once for 103 s. | Not resolved, nor is it known why they stalled. |
-| H | Several switches failed while there was no leader, and packets with a path were lost: 87 in run 111, and 7 in run 115. They seem to have been buffered until their 20 s ran out. | A [stated limit](../docs/promises.md). |
+| G | After that power loss, 546 packets were blamed in run 98 and 1,230 in run 112. For all but 41, the check had no reading of the copies, and the leader said that none was left. Its readings had stalled, once for 103 s. | Those of run 112 [had no path](#the-1230-packets). |
+| H | Several switches failed while there was no leader, and packets with a path were lost: 87 in run 111, and 7 in run 115. They seem to have been buffered until their 20 s ran out. | [Fixed](a-returning-endpoint.md#silent-switches-and-the-20-s): only a leader lets packets expire. |
+
+### The 1,230 packets
+
+All were of one deployment, `fw-04`, sent from 1.0 to 13.7 s after the power loss of run 112. The record's events show that they had no path.
+
+- When last read, 49.5 s before, it had six copies. Four were on the machine that would lose power, both of its last segment among them.
+- The other machine was cut off at that time, so 0.4 s later its two other copies were moved, to `p06-tor14` and `p00-tor08`. Those are on the first machine too.
+- The leader said that no copy was in service. The power was back at 10.5 s, the copies were loaded from 11.2 s, and packets sent from 13.6 s arrived.
+
+The check blamed them because it had no reading of that deployment for 90 s, and with none it assumes a path. It reads `/explanation` for one
+deployment after another. That took 0.5 s at the median, and twice over 20 s while the leader was repairing, since each try is given up after 4 s.
+The rule stays, as it errs on the strict side. What the run does show is that a machine of the emulator is no failure domain that placement knows of.
 
 ### The review of the checks
 

@@ -116,6 +116,16 @@ def test_packets_for_a_rack_that_stays_silent_are_counted_in_time(rack, silence)
     assert counts["no_path"] + counts["switch_failure"] >= sum(not packet.delivered for packet in sent) > 0
 
 
+@each_end
+def test_an_endpoint_that_wakes_with_its_switches_keeps_its_ports_open(rack):
+    name = sorted(small_clos(pods=3, racks=3).endpoints)[rack]
+    cluster, nodes = cluster_without(lambda endpoints: [name, *endpoints[name].switches])
+    cluster.wait(3)
+    sent = wake_with_no_leader(cluster, nodes, sending_s=3)
+    elect_and_check_accounts(cluster)
+    assert all(packet.delivered for packet in sent)
+
+
 def test_packets_that_wait_for_silent_switches_hold_back_no_edit():
     cluster, _ = cluster_with_silent_uplinks(1)
     began_s = cluster.now_s

@@ -7,6 +7,7 @@ import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from tasuki.rollout import Release
 from tests.simulator.promises import NO_DROPS, Packet, expect
@@ -80,6 +81,9 @@ class ReturningWorld(World):
         uplinks = [switch for name in endpoints for switch in self.fabric.endpoints[name].switches]
         hosts = [switch for release in self._releases for switch in sorted(release.switches)]
         name = self.rng.choice(self.rng.choice([endpoints, uplinks, hosts or uplinks]))
+        if name in self.fabric.endpoints and self.rng.random() < 0.3:
+            self._partition({name, *self.fabric.neighbours[name]}, self.rng.choice([4, 7, 12]))
+            return
         if any(failure.node == name for failure in self._failures):
             return
         if name in self.fabric.switches and self.rng.random() < 0.3:
@@ -90,15 +94,22 @@ class ReturningWorld(World):
             self._failures.append(Failure(name, math.inf))
             return
         seconds = self.rng.choice([2, 4, 7, 12])
-        self.fail_node(name, self.rng.choice(["pause", "pause", "isolate", "partition"]), seconds)
+        if self.rng.random() < 0.25:
+            self._partition({name}, seconds)
+            return
+        self.fail_node(name, self.rng.choice(["pause", "pause", "isolate"]), seconds)
         self._failures.append(Failure(name, self.now_s + seconds))
 
-    def fail_node(self, name: str, kind: str, seconds: float) -> None:
-        """A node behind a partition keeps running, out of reach of its neighbours and its controller."""
-        if kind == "partition":
-            self.out_of_reach.add(name)
-            self.after(seconds, lambda: self.out_of_reach.discard(name))
-        super().fail_node(name, "isolate" if kind == "partition" else kind, seconds)
+    def _partition(self, side: set[str], seconds: float) -> None:
+        """These nodes keep running, out of reach of all others and of the control plane."""
+        self.note(f"! {' and '.join(sorted(side))} are cut off for {seconds} s")
+        links = {frozenset((a, b)) for a in side for b in self.fabric.neighbours[a] if b not in side}
+        self.nodes_failed = True
+        self.out_of_reach |= side
+        self.wiring.cut |= links
+        self.after(seconds, partial(self.out_of_reach.difference_update, side))
+        self.after(seconds, partial(self.wiring.cut.difference_update, links))
+        self._failures += [Failure(name, self.now_s + seconds) for name in sorted(side)]
 
     def _note_releases(self) -> None:
         if self.leader:

@@ -21,6 +21,7 @@ from typing import NamedTuple
 from tasuki.forwarding import TO_STANDBY, Deliver, Hop, Ingress, Phase, Resume, Run
 from tasuki.p4 import PASS_PORT
 from tasuki.place import FAR, Outage, PickUp, Routing
+from tasuki.place.network import View
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import wanted_segments
 from tasuki.rollout.situation import Situation
@@ -40,7 +41,8 @@ class _Group(NamedTuple):
 
 def is_dropping(situation: Situation, current: Generation) -> bool:
     """Say whether packets that enter now can come to a group with no live hop."""
-    return bool(_without_silent_waits(current, _groups_without_route(situation, current)))
+    groups = _groups_without_route(situation, current)
+    return not all(_may_wait_in_vain(situation, current, group) for group in groups)
 
 
 def needs_pickup(situation: Situation, deployment: str) -> bool:
@@ -55,19 +57,14 @@ def needs_pickup(situation: Situation, deployment: str) -> bool:
 def may_be_buffering(situation: Situation, deployment: str) -> bool:
     """Say whether packets are buffered, or are on backups, where a second failure may not have shown yet."""
     for generation in situation.state.generations_of(deployment):
-        groups = _without_silent_waits(generation, _buffering(situation, generation))
-        if _not_resumed(situation, generation, groups):
+        groups = _not_resumed(situation, generation, _buffering(situation, generation))
+        if not all(_may_wait_in_vain(situation, generation, group) for group in groups):
             return True
         if generation.stage is Stage.COMMITTED and generation.number in situation.observed.troubled:
             heard = (situation.heard(node, generation) for node in generation.routing.lasting)
             if any(progress and progress.cut for progress in heard):
                 return True
     return False
-
-
-def _without_silent_waits(generation: Generation, groups: Iterable[_Group]) -> list[_Group]:
-    silent = {(wait.node, wait.entry, wait.group) for wait in generation.silent_waits}
-    return [group for group in groups if group not in silent]
 
 
 def _buffering(situation: Situation, generation: Generation) -> Iterator[_Group]:
@@ -179,12 +176,16 @@ def _goal(generation: Generation, group: _Group) -> Run | Deliver:
 def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
     """Say whether a release may go on with packets that another has begun.
 
-    Another build may take only those that no segment has run on yet, or that all have, at the same ports.
+    Another build may take only those that no segment has run on yet, or that all have, if their port stays.
     """
     if begun.build == release.build:
         return True
-    is_whole = isinstance(goal, Deliver) or _is_new(goal)
-    return is_whole and begun.chain.service.ports == release.chain.service.ports
+    if isinstance(goal, Run) and not _is_new(goal):
+        return False
+    number = goal.in_port if isinstance(goal, Run) else goal.port
+    return any(
+        port.port == number and port in release.chain.service.ports for port in begun.chain.service.ports
+    )
 
 
 def _is_new(goal: Run) -> bool:
@@ -265,6 +266,14 @@ def _must_all_wait(situation: Situation, generation: Generation, groups: Iterabl
     return True
 
 
+def _may_wait_in_vain(situation: Situation, generation: Generation, group: _Group) -> bool:
+    """Say whether a group waits for switches that are still silent."""
+    wait, release = _wait_at(generation, group), situation.state.release(generation.release)
+    if wait is None or release is None or wait not in generation.silent_waits:
+        return False
+    return not _Outlook(situation, release, generation.routing).has_route_soon(wait)
+
+
 def _silent_switches(situation: Situation) -> frozenset[str]:
     """Return the switches that have lately fallen silent, and would carry traffic if they woke."""
     leaving = situation.state.may_drop().union(situation.switches_in(AdminState.DRAINED))
@@ -306,10 +315,17 @@ class _Outlook:
     ) -> bool:
         absent = (self._outage.nodes | self._outage.draining) - returning - self._invited - {wait.node}
         view = self._network.without(Outage(absent, held_down))
-        for choices in self._needs(wait.goal, returning):
-            if all(view.hops(wait.node, node) >= FAR for node in choices):
-                return False
-        return True
+        needs = list(self._needs(wait.goal, returning))
+        # An endpoint's switches may be in different parts of the fabric, and no path leads through it.
+        is_endpoint = wait.node in self._network.fabric.endpoints
+        for start in view.beside(wait.node) if is_endpoint else [wait.node]:
+            if all(any(self._reaches(view, start, node) for node in one_of) for one_of in needs):
+                return True
+        return False
+
+    def _reaches(self, view: View, start: str, goal: str) -> bool:
+        """A switch with no other beside it can run one segment, but a packet must leave it between two."""
+        return view.hops(start, goal) < FAR or (start == goal and len(self._hosts) == 1)
 
     def _needs(self, goal: Run | Deliver, returning: frozenset[str]) -> Iterator[Sequence[str]]:
         """Yield sets of nodes, of which one each must be in reach. Packets can join only a whole path."""
@@ -362,11 +378,3 @@ def _sweep_intervals_s(situation: Situation) -> dict[tuple[str, str], float]:
             place = group.node, generation.deployment
             intervals_s[place] = max(intervals_s[place], every_s)
     return intervals_s
-
-
-def _may_wait_in_vain(situation: Situation, generation: Generation, group: _Group) -> bool:
-    """Say whether a group waits for switches that are still silent."""
-    wait, release = _wait_at(generation, group), situation.state.release(generation.release)
-    if wait is None or release is None or wait not in generation.silent_waits:
-        return False
-    return not _Outlook(situation, release, generation.routing).has_route_soon(wait)

@@ -24,7 +24,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
         for name in shares.keys() & generation.routing.entries.keys():
             if name in generation.invited:
                 invitations[name].append(generation)
-            elif release and (generation.stage is not Stage.CLOSED or name in fabric.endpoints):
+            elif release and (name in fabric.endpoints or _stays_on(state, release, generation, name)):
                 known = _known_shares(release, generation)
                 if name not in known:
                     known[name] = _share(fabric, state, release, generation, name)
@@ -45,6 +45,21 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
             sweeps=node.sweeps,
         )
     return configs
+
+
+def _stays_on(state: State, release: Release, generation: Generation, switch: str) -> bool:
+    """Say whether a switch is to hold a generation.
+
+    One that was cut off along with an endpoint has gone on taking its packets, which must yet be picked up.
+    So it keeps even a closed generation, unless that would take a bank that nothing has reserved.
+    """
+    if generation.stage is not Stage.CLOSED:
+        return True
+    if switch not in generation.unheard:
+        return False
+    serving = state.release(state.deployments[generation.deployment].serving)
+    runs_segments = any(isinstance(entry.action, Run) for entry in generation.routing.entries[switch])
+    return serving is not None and (not runs_segments or serving.build.banks == release.build.banks)
 
 
 def _commits_to_tell(state: State, routes: list[NodeRoutes], invited_to: list[Generation]) -> list[str]:

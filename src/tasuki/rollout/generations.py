@@ -128,11 +128,11 @@ def _retire(situation: Situation, old: Generation) -> None:
     """Close a superseded generation, which takes it off the switches. Forget it once its counts are final."""
     if old.stage is Stage.COMMITTED and _has_closed(situation, old):
         accounts.book_unheard_holders(situation, old)
-        old = situation.update_generation(
-            old, stage=Stage.CLOSED, unseen=losses.unseen_entries(situation, old)
-        )
+        unseen = losses.unseen_entries(situation, old)
+        unheard = frozenset(node for node in old.routing.entries if not situation.up(node))
+        old = situation.update_generation(old, stage=Stage.CLOSED, unseen=unseen, unheard=unheard)
     old = losses.count_losses(situation, old)
-    if old.stage is not Stage.CLOSED or losses.has_buffered_at_endpoints(situation, old):
+    if old.stage is not Stage.CLOSED or not _has_closed(situation, old):
         return
     if all(losses.is_final(situation, endpoint, old) for endpoint in situation.endpoints_of(old)):
         losses.book_losses(situation, old)

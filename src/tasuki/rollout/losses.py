@@ -119,7 +119,7 @@ def _last_balance(situation: Situation, node: str, generation: Generation) -> in
 
 def _read_balances(situation: Situation, closed: Generation) -> int | None:
     """Count the packets that entered, and were neither delivered nor dropped with a reason."""
-    if has_buffered_at_endpoints(situation, closed):
+    if _has_buffered(situation, closed):
         return None
     tallies = situation.state.tallies
     balance = sum(tallies[node].balances.get(closed.number, 0) for node in closed.routing.entries)
@@ -127,8 +127,8 @@ def _read_balances(situation: Situation, closed: Generation) -> int | None:
     return max(0, balance + closed.unseen + unreported)
 
 
-def has_buffered_at_endpoints(situation: Situation, closed: Generation) -> bool:
-    heard = (situation.heard(endpoint, closed) for endpoint in situation.endpoints_of(closed))
+def _has_buffered(situation: Situation, closed: Generation) -> bool:
+    heard = (situation.heard(node, closed) for node in closed.routing.entries)
     return any(progress and progress.buffered for progress in heard)
 
 

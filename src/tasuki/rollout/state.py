@@ -179,6 +179,7 @@ class Generation:
     `waits` are the next-hop groups that lack a route only while a switch is being reprogrammed, and
     `silent_waits` those that would have one if silent switches woke. `invited` are the endpoints that were
     silent. They have their entries all the same, and get them from their switches when they answer.
+    `unheard` are the nodes that were out of reach when it was closed, and may still have packets of it.
     """
 
     number: int
@@ -196,6 +197,7 @@ class Generation:
     waits: tuple[Wait, ...] = ()
     silent_waits: tuple[Wait, ...] = ()
     invited: frozenset[str] = frozenset()
+    unheard: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)

@@ -87,12 +87,12 @@ def _all_that_lack(situation: Situation, wanted: Wanted) -> list[str]:
 def _is_empty(situation: Situation, switch: str) -> bool:
     """Say whether no packet and no register write can be on a switch, or come to it."""
     for generation in situation.state.generations.values():
-        if generation.stage is Stage.CLOSED or switch not in generation.routing.entries:
+        if switch not in generation.routing.entries:
             continue
         if generation.stage is Stage.PENDING:
             return False
         has_closed = situation.reached(switch, generation, Phase.CLOSED)
-        if switch in generation.routing.lasting:
+        if switch in generation.routing.lasting and generation.stage is Stage.COMMITTED:
             if not has_closed or generation is situation.state.current(generation.deployment):
                 return False
         elif situation.up(switch) and not has_closed:

@@ -20,7 +20,7 @@ from tasuki.writes.deployment import DeploymentWrites, StoreChanges
 
 LONGEST_WAIT_S = 30.0
 HISTORY_S = 30.0
-"""For how long old rows are kept for packets on their way. Those that have no route are buffered for 20 s."""
+"""For how long old rows are kept for packets on their way. A leader keeps those with no route for 20 s."""
 
 
 @dataclass(frozen=True, slots=True)
