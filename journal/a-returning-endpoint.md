@@ -51,7 +51,7 @@ nodes, takes the leader away at any moment, and asks of each later packet whethe
 design passed nearly all at once, and the rest taught these:
 
 - An endpoint whose switches were all missing from the new routes had nobody to invite it. One of them woke and passed the commit on, which closed
-  its ports. An endpoint now takes no neighbour's word that it is left out.
+  its ports. Having endpoints doubt every such commit kept a deletion from finishing without controllers, so a commit now names the invited.
 - A rack that was cut off whole went on sending to its own switches. On their return the leader removed the closed generation, with all that they had buffered.
 - A flip that moved any port abandoned the unprocessed packets of every port.
 - A wait for silent switches held nothing back, not even after they had woken. So an edit went before the repair, and dropped what waited.

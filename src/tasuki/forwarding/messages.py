@@ -54,8 +54,11 @@ class Claim(_Message, frozen=True):
 
 
 class Commit(_Message, frozen=True):
+    """`invited` are the endpoints that the newest of these generations was committed without."""
+
     deployment: str
     generations: tuple[int, ...]
+    invited: frozenset[str] = frozenset()
 
 
 class Close(_Message, frozen=True):

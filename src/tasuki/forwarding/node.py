@@ -98,7 +98,7 @@ class NodeConfig:
     this node included. A committed generation that the node lacks is never installed. `reprogram` is
     set only once the switch has been proved empty, and is done unless the switch has that number.
     `forget` names deleted deployments, whose counts the node need no longer keep. Only an endpoint
-    has `senders`, and `invited_to`: the generations that it gets from its switches, and not from here.
+    has `senders`. `invited` has, by generation, the endpoints that get it from their switches instead.
     Each new number in `sweeps` drops those of a deployment's buffered packets that the last one found.
     """
 
@@ -109,7 +109,7 @@ class NodeConfig:
     reprogram: Pipeline | None = None
     forget: tuple[str, ...] = ()
     senders: tuple[SenderRule, ...] = ()
-    invited_to: frozenset[int] = frozenset()
+    invited: Mapping[int, frozenset[str]] = field(default_factory=dict)
     sweeps: Mapping[str, int] = field(default_factory=dict)
 
 

@@ -15,7 +15,7 @@ from tasuki.rollout.state import Generation, Release, Stage, State
 def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str, NodeConfig]:
     """Work out the configs of these nodes. One whose boot is not stored yet gets none."""
     shares: dict[str, list[NodeRoutes]] = {name: [] for name in nodes if state.node(name).boot}
-    invitations: dict[str, list[Generation]] = defaultdict(list)
+    invited_by: dict[str, list[str]] = defaultdict(list)
     commits: dict[str, list[int]] = defaultdict(list)
     for generation in state.generations.values():
         if generation.stage is not Stage.PENDING:
@@ -23,7 +23,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
         release = state.release(generation.release)
         for name in shares.keys() & generation.routing.entries.keys():
             if name in generation.invited:
-                invitations[name].append(generation)
+                invited_by[name].append(generation.deployment)
             elif release and (name in fabric.endpoints or _stays_on(state, release, generation, name)):
                 known = _known_shares(release, generation)
                 if name not in known:
@@ -32,7 +32,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
     configs, senders = {}, _sender_rules(state)
     for name, routes in shares.items():
         node = state.node(name)
-        deployments = _commits_to_tell(state, routes, invitations[name])
+        deployments = [share.deployment for share in routes] + invited_by[name]
         configs[name] = NodeConfig(
             boot=node.boot,
             revision=state.serial,
@@ -41,7 +41,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
             reprogram=node.pipeline if node.admin_state is AdminState.REPROGRAMMING else None,
             forget=state.tallies[name].deleted if name in state.tallies else (),
             senders=senders if name in fabric.endpoints else (),
-            invited_to=frozenset(generation.number for generation in invitations[name]),
+            invited=_invited(state, deployments),
             sweeps=node.sweeps,
         )
     return configs
@@ -62,16 +62,14 @@ def _stays_on(state: State, release: Release, generation: Generation, switch: st
     return serving is not None and (not runs_segments or serving.build.banks == release.build.banks)
 
 
-def _commits_to_tell(state: State, routes: list[NodeRoutes], invited_to: list[Generation]) -> list[str]:
-    """List the deployments whose commits a node is told.
-
-    An endpoint hears from its switches of a flip to which it is invited. Its old routes buffer until then.
-    """
-    deployments = [share.deployment for share in routes]
-    for generation in invited_to:
-        deployments.append(generation.deployment)
-    withheld = {each.deployment for each in invited_to if each is state.current(each.deployment)}
-    return [deployment for deployment in deployments if deployment not in withheld]
+def _invited(state: State, deployments: Iterable[str]) -> dict[int, frozenset[str]]:
+    """Return the invited endpoints of each of these deployments' generations that has any."""
+    invited = {}
+    for deployment in deployments:
+        for generation in state.generations_of(deployment):
+            if generation.invited:
+                invited[generation.number] = generation.invited
+    return invited
 
 
 def changed_nodes(before: State, after: State) -> set[str]:

@@ -18,7 +18,7 @@ async def test_invited_endpoints_carry_a_generation_until_a_config_withdraws_it(
     await leader.reach(100, Phase.AWAKE)
     assert await hosts.pass_through() == [22]
 
-    await leader.configure("left", revision=100, invited_to=frozenset([100]))
+    await leader.configure("left", revision=100, invited={100: frozenset(["left"])})
     assert await hosts.pass_through() == [22]
-    await leader.configure("left", invited_to=frozenset())
+    await leader.configure("left", invited={})
     await until(lambda: 100 not in leader["left"].generations)

@@ -142,7 +142,7 @@ class Assignments:
             reprogram=config.reprogram,
             forget=config.forget,
             senders=config.senders,
-            invited_to=config.invited_to,
+            invited=config.invited,
             sweeps=config.sweeps,
         )
         self._send(assignment.controller, message)

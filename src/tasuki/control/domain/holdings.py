@@ -53,7 +53,7 @@ class Holdings:
             commits=commits,
             forget=config.forget,
             senders=config.senders,
-            invited_to=config.invited_to,
+            invited=config.invited,
             sweeps=config.sweeps,
         )
 

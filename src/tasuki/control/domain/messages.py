@@ -58,7 +58,7 @@ class Configure(_Message, frozen=True):
     reprogram: Pipeline | None
     forget: tuple[str, ...] = ()
     senders: tuple[SenderRule, ...] = ()
-    invited_to: frozenset[int] = frozenset()
+    invited: Mapping[int, frozenset[str]] = {}
     sweeps: Mapping[str, int] = {}
 
 

@@ -16,8 +16,8 @@ class Forwarder(Protocol):
 
     def install(self, routes: NodeRoutes, /) -> None: ...
     def remove(self, generation: int, /) -> None: ...
-    def commit(self, deployment: str, generations: tuple[int, ...], /) -> None: ...
-    def confirm_invitations(self, revision: int, standing: frozenset[int], /) -> None: ...
+    def commit(self, deployment: str, generations: tuple[int, ...], invited: frozenset[str], /) -> None: ...
+    def confirm_invitations(self, revision: int, invited: Mapping[int, frozenset[str]], /) -> None: ...
     def sweep(self, deployment: str, number: int, /) -> None: ...
     def forget(self, deployment: str, /) -> None: ...
 
@@ -49,14 +49,16 @@ def apply_routes(
     forwarder: Forwarder, change: Change, before: Mapping[int, NodeRoutes], after: Mapping[int, NodeRoutes]
 ) -> None:
     """Carry out a change that has been checked. It cannot fail."""
-    forwarder.confirm_invitations(change.revision, change.invited_to)
+    forwarder.confirm_invitations(change.revision, change.invited)
     for number in sorted(before.keys() & change.remove_generations):
         forwarder.remove(number)
     for number, routes in after.items():
         if routes is not before.get(number):
             forwarder.install(routes)
     for deployment, generations in change.commits.items():
-        forwarder.commit(deployment, generations)
+        forwarder.commit(
+            deployment, generations, change.invited.get(max(generations, default=0), frozenset())
+        )
     for deployment, number in change.sweeps.items():
         forwarder.sweep(deployment, number)
     for deployment in change.forget:

@@ -164,13 +164,15 @@ class Node:
             self._machine.remove(generation)
             self._follow_ports()
 
-    def commit(self, deployment: str, generations: tuple[int, ...]) -> None:
+    def commit(
+        self, deployment: str, generations: tuple[int, ...], invited: frozenset[str] = frozenset()
+    ) -> None:
         with self.exclusive():
-            self._machine.commit(deployment, generations)
+            self._machine.commit(deployment, generations, invited)
 
-    def confirm_invitations(self, revision: int, standing: frozenset[int]) -> None:
+    def confirm_invitations(self, revision: int, invited: Mapping[int, frozenset[str]]) -> None:
         with self.exclusive():
-            self._machine.confirm_invitations(revision, standing)
+            self._machine.confirm_invitations(revision, invited)
             self._follow_ports()
 
     def sweep(self, deployment: str, number: int) -> None:

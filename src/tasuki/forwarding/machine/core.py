@@ -135,11 +135,17 @@ class NodeMachine:
         generation.vertices.clear()  # They point back at it, and would keep its banks until a collection.
         self._note_change()
 
-    def commit(self, deployment: str, generations: tuple[int, ...]) -> None:
+    def commit(
+        self, deployment: str, generations: tuple[int, ...], invited: frozenset[str] = frozenset()
+    ) -> None:
+        """An endpoint that is `invited` flips only as far as it has routes, so that its ports stay open."""
+        if self._name in invited and max(generations, default=0) not in self._generations:
+            newest_held = max(self._generations.keys() & generations, default=0)
+            generations, invited = tuple(each for each in generations if each <= newest_held), frozenset()
         newest, known = max(generations, default=0), self._committed.get(deployment)
         if newest <= (max(known.generations) if known else 0):
             return
-        commit = self._committed[deployment] = Commit(deployment, generations)
+        commit = self._committed[deployment] = Commit(deployment, generations, invited)
         self._closing.account()
         held = sorted(self._generations_of(deployment), key=lambda generation: generation.number)
         for neighbour in sorted({n for generation in held for n in generation.listeners()}):
@@ -155,8 +161,9 @@ class NodeMachine:
                 self._wake(generation)
         self._note_change()
 
-    def confirm_invitations(self, revision: int, standing: frozenset[int]) -> None:
-        """Takes a config's `invited_to`, and removes what it has withdrawn."""
+    def confirm_invitations(self, revision: int, invited: Mapping[int, frozenset[str]]) -> None:
+        """Takes a config's word on who is invited to what, and removes what it has withdrawn."""
+        standing = frozenset(number for number, endpoints in invited.items() if self._name in endpoints)
         for number in self._invitations.confirm(revision, standing):
             self.remove(number)
 
@@ -204,7 +211,7 @@ class NodeMachine:
     def receive(self, neighbour: str, message: Message) -> None:
         """A message that fits no open edge is ignored: its generation may just have been removed."""
         if isinstance(message, Commit):
-            self.commit(message.deployment, self._commits_to_heed(message))
+            self.commit(message.deployment, message.generations, message.invited)
             return
         if isinstance(message, Invite) and self._may_accept(neighbour, message):
             self._accept(message.routes)
@@ -478,13 +485,6 @@ class NodeMachine:
             self._wake(generation)
 
     # Messages
-
-    def _commits_to_heed(self, commit: Commit) -> tuple[int, ...]:
-        """An endpoint takes no neighbour's word that it is left out, since its invitation may be to come."""
-        if self._name not in self._traffic.endpoints:
-            return commit.generations
-        newest_held = max(self._generations.keys() & commit.generations, default=0)
-        return tuple(number for number in commit.generations if number <= newest_held)
 
     def _receive_about_unknown(self, neighbour: str, message: Message) -> None:
         if isinstance(message, Bind):

@@ -69,7 +69,7 @@ class Change:
     """One Write. It is void for any other boot, and after a higher revision.
 
     Each of `add_routes` is an encoded `NodeRoutes`, which a controller has no need to open.
-    `senders` replaces all the rules that the node had. `invited_to` and `sweeps` are those of a `NodeConfig`.
+    `senders` replaces all the rules that the node had. `invited` and `sweeps` are those of a `NodeConfig`.
     """
 
     boot: str
@@ -81,7 +81,7 @@ class Change:
     commits: Mapping[str, tuple[int, ...]] = field(default_factory=dict)
     forget: tuple[str, ...] = ()
     senders: tuple[SenderRule, ...] = ()
-    invited_to: frozenset[int] = frozenset()
+    invited: Mapping[int, frozenset[str]] = field(default_factory=dict)
     sweeps: Mapping[str, int] = field(default_factory=dict)
 
 
@@ -232,7 +232,7 @@ def encode_change(change: Change) -> list[p4r.Update]:
         *((insert, Extern.ROUTES, routes) for routes in change.add_routes),
         (modify, Extern.COMMITS, pack(change.commits)),
         *((modify, Extern.SENDERS, pack(rule)) for rule in change.senders),
-        *((modify, Extern.INVITATION, pack(generation)) for generation in change.invited_to),
+        *((modify, Extern.INVITATION, pack(invited)) for invited in change.invited.items()),
         *((modify, Extern.SWEEP, pack(sweep)) for sweep in change.sweeps.items()),
     ]
     return [p4r.Update(type=verb, entity=extern.entity(value)) for verb, extern, value in steps]
@@ -261,7 +261,7 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
         commits={name: generations for each in commits for name, generations in each.items()},
         forget=tuple(take(p4r.Update.DELETE, Extern.COMMITS, str)),
         senders=tuple(take(p4r.Update.MODIFY, Extern.SENDERS, SenderRule)),
-        invited_to=frozenset(take(p4r.Update.MODIFY, Extern.INVITATION, int)),
+        invited=dict(take(p4r.Update.MODIFY, Extern.INVITATION, tuple[int, frozenset[str]])),
         sweeps=dict(take(p4r.Update.MODIFY, Extern.SWEEP, tuple[str, int])),
     )
     if values:
