@@ -60,4 +60,5 @@ What is sent to a switch in the 0.17 s after it freezes is still lost, and is co
 can take the node back until the next one comes. For an endpoint, that cut off its rack, [until it was kept in the routes](a-returning-endpoint.md).
 
 Of 2,500 leaderless runs, one dropped two packets. They were half processed when the deployment flipped to other segments, and
-then met two failures. A superseded generation does not rebind, and only their own build could have finished them.
+then met two failures. A superseded generation does not rebind, and only their own build could have finished them. They were
+counted as `no_path`, which their flow was not, and are now a `switch_failure`.

@@ -211,6 +211,16 @@ def test_packets_with_no_route_are_buffered_until_the_second_sweep_drops_them():
     assert not scene.nodes["a"].needs_tick
 
 
+def test_buffered_packets_that_nothing_can_finish_are_put_down_to_the_failure():
+    scene, graph = with_no_route(4), Graph(2)
+    graph.add("west", Ingress(1, (1.0,)), {0: ()})
+    graph.add("a", Resume(1, 0, 2))
+    scene.prepare(graph.routes())
+    scene.flip(graph.routes())
+    scene.run()
+    assert scene.counts("tenant") == {"entered": 4, "switch_failure": 4}
+
+
 def test_what_finds_no_room_to_buffer_is_counted():
     scene, room = Scene(stateless(1)), (128 << 20) // TENANT_MTU_BYTES
     scene.kill("a")

@@ -133,6 +133,8 @@ class Traffic:
 
     def resume(self, vertex: Vertex, end: NoRoute) -> None:
         """Moves one turn's worth of buffered packets out of their generation's books, and into this entry."""
+        while not vertex.entry.groups and end in self.buffer:
+            self._count_out(end.vertex.tag, "switch_failure", len(self.buffer.take(end)))
         if vertex.waits(0):
             moved = self.buffer.move(end, NoRoute(vertex, 0))
             self._book(end.vertex, -moved)

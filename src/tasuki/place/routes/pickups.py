@@ -21,6 +21,9 @@ def pick_up(
     """
     carrying = graph.carrying_vertices()
     for pickup in pickups:
+        if pickup.goal is None:
+            graph.add(pickup.node, pickup.resume)
+            continue
         if isinstance(pickup.goal, Deliver):
             endpoint = endpoints[pickup.goal.port]
             goals = [] if endpoint in finder.view.absent else [graph.add(endpoint, pickup.goal)]
