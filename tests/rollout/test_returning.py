@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.forwarding import SenderRule
+from tasuki.forwarding import Resume, SenderRule
 from tasuki.rollout import packet_counts
 from tasuki.rollout.state import Tenant
 from tests.rollout.scenario import Scenario, small_clos
@@ -124,6 +124,15 @@ def test_an_endpoint_that_wakes_with_its_switches_keeps_its_ports_open(rack):
     sent = wake_with_no_leader(cluster, nodes, sending_s=3)
     elect_and_check_accounts(cluster)
     assert all(packet.delivered for packet in sent)
+
+
+def test_a_flip_that_moves_one_port_abandons_no_packet_that_waits_at_another():
+    cluster, _ = cluster_with_silent_uplinks(1)
+    assert cluster.submit("a", "zY", racks=(2, 1)) is None
+    cluster.until(lambda: cluster.deployment("a").serving == cluster.deployment("a").target)
+    waiting = cluster.leader.state.current("a").silent_waits
+    entries = cluster.leader.state.current("a").routing.entries
+    assert any(isinstance(entries[wait.node][wait.entry].action, Resume) for wait in waiting)
 
 
 def test_packets_that_wait_for_silent_switches_hold_back_no_edit():

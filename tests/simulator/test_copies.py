@@ -29,12 +29,29 @@ def test_a_copier_that_crashed_and_was_reprogrammed_hides_no_loss_behind_its_unr
     CopyingWorld.of(283).run()
 
 
+class CopierKillingWorld(CopyingWorld):
+    """Each switch that fails is a copier, and has made copies that it could not report."""
+
+    def _fail_node(self):
+        generations = self.leader.state.generations.values() if self.leader else ()
+        copiers = {name for each in generations for name in each.routing.copiers} - self.out_of_reach
+        if candidates := sorted(copiers & self.wiring.processes.keys()):
+            self.out_of_reach.add(name := self.rng.choice(candidates))
+            self.after(1.0, lambda: self.fail_node(name, "kill", 3))
+            self.after(4.0, lambda: self.out_of_reach.discard(name))
+
+
+@pytest.mark.parametrize("seed", range(3, 32, 4))
+def test_every_promise_holds_while_copiers_die(seed):
+    CopierKillingWorld.of(seed, "roomy").run()
+
+
 def test_the_checks_notice_a_leader_that_forgets_the_copies_which_a_failed_switch_had_not_reported(
     monkeypatch,
 ):
     def run_stormy_seeds():
         for seed in range(3, 400, 4):
-            CopyingWorld.of(seed, "roomy").run()
+            CopierKillingWorld.of(seed, "roomy").run()
 
     monkeypatch.setattr(losses, "_failed_copiers", lambda situation, closed: [])
     with pytest.raises(BrokenPromiseError, match=NO_DROPS):

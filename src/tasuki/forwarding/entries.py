@@ -67,7 +67,7 @@ class Deliver(_Action, frozen=True):
 class Resume(_Action, frozen=True):
     """Passes along group 0 the packets that are buffered here, at a group of an older generation's entry.
 
-    With no group, nothing can finish them. Their flow may well have a path, so they count as `switch_failure`.
+    With no group, nothing can finish them. Their flow may have a path, so they count as `switch_failure`.
     """
 
     generation: int
