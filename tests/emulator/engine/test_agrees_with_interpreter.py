@@ -39,9 +39,16 @@ def check_agreement(program, entries, packets):
         warnings.warn(
             "A program is too large for machine code, so only its bytecode was checked.", stacklevel=1
         )
-    timeless = {name: field for name, field in program.aliases.items() if "timestamp" not in name}
-    check_side_by_side(replace(program, aliases=timeless), entries, packets)
+    check_side_by_side(without_clock(program), entries, packets)
     return sent
+
+
+def without_clock(program):
+    """Sends the time to a field that nothing reads. With no alias it would go to a field of its own name."""
+    unread = p4.Header("unread", {"time": p4.FieldType(48)}, metadata=True)
+    names = [p4.ARRIVAL_TIME, p4.EGRESS_TIME, "queueing_metadata.enq_timestamp"]
+    aliases = {**program.aliases, **dict.fromkeys(names, p4.Field(unread.name, "time"))}
+    return replace(program, headers={**program.headers, unread.name: unread}, aliases=aliases)
 
 
 def check_one_by_one(program, entries, packets, *, machine_code):
