@@ -94,3 +94,4 @@ while the machine was shared, and rank options rather than measure the system. F
 - [A live map of 1,200 switches](a-map-of-1200-switches.md)
 - [A family nobody had seen](a-family-nobody-had-seen.md)
 - [An endpoint that comes back](a-returning-endpoint.md)
+- [Rotating secrets without an outage](rotating-secrets.md)

@@ -108,25 +108,6 @@ def start_machines(stack: ExitStack, file: Path) -> list:
     return [stack.enter_context(running_machine(file, name, file.parent / name)) for name in "abc"]
 
 
-def test_new_secrets_shut_out_the_old_ones_and_keep_the_deployments(cluster_file):
-    rotated = cluster_file.with_name("rotated")
-    assert tasuki("cluster", "rotate", cluster_file, "--out", rotated).returncode == 0
-    with closing(Tenant("across", 100, "pod0-rack0", "pod1-rack0")) as tenant:
-        with ExitStack() as stack:
-            before, b, _ = start_machines(stack, cluster_file)
-            tenant.deploy(b)
-            old_token, old_secret = before.token, before.directory().keyring.keys.secrets
-            with Client.from_state(b.state.path) as client:
-                client.stop_cluster()
-        with ExitStack() as stack:
-            a, _, _ = start_machines(stack, rotated)
-            eventually(lambda: tenant.gets_through(a, timeout_s=1))  # Once it has been loaded again.
-            assert a.directory().keyring.keys.secrets != old_secret
-            refused = tasuki("status", "--state", a.state.path, "--token", old_token)
-            assert refused.returncode != 0
-            assert "token" in refused.stderr
-
-
 def test_several_machines_run_one_cluster_over_tls(cluster_file):
     with ExitStack() as stack:
         a, b, _ = start_machines(stack, cluster_file)

@@ -1,6 +1,6 @@
 """Changes of the fabric, and the machines that run it."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 from pydantic import ConfigDict, Field
 
@@ -75,6 +75,8 @@ class Machine(Document):
     """Of its supervisor. During an upgrade, the `outdated` processes run an earlier one."""
     outdated: tuple[str, ...]
     is_upgrading: bool
+    secrets: tuple[str, ...]
+    """The label of the secrets that it shows, and during a rotation that of those which it also accepts."""
     waiting_for: str | None
     """What its restarts wait for. Null if there are none."""
     blocked: tuple[Reason, ...]
@@ -98,6 +100,7 @@ class MachineReport(_Report):
     outdated: dict[str, str] = Field(default_factory=dict)
     """The boot of each process that runs an earlier Tasuki, or an earlier model of switch."""
     is_upgrading: bool = False
+    secrets: list[Annotated[str, Field(max_length=100)]] = Field(default_factory=list, max_length=2)
     homes: list[Home] = Field(default_factory=list)
     """Those of the nodes that it is to add, with the addresses that it has chosen."""
 
@@ -110,5 +113,7 @@ class MachineOrders(Document):
     homes: dict[str, Home]
     restart: dict[str, str]
     """The boots that are to end now, by process."""
+    secrets: dict[str, tuple[str, ...]] = Field(default_factory=dict)
+    """What each machine has last reported, so that a rotation can go on."""
     is_busy: bool
     """More orders are likely soon."""

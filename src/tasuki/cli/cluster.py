@@ -208,20 +208,66 @@ def init(
 
 @cluster_app.command()
 def rotate(
-    file: Annotated[Path, typer.Argument(help="The cluster file in use.", dir_okay=False, exists=True)],
-    out: Annotated[Path, typer.Option(help="The cluster file to write. It holds every secret.")],
+    file: Annotated[
+        Path | None, typer.Argument(help="The cluster file in use.", dir_okay=False, exists=True)
+    ] = None,
+    out: Annotated[
+        Path | None, typer.Option(help="The cluster file to write. It holds every secret.")
+    ] = None,
+    state: Annotated[
+        Path | None, typer.Option(envvar="TASUKI_STATE", metavar="DIR", help="Or a cluster on one machine.")
+    ] = None,
 ) -> None:
-    """Write a cluster file with all new secrets and certificates. Changing to it takes a planned stop.
+    """Replace the operator's token, the cluster's secret and every certificate, while traffic flows.
 
-    Example:
+    A cluster on one machine changes at once. For several, it writes a file for `tasuki cluster use`.
+
+    Examples:
+      tasuki cluster rotate --state run
       tasuki cluster rotate kestrel.cluster --out kestrel-2.cluster
     """
+    from tasuki.cluster import RunningCluster
     from tasuki.cluster.layout.blueprint import Blueprint
     from tasuki.cluster.layout.machines import with_new_secrets
 
-    _require_absent(out)
-    with_new_secrets(Blueprint.read(file)).write(out)
-    typer.echo(f"Wrote {out}. Run `tasuki cluster stop`, end every `tasuki up`, and start from it.")
+    if file and out:
+        _require_absent(out)
+        old = Blueprint.read(file)
+        new, authorities = with_new_secrets(old), out.with_name(f"{out.name}.pem")
+        new.write(out)
+        authorities.write_text(new.authority + old.authority)
+        typer.echo(f"Wrote {out}. First have every client trust {authorities}. Then run on each machine:")
+        typer.echo(f"  tasuki cluster use {out.name} --state DIR")
+    elif state and not (file or out):
+        cluster = RunningCluster(state)
+        cluster.rotate_alone()
+        typer.echo(f"The secrets are new. The operator's token is in {cluster.state.info_file}.")
+    else:
+        raise typer.BadParameter("give FILE and --out, or else --state")
+
+
+@cluster_app.command()
+def use(
+    file: Annotated[Path, typer.Argument(help="From `tasuki cluster rotate`.", dir_okay=False, exists=True)],
+    state: State,
+) -> None:
+    """Give this machine new secrets. Once all have them, they change over together: see `tasuki machines`.
+
+    Example:
+      tasuki cluster use kestrel-2.cluster --state /var/lib/tasuki
+    """
+    from tasuki.client import Client
+    from tasuki.cluster import RunningCluster
+    from tasuki.cluster.layout.blueprint import Blueprint
+    from tasuki.errors import ConflictError
+
+    rotated = Blueprint.read(file)
+    with Client.from_state(state) as client:
+        under_way = {label for machine in client.machines() for label in machine.secrets}
+    if len(under_way) > 1 and rotated.secrets().label not in under_way:
+        raise ConflictError("Other machines have been given another file. All must get the same one.")
+    RunningCluster(state).rotate_to(rotated)
+    typer.echo("This machine has the new secrets. `tasuki machines` shows how far all have come.")
 
 
 @cluster_app.command("stop")

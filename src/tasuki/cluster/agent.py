@@ -17,6 +17,7 @@ import structlog
 
 from tasuki import api
 from tasuki.addresses import host_and_port
+from tasuki.cluster.layout import rotation
 from tasuki.cluster.layout.blueprint import PORTS_OF, Blueprint, Process
 from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.state import Role, StateFolder
@@ -117,6 +118,7 @@ class Agent:
             edition=self._edition,
             outdated=supervisor.outdated(),
             is_upgrading=supervisor.is_upgrading,
+            secrets=list(supervisor.secret_labels()),
             homes=[
                 api.Home(machine=self._machine, device_id=n, addresses=at) for n, at in self._chosen.items()
             ],
@@ -130,6 +132,8 @@ class Agent:
         if orders.fabric is not None:
             await self._follow_fabric(await asyncio.to_thread(load_fabric, orders.fabric.encode()), orders)
         await self._restart(orders.restart)
+        if supervisor.blueprint.also_accepted:
+            await supervisor.adopt(partial(rotation.advance, reported=orders.secrets))
         if orders.fabric is None:
             self.has_reported.set()
         return orders.is_busy or orders.fabric is not None

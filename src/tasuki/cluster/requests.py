@@ -29,7 +29,13 @@ class Upgrade(msgspec.Struct, frozen=True, tag=True):
     python_path: str | None = None
 
 
-Request = StartProcess | StopProcess | Upgrade
+class Rotate(msgspec.Struct, frozen=True, tag=True):
+    """Begin to change to the secrets in this cluster file."""
+
+    document: bytes
+
+
+Request = StartProcess | StopProcess | Upgrade | Rotate
 
 
 class Reply(msgspec.Struct, frozen=True):

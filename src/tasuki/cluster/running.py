@@ -9,16 +9,20 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from tasuki.cluster.requests import StartProcess, StopProcess, ask
+import msgspec
+
+from tasuki.cluster.requests import Rotate, StartProcess, StopProcess, ask
 from tasuki.cluster.state import ProcessInfo, Role, StateFolder
-from tasuki.errors import TasukiError, UnavailableError
+from tasuki.errors import ConflictError, TasukiError, UnavailableError
 
 if TYPE_CHECKING:
+    from tasuki.cluster.layout.blueprint import Blueprint
     from tasuki.fabric import Fabric
     from tasuki.wire.directory import Directory
 
 _POLL_S = 0.02
 _START_TIMEOUT_S = 300.0
+_ROTATION_TIMEOUT_S = 60.0
 
 
 class RunningCluster:
@@ -46,6 +50,26 @@ class RunningCluster:
     def stop(self, name: str) -> None:
         """Kill it, and keep it down."""
         ask(self.state, StopProcess(name))
+
+    def rotate_to(self, rotated: "Blueprint") -> None:
+        """Have this machine begin to change to a blueprint's secrets."""
+        ask(self.state, Rotate(msgspec.json.encode(rotated)))
+
+    def rotate_alone(self) -> None:
+        """Give a cluster on one machine new secrets, and return once it has forgotten the old."""
+        from tasuki.cluster.layout.blueprint import Blueprint
+        from tasuki.cluster.layout.machines import with_new_secrets
+
+        blueprint = Blueprint.read(self.state.blueprint_file)
+        if blueprint.authority:
+            raise ConflictError("This cluster runs from a cluster file. Give that file, and --out.")
+        self.rotate_to(rotated := with_new_secrets(blueprint))
+        deadline_s = time.monotonic() + _ROTATION_TIMEOUT_S
+        while Blueprint.read(self.state.blueprint_file).labels() != rotated.labels():
+            if time.monotonic() > deadline_s:
+                raise UnavailableError("No orchestrator leads. The rotation goes on once one does.")
+            time.sleep(_POLL_S)
+        self.token = rotated.operator_token
 
     def directory(self) -> "Directory":
         from tasuki.cluster.layout.blueprint import Blueprint

@@ -18,11 +18,12 @@ import structlog
 
 from tasuki import priorities
 from tasuki.cluster.agent import Agent, TakePort, check_software
+from tasuki.cluster.layout import rotation
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
 from tasuki.cluster.processes.children import open_fork_servers
 from tasuki.cluster.processes.messages import Inheritance
 from tasuki.cluster.processes.supervisor import Supervisor
-from tasuki.cluster.requests import Reply, Request, StartProcess, StopProcess, Upgrade
+from tasuki.cluster.requests import Reply, Request, Rotate, StartProcess, StopProcess, Upgrade
 from tasuki.cluster.state import Role, StateFolder, replace_file
 from tasuki.errors import ConflictError, TasukiError
 from tasuki.software import THIS_SOFTWARE
@@ -143,7 +144,7 @@ class Service:
         for fork_server in fork_servers:
             tasks.create_task(fork_server.follow())
         for member in self._members.values():
-            stack.callback((await member.bear_witness()).close)
+            stack.callback(member.bear_witness().close)
         await self._supervisor.start_all()
         return tasks
 
@@ -201,6 +202,9 @@ class Service:
                         await self._supervisor.start(name, wipe=wipe, trust_disk=trust_disk)
                     case StopProcess(name):
                         await self._supervisor.stop(name)
+                    case Rotate(document):
+                        rotated = msgspec.json.decode(document, type=Blueprint)
+                        await self._supervisor.adopt(partial(rotation.begin, rotated=rotated))
                     case Upgrade() as upgrade:
                         await self._become(upgrade, writer)
             except (TasukiError, OSError, msgspec.DecodeError) as error:

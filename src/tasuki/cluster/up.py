@@ -10,7 +10,7 @@ from functools import partial
 import msgspec
 import structlog
 
-from tasuki.cluster.layout import drafting
+from tasuki.cluster.layout import drafting, rotation
 from tasuki.cluster.layout.blueprint import (
     LOCAL_MACHINE,
     PLAIN_PEER_PORT,
@@ -59,7 +59,7 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
 
 
 def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Conduct) -> None:
-    """Run one machine's share of a cluster file. The fabric may have changed since that was written."""
+    """Run one machine's share of a cluster file. Its fabric and secrets may have changed since."""
     if machine not in blueprint.machines:
         raise InputError(f"The cluster file has no machine {machine}, only {', '.join(blueprint.machines)}.")
     with state.held():
@@ -70,6 +70,7 @@ def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Condu
             blueprint = replace(
                 blueprint, fabric=last.fabric, processes=last.processes, probe_ports=last.probe_ports
             )
+            blueprint = rotation.resumed(blueprint, last)
         Service(machine, state, conduct, _later_ports(blueprint, machine)).run(blueprint)
 
 

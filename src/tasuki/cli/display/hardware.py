@@ -61,7 +61,10 @@ def fabric_change(shown: api.FabricChange) -> Lines:
 
 
 def machines(found: Sequence[api.Machine]) -> Lines:
-    rows = ((each.name, each.version, len(each.outdated) or None, each.waiting_for) for each in found)
-    yield table(("MACHINE", "VERSION", ">TO RESTART", "WAITING FOR"), rows)
+    rows = (
+        (each.name, each.version, ", also ".join(each.secrets), len(each.outdated) or None, each.waiting_for)
+        for each in found
+    )
+    yield table(("MACHINE", "VERSION", "SECRETS", ">TO RESTART", "WAITING FOR"), rows)
     for each in found:
         yield from reasons(each.blocked)

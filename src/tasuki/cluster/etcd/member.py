@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import socket
 import sys
 from collections.abc import Callable
 from contextlib import closing, suppress
@@ -17,9 +18,12 @@ from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
 from tasuki.cluster.state import Role, StateFolder, replace_file
 from tasuki.errors import TasukiError, UnavailableError
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
+from tasuki.wire.listener import Listener, tcp_listener
+from tasuki.wire.peers import Origin
 from tasuki.wire.security import client_context, server_context
 
 _CALL_TIMEOUT_S = 0.5
+_MOST_ASKERS = 64
 _WITNESS_TIMEOUT_S = 5.0
 _RETRY_PAUSE_S = 0.1
 _COMPLAIN_EVERY_S = 10.0
@@ -96,15 +100,18 @@ class Member:
         """Trust the disk for as long as it stays as it is now. Trust is never saved to a disk."""
         self._trusted_disk = _identify(log_files(self._disk))
 
-    async def bear_witness(self) -> asyncio.Server:
-        """Tell this member's standing to whichever supervisor asks."""
+    def bear_witness(self) -> Listener:
+        """Tell this member's standing to whichever supervisor asks, with the certificate of the moment."""
 
-        async def tell(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            with closing(writer), suppress(OSError):
-                writer.write(msgspec.json.encode(await self._standing()) + b"\n")
+        async def tell(connection: socket.socket, _: Origin) -> None:
+            transport, _protocol = await asyncio.get_running_loop().connect_accepted_socket(
+                asyncio.Protocol, connection, ssl=server_context(self._tls)
+            )
+            with closing(transport):
+                transport.write(msgspec.json.encode(await self._standing()) + b"\n")
 
         address = self.blueprint.address(self._name, "witness")
-        return await asyncio.start_server(tell, address.host, address.port, ssl=server_context(self._tls))
+        return Listener([tcp_listener(address)], tell, most_strangers=_MOST_ASKERS)
 
     def settings(self, *, founding: bool) -> dict[str, Any]:
         url, members = self.blueprint.store_member_url, self.blueprint.names(Role.STORE)

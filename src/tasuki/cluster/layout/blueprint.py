@@ -48,11 +48,28 @@ class Process:
 
 
 @dataclass(frozen=True, slots=True)
+class Secrets:
+    """All that a rotation replaces. `machines` have their certificates, and `number` counts rotations."""
+
+    number: int
+    operator_token: str
+    secret: bytes
+    authority: str
+    machines: Mapping[str, Machine]
+
+    @property
+    def label(self) -> str:
+        """Names these secrets, and gives nothing away."""
+        return f"{self.number}-{hashlib.sha256(b'label' + self.secret).hexdigest()[:8]}"
+
+
+@dataclass(frozen=True, slots=True)
 class Blueprint:
     """`store` is `sqlite`, `etcd` for members of our own, or the URL of a store that someone else runs.
 
     Without `vxlan_host`, an endpoint takes VXLAN on its machine's address. `local_store_tls` is for a
     cluster on one machine, which has no `authority`: its store's members then use TLS all the same.
+    Other secrets are `also_accepted` only during a `rotation`.
     """
 
     machines: Mapping[str, Machine]
@@ -67,6 +84,8 @@ class Blueprint:
     exact_timing: bool = False
     local_store_tls: bool = False
     inherited_id: str = ""
+    secrets_number: int = 1
+    also_accepted: Secrets | None = None
     probe_ports: Mapping[str, int] = field(default_factory=dict)
 
     @property
@@ -83,6 +102,24 @@ class Blueprint:
 
     def write(self, path: Path) -> None:
         replace_file(path, msgspec.json.format(msgspec.json.encode(self), indent=1))
+
+    def secrets(self) -> Secrets:
+        return Secrets(self.secrets_number, self.operator_token, self.secret, self.authority, self.machines)
+
+    def labels(self) -> tuple[str, ...]:
+        """Name the secrets that are shown, and then any others that are accepted."""
+        return tuple(each.label for each in self._accepted())
+
+    def keys(self) -> Keys:
+        accepted = self._accepted()
+        return Keys(tuple(each.secret for each in accepted), tuple(each.operator_token for each in accepted))
+
+    def authorities(self) -> str:
+        """Return the certificates of the authorities that are trusted, as one PEM file."""
+        return "".join(each.authority for each in self._accepted())
+
+    def _accepted(self) -> list[Secrets]:
+        return [self.secrets(), self.also_accepted] if self.also_accepted else [self.secrets()]
 
     def names(self, role: Role) -> list[str]:
         return [name for name, process in self.processes.items() if process.role is role]
@@ -114,8 +151,8 @@ class Blueprint:
     def install(self, state: StateFolder, machine: str) -> None:
         """Put in the state folder what this machine's processes read when they start."""
         if self.authority:
-            install_certificate(state, self.authority, self.machines[machine])
-        replace_file(state.keys_file, msgspec.json.encode(Keys((self.secret,), (self.operator_token,))))
+            install_certificate(state, self.authorities(), self.machines[machine])
+        replace_file(state.keys_file, msgspec.json.encode(self.keys()))
         self.write(state.blueprint_file)
 
     def store_url(self, state: StateFolder) -> str:

@@ -5,14 +5,13 @@ import ipaddress
 import socket
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from dataclasses import replace
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from tasuki.cluster.layout import drafting
+from tasuki.cluster.layout import drafting, rotation
 from tasuki.cluster.layout.blueprint import LOOPBACK_ONLY, Blueprint, Machine
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric
@@ -57,19 +56,14 @@ def draft_cluster(
 
 
 def with_new_secrets(blueprint: Blueprint) -> Blueprint:
-    """Return the same cluster, with another operator's token, secret, authority and certificates."""
-    if not blueprint.authority:
-        raise InputError("That is no file from `tasuki cluster init`.")
-    authority = Authority()
-    machines = {name: authority.certify(name, machine.host) for name, machine in blueprint.machines.items()}
-    fresh = drafting.blank(machines, blueprint.store)
-    return replace(
-        blueprint,
-        machines=machines,
-        authority=authority.pem,
-        operator_token=fresh.operator_token,
-        secret=fresh.secret,
-        inherited_id=blueprint.id,
+    """Return the same cluster, with another operator's token and secret, and any certificates made anew."""
+    machines, authority_pem = blueprint.machines, ""
+    if blueprint.authority:
+        authority = Authority()
+        machines = {name: authority.certify_again(name, machine) for name, machine in machines.items()}
+        authority_pem = authority.pem
+    return rotation.successor(
+        blueprint, drafting.blank(machines, blueprint.store, authority=authority_pem).secrets()
     )
 
 
@@ -95,6 +89,15 @@ class Authority:
         known_as: list[x509.GeneralName] = [x509.IPAddress(ipaddress.ip_address(address))]
         if host != address:
             known_as.append(x509.DNSName(host))
+        return self._certified(name, address, known_as)
+
+    def certify_again(self, name: str, machine: Machine) -> Machine:
+        """Give a machine a new key and certificate, for the names that it had."""
+        earlier = x509.load_pem_x509_certificate(machine.certificate.encode())
+        known_as = earlier.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        return self._certified(name, machine.host, list(known_as))
+
+    def _certified(self, name: str, address: str, known_as: list[x509.GeneralName]) -> Machine:
         key = ec.generate_private_key(ec.SECP256R1())
         uses = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())

@@ -56,6 +56,7 @@ class Life(msgspec.Struct, frozen=True):
 
     boot: str
     limits: tuple[int, ...] = ()
+    secret_labels: tuple[str, ...] = ()
 
 
 class Inheritance(msgspec.Struct, frozen=True):

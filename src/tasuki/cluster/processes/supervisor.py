@@ -121,7 +121,7 @@ class Supervisor:
                 self._stopped.discard(name)
 
     async def adopt(self, change: Callable[[Blueprint], Blueprint]) -> list[str]:
-        """Give the blueprint other nodes, and return those that it has started."""
+        """Give the blueprint other nodes or other secrets, and return the nodes that it has started."""
         share = change(self.blueprint).share(self._machine)
         for name in [name for name in self._latest if share.get(name) != self._share[name]]:
             await self.stop(name)
@@ -139,13 +139,26 @@ class Supervisor:
         return any(server.inherited and server.running for server in self._fork_servers)
 
     def outdated(self) -> dict[str, str]:
-        """Return the boot of each process that an earlier version started, or that has an earlier model."""
+        """Return the boot of each process that has an earlier version, model or certificate."""
         boots = {}
         for name, child in self._latest.items():
             is_inherited = self._fork_servers[-1].running.get(name) is not child
-            if child.running and (is_inherited or self._lives[name].limits != self._limits.get(name, ())):
+            has_old_model = self._lives[name].limits != self._limits.get(name, ())
+            if child.running and (is_inherited or has_old_model or self._has_old_certificates(name)):
                 boots[name] = self._lives[name].boot
         return boots
+
+    def secret_labels(self) -> tuple[str, ...]:
+        """Return the labels of the secrets in use here, by the process that is furthest behind."""
+        for name, child in self._latest.items():
+            if child.running and self._has_old_certificates(name):
+                return self._lives[name].secret_labels
+        return self.blueprint.labels()
+
+    def _has_old_certificates(self, name: str) -> bool:
+        """etcd and the API's server read theirs once. All other processes follow the files."""
+        reads_once = self.blueprint.authority and self._share[name].role in (Role.STORE, Role.ORCHESTRATOR)
+        return bool(reads_once) and self._lives[name].secret_labels != self.blueprint.labels()
 
     def boot_of(self, name: str) -> str | None:
         """None unless that process is running here."""
@@ -201,7 +214,8 @@ class Supervisor:
         self._write_info()
 
     async def _launch(self, name: str, restart_delay_s: float) -> None:
-        life, member = Life(secrets.token_hex(8), self._limits.get(name, ())), self._members.get(name)
+        life = Life(secrets.token_hex(8), self._limits.get(name, ()), self.blueprint.labels())
+        member = self._members.get(name)
         if member:
             request = Spawn(name, member.command, held=True)
         elif self._share[name].role.is_node:

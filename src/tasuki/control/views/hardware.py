@@ -71,6 +71,7 @@ def machine(situation: Situation, name: str) -> api.Machine:
         version=shown.software.version,
         outdated=tuple(sorted(shown.outdated)),
         is_upgrading=shown.is_upgrading,
+        secrets=shown.secrets,
         waiting_for=machines.waiting_for(situation, name),
         blocked=reasons(changes.lasting_blocks(situation, sorted(shown.outdated))),
     )
@@ -85,5 +86,6 @@ def machine_orders(situation: Situation, name: str, edition: int) -> api.Machine
         fabric=dump_fabric(news.installed()).decode() if news else None,
         homes={node: api.Home.model_validate(home) for node, home in news.homes.items()} if news else {},
         restart=machines.orders(situation, name),
+        secrets={other: each.secrets for other, each in state.machines.items()},
         is_busy=is_changing or (name in state.machines and machines.waiting_for(situation, name) is not None),
     )

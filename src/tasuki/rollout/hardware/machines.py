@@ -26,6 +26,7 @@ class Report:
     outdated: Mapping[str, str] = field(default_factory=dict)
     is_upgrading: bool = False
     addresses: Mapping[int, Mapping[str, str]] = field(default_factory=dict)
+    secrets: tuple[str, ...] = ()
 
 
 def is_news(state: State, name: str, report: Report) -> bool:
@@ -40,6 +41,7 @@ def _as_reported(known: Machine, report: Report) -> Machine:
         software=report.software,
         edition=report.edition,
         outdated=report.outdated,
+        secrets=report.secrets,
         is_upgrading=known.is_upgrading or report.is_upgrading,
     )
 
@@ -62,6 +64,8 @@ def hear(given: Situation, name: str, report: Report) -> State:
     if report.is_upgrading and not known.is_upgrading:
         versions = f"from Tasuki {known.software.version} to {report.software.version}"
         situation.record("upgrade_requested", f"Machine {name} is to go {versions}.", author=OPERATOR)
+    if known.secrets and report.secrets and report.secrets[0] != known.secrets[0]:
+        situation.record("rotated", f"Machine {name} shows the secrets {report.secrets[0]}.", author=OPERATOR)
     if state.topology and (homes := _homes(state, report)) != state.topology.homes:
         state.set_topology(replace(state.topology, homes=homes, edition=state.next_serial()))
     return state

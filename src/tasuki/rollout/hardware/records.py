@@ -102,6 +102,7 @@ class Machine:
     is_upgrading: bool = False
     has_turn: bool = False
     changed_s: float = 0.0
+    secrets: tuple[str, ...] = ()
 
 
 def pack(fabric: Fabric) -> bytes:

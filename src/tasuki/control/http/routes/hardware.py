@@ -100,7 +100,9 @@ async def report_machine(name: str, said: api.MachineReport, context: Context) -
             host_and_port(address)
     context.server.machines_heard_s[name] = time.monotonic()
     software = Software(**dict(said.software))
-    report = machines.Report(software, said.edition, said.outdated, said.is_upgrading, chosen)
+    report = machines.Report(
+        software, said.edition, said.outdated, said.is_upgrading, chosen, tuple(said.secrets)
+    )
 
     def hear(now: Situation) -> State:
         return machines.hear(now, name, report)

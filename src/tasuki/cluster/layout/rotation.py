@@ -1,0 +1,66 @@
+"""Changes a running cluster's secrets and certificates, so that any two of its processes can always talk.
+
+A machine takes three steps, each once all machines have taken the one before:
+
+1. It accepts the new secrets besides the old.
+2. It shows the new ones.
+3. It forgets the old ones.
+
+So nobody is shown what it does not accept yet, or accepts no longer. The step is part of the machine's
+blueprint, and a machine that crashes carries on from there.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import replace
+
+from tasuki.cluster.layout.blueprint import Blueprint, Secrets
+from tasuki.errors import ConflictError
+
+_UNFINISHED = "An earlier rotation has yet to end. `tasuki machines` shows how far it has come."
+
+
+def successor(blueprint: Blueprint, fresh: Secrets) -> Blueprint:
+    """Return the blueprint that a rotation to these secrets ends with."""
+    if blueprint.also_accepted:
+        raise ConflictError(_UNFINISHED)
+    return _showing(blueprint, replace(fresh, number=blueprint.secrets_number + 1))
+
+
+def begin(blueprint: Blueprint, rotated: Blueprint) -> Blueprint:
+    """Take the first step towards a cluster file's secrets, unless it has been taken."""
+    if rotated.secrets().label in blueprint.labels():
+        return blueprint
+    if blueprint.also_accepted:
+        raise ConflictError(_UNFINISHED)
+    if rotated.id != blueprint.id or rotated.secrets_number != blueprint.secrets_number + 1:
+        raise ConflictError("That file was not made by `tasuki cluster rotate` from the one in use.")
+    return replace(blueprint, also_accepted=rotated.secrets())
+
+
+def advance(blueprint: Blueprint, reported: Mapping[str, Sequence[str]]) -> Blueprint:
+    """Take the next step if all have taken the last. `reported` has each machine's `Blueprint.labels`."""
+    shown, other = blueprint.secrets(), blueprint.also_accepted
+    of_machines = [reported.get(machine) or [""] for machine in blueprint.machines]
+    if other and other.number > shown.number and all(other.label in labels for labels in of_machines):
+        return replace(_showing(blueprint, other), also_accepted=shown)
+    if other and other.number < shown.number and all(labels[0] == shown.label for labels in of_machines):
+        return replace(blueprint, also_accepted=None)
+    return blueprint
+
+
+def resumed(from_file: Blueprint, last: Blueprint) -> Blueprint:
+    """Return what a machine starts with, given a cluster file and the blueprint that it last ran."""
+    kept = replace(_showing(from_file, last.secrets()), also_accepted=last.also_accepted)
+    return begin(kept, from_file) if from_file.secrets_number > last.secrets_number else kept
+
+
+def _showing(blueprint: Blueprint, secrets: Secrets) -> Blueprint:
+    return replace(
+        blueprint,
+        inherited_id=blueprint.id,
+        secrets_number=secrets.number,
+        operator_token=secrets.operator_token,
+        secret=secrets.secret,
+        authority=secrets.authority,
+        machines=secrets.machines,
+    )

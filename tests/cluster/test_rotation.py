@@ -1,0 +1,49 @@
+"""In whatever order machines take their steps and restart, each accepts what the others show."""
+
+import itertools
+from random import Random
+
+import pytest
+
+from tasuki.cluster.layout import rotation
+from tasuki.cluster.layout.machines import draft_cluster, with_new_secrets
+from tasuki.errors import ConflictError
+from tasuki.workload import clos
+
+HOSTS = dict.fromkeys("abc", "127.0.0.1")
+OLD = draft_cluster(clos(pods=1, racks=1, planes=1, spines=1), HOSTS, control_hosts={}, first_port=7400)
+NEW = with_new_secrets(OLD)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_any_two_machines_can_always_talk_and_all_end_with_only_the_new_secrets(seed):
+    random, running, reported = Random(seed), dict.fromkeys(HOSTS, OLD), {}
+    while any(each != NEW for each in running.values()):
+        name = random.choice("abc")
+        match random.choice(["is given the file", "reports", "hears", "restarts"]):
+            case "is given the file":
+                running[name] = rotation.begin(running[name], NEW)
+            case "reports":
+                reported[name] = running[name].labels()
+            case "hears":
+                running[name] = rotation.advance(running[name], reported)
+            case "restarts":
+                running[name] = rotation.resumed(random.choice([OLD, NEW]), running[name])
+        for one, other in itertools.permutations(running.values(), 2):
+            assert one.secret in other.keys().secrets
+            assert one.operator_token in other.keys().operator_tokens
+            assert one.authority in other.authorities()
+
+
+def test_a_file_that_does_not_follow_the_one_in_use_is_refused():
+    with pytest.raises(ConflictError, match="not made"):
+        rotation.begin(OLD, with_new_secrets(NEW))
+    with pytest.raises(ConflictError, match="not made"):
+        rotation.begin(NEW, OLD)
+    with pytest.raises(ConflictError, match="yet to end"):
+        rotation.begin(rotation.begin(OLD, NEW), with_new_secrets(OLD))
+
+
+def test_machines_that_were_given_different_files_go_no_further():
+    one, other = rotation.begin(OLD, NEW), rotation.begin(OLD, with_new_secrets(OLD))
+    assert rotation.advance(one, {"a": one.labels(), "b": one.labels(), "c": other.labels()}) == one

@@ -1,0 +1,93 @@
+"""A cluster's secrets and certificates are replaced under traffic, and the old ones are then refused."""
+
+import ssl
+from contextlib import closing
+
+import httpx
+import pytest
+
+from tasuki.client import Client
+from tasuki.cluster import Role, running_cluster
+from tasuki.cluster.layout.blueprint import Blueprint
+from tests.cluster.test_up import tasuki
+from tests.live.test_fabric_changes import pods
+from tests.live.test_upgrade import needs_etcd
+from tests.support.streams import Stream, running_machines
+from tests.support.waiting import eventually
+
+pytestmark = pytest.mark.timeout(600)
+
+RACKS = "pod0-rack0", "pod1-rack0"
+
+
+def expect_a_new_switch_to_join(cluster, client):
+    """Its links and its controller's session all begin with a handshake."""
+    switch = next(iter(cluster.processes(Role.SWITCH)))
+    cluster.stop(switch)
+    eventually(lambda: client.switch(switch).state == "down")
+    cluster.start(switch)
+    eventually(lambda: client.switch(switch).state != "down")
+
+
+def test_one_machine_changes_its_token_and_secret_and_restarts_nothing(tmp_path):
+    with running_cluster(pods(2), tmp_path) as cluster, Client.from_state(tmp_path) as client:
+        before, old_keys = cluster.processes(), cluster.directory().keyring.keys
+        with closing(Stream(client, "app", 10, RACKS)) as stream:
+            assert tasuki("cluster", "rotate", "--state", tmp_path).returncode == 0
+            stream.stop_sending()
+            eventually(lambda: not stream.lost_s())
+        assert cluster.processes() == before
+        assert set(cluster.directory().keyring.keys.secrets).isdisjoint(old_keys.secrets)
+        assert "token" in tasuki("status", "--state", tmp_path, "--token", *old_keys.operator_tokens).stderr
+        with Client.from_state(tmp_path) as renewed:
+            expect_a_new_switch_to_join(cluster, renewed)
+
+
+@needs_etcd
+def test_machines_change_over_once_all_have_the_new_file_and_lose_no_packet(tmp_path):
+    with running_machines(pods(3), tmp_path) as (machines, client):
+        old = Blueprint.read(machines["a"].state.blueprint_file)
+        nodes = {name: each.processes(Role.SWITCH, Role.ENDPOINT) for name, each in machines.items()}
+        new_file = tmp_path / "new"
+        assert (
+            tasuki("cluster", "rotate", machines["a"].state.blueprint_file, "--out", new_file).returncode == 0
+        )
+        new = Blueprint.read(new_file)
+        renewed = Client(new.api_urls(), new.operator_token, authority=tmp_path / "new.pem", patience_s=120)
+
+        def give_the_file_to(*names):
+            for name in names:
+                assert (
+                    tasuki("cluster", "use", new_file, "--state", machines[name].state.path).returncode == 0
+                )
+
+        def secrets_as_told_to(asker):
+            return [each.secrets for each in sorted(asker.machines(), key=lambda each: each.name)]
+
+        with closing(Stream(client, "app", 10, RACKS)) as stream, renewed:
+            give_the_file_to("a", "b")
+            both = (*old.labels(), *new.labels())
+            eventually(lambda: secrets_as_told_to(client) == [both, both, old.labels()])
+            give_the_file_to("c", "a")
+            for machine in machines.values():
+                eventually(lambda machine=machine: machine.state.read_info().token == new.operator_token)
+            for done in range(1, 4):
+                eventually(
+                    lambda n=done: sum(each[0] == both[1] for each in secrets_as_told_to(renewed)) >= n
+                )
+            for done in range(1, 4):
+                eventually(lambda n=done: secrets_as_told_to(renewed).count(new.labels()) >= n)
+            stream.stop_sending()
+            eventually(lambda: not stream.lost_s())
+            renewed.wait_until_live("app", renewed.apply("app", stream.body).version)
+            assert nodes == {
+                name: each.processes(Role.SWITCH, Role.ENDPOINT) for name, each in machines.items()
+            }
+            expect_a_new_switch_to_join(machines["b"], renewed)
+
+        status = f"{new.api_urls()[0]}/v1/deployments"
+        with pytest.raises(httpx.ConnectError, match="CERTIFICATE_VERIFY_FAILED"):
+            httpx.get(status, verify=ssl.create_default_context(cadata=old.authority))
+        old_token = {"Authorization": f"Bearer {old.operator_token}"}
+        trusting = ssl.create_default_context(cadata=new.authority)
+        assert httpx.get(status, headers=old_token, verify=trusting, follow_redirects=True).status_code == 401
