@@ -74,9 +74,10 @@ def test_programs_that_show_little_of_their_work_survive_any_cuts(seed, passes):
 
 
 @thorough
-@given(seeds, some_passes)
-def test_a_segment_needs_no_more_than_the_search_allowed_for(seed, passes):
-    abstraction = abstract(lower(ordinary_program(Random(seed))), passes)
+@given(st.sampled_from([ordinary_program, reshaping_program]), seeds, some_passes)
+@example(ordinary_program, 3900146, ALL_PASSES)  # shared glue mentions a result of which it needs no bit
+def test_a_segment_needs_no_more_than_the_search_allowed_for(draw_program, seed, passes):
+    abstraction = abstract(lower(draw_program(Random(seed))), passes)
     segments, graph = random_cuts(abstraction.problem, Random(seed)), Graph(abstraction.problem, RMT)
     for units, part in zip(segments, parts_of(abstraction, segments), strict=True):
         written, allowed = needs_of(segment_program(abstraction.flow, part)), graph.needs(units)

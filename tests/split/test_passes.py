@@ -180,3 +180,32 @@ def test_no_room_is_kept_for_a_packet_whose_headers_contradict_what_the_parser_n
     noting = ParserState("inner", (Extract("inner"), Assign(FLAG, Const(1))))
     source = replace(source, parser=replace(source.parser, states={**source.parser.states, "inner": noting}))
     assert carried_bytes(source, {"rename", "recompute"}) == 0
+
+
+def test_a_field_that_was_only_set_to_constants_or_left_alone_crosses_as_a_bit_for_each():
+    setting = [(Assign(KIND, Const(0x8100)),), (Assign(KIND, Const(0x8847)),), ()]
+    steps = [table(f"write_{i}", ADDRESS, *setting, then=f"write_{i + 1}") for i in range(19)]
+    source = program(*steps, table("write_19", ADDRESS, *setting, then="read"), reader("read", ADDRESS))
+    assert carried_bytes(source, ALL_PASSES) == 1
+
+
+def test_a_decider_takes_no_bits_in_a_packet_that_lacks_the_header_it_is_about():
+    source = program(
+        p4.Conditional("if", valid("inner"), "write_flag", "write_y"),
+        table("write_flag", MARK, (Assign(FLAG, Param(0)),), then="if_flag"),
+        p4.Conditional("if_flag", op("==", FLAG, 0), "write_a", "write_b"),
+        table("write_a", KIND, (Assign(X, op("&", Param(0), 0xFFFFFF)),), then="read_a"),
+        table("write_b", KIND, (Assign(X, op("&", Param(0), 0xFFFFFF)),), then="read_b"),
+        table("write_y", KIND, (Assign(Y, Param(0)),), then="read_y"),
+        *(reader(name, key) for name, key in (("read_a", X), ("read_b", X), ("read_y", Y))),
+    )
+    assert carried_bytes(source, {"rename", "recompute", "overlay"}) == 4
+
+
+def test_a_packet_that_ingress_has_dropped_is_not_sent_the_header_that_egress_would_add():
+    adding = table(
+        "write", KIND, (p4.SetValid("added"), Assign(Field("added", "value"), Param(0))), then="read"
+    )
+    egress = program(adding, table("read", KIND, (Assign(ADDRESS, Param(0)),))).ingress
+    source = replace(program(table("route", KIND, (Assign(p4.EGRESS_SPEC, Param(0)),))), egress=egress)
+    assert carried_bytes(source, ALL_PASSES) == 2

@@ -4,7 +4,7 @@ from tasuki.split.carry.abstraction import Abstraction, abstract
 from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, gates_of
 from tasuki.split.carry.cuts import Part, parts_of
-from tasuki.split.carry.layout import Layout
+from tasuki.split.carry.layout import Group, Layout, Room
 from tasuki.split.carry.witness import Witness, witness_of
 
 __all__ = [
@@ -13,8 +13,10 @@ __all__ = [
     "Abstraction",
     "Coding",
     "Condition",
+    "Group",
     "Layout",
     "Part",
+    "Room",
     "Witness",
     "abstract",
     "gates_of",

@@ -2,18 +2,17 @@
 
 A fact of the program may depend on tables that have not run yet, or on results that do not cross. So a
 link uses a weaker *condition*, which holds wherever the fact may. It is a circuit of tests on two things:
-what every segment's parser finds out anew, and a few narrow values, the *deciders*, that cross in a fixed
-place. Both ends run the same circuit on the same bits, so they always agree.
+what every segment's parser finds out anew, and a few narrow values, the *deciders*, that cross ahead of the
+others. Both ends run the same circuit on the same bits, so they always agree.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
-from tasuki.split.dataflow import Facts, Term, in_order
+from tasuki.split.dataflow import NO_FACTS, Facts, Term, in_order
 
-_DEEPEST_TERM = 4
-_MOST_GATES = 24
+_MOST_GATES = 48
 """Every packet pays for a condition in time, so one that is larger than this is taken to hold."""
 
 
@@ -27,10 +26,22 @@ class Condition:
     subject: Term | None = None
     values: frozenset[int] = frozenset()
     size: int = 1
+    subjects: frozenset[Term] = frozenset()
 
 
 ALWAYS, NEVER = Condition(0, "all"), Condition(1, "any")
 _ZERO = frozenset({0})
+
+
+_Question = tuple[Term, frozenset[int], bool]
+"""Whether the term is among the values or, if the last is false, outside them."""
+
+
+def _asking(term: Term, values: frozenset[int], *, among: bool) -> _Question:
+    """Of a fact, only 0 is asked about, or else no value at all."""
+    if term.ones != 1 or term.kind == "const" or values == _ZERO:
+        return term, values, among
+    return term, _ZERO if (0 in values) != (1 in values) else frozenset(), among != (1 in values)
 
 
 def gates_of(conditions: Iterable[Condition]) -> list[Condition]:
@@ -44,26 +55,37 @@ def gates_of(conditions: Iterable[Condition]) -> list[Condition]:
     return sorted(found, key=lambda gate: gate.number)
 
 
-def subjects_of(condition: Condition) -> set[Term]:
-    return {gate.subject for gate in gates_of([condition]) if gate.subject}
-
-
 class Conditions:
     """Makes the conditions of one link, each only once.
 
-    `deciders` gives, for each, the headers that a packet must have for its value to be right.
-    `is_stable` says whether a parsed value is the same in every segment.
+    `is_stable` says whether a parsed value is the same in every segment. Each decider is given with the
+    headers that a packet must have for its value to be right.
     """
 
-    def __init__(self, is_stable: Callable[[Term], bool], deciders: Mapping[Term, Facts]) -> None:
-        self._is_stable, self._deciders = is_stable, deciders
+    def __init__(self, is_stable: Callable[[Term], bool]) -> None:
+        self._is_stable = is_stable
+        self._deciders: Mapping[Term, Facts] = {}
         self._made: dict[object, Condition] = {}
-        self._weakened: dict[tuple[Term, frozenset[int], bool], Condition] = {}
+        self._answers: dict[_Question, Condition] = {}
+
+    def deciding_by(self, deciders: Mapping[Term, Facts]) -> "Conditions":
+        """Return a maker of conditions that goes by these deciders, and shares the gates made so far.
+
+        If it only has fewer, it also keeps the answers that did without the others.
+        """
+        other = Conditions(self._is_stable)
+        other._deciders, other._made = deciders, dict(self._made)
+        if deciders.keys() <= self._deciders.keys():
+            lost = self._deciders.keys() - deciders.keys()
+            other._answers = {
+                q: answer for q, answer in self._answers.items() if lost.isdisjoint(answer.subjects)
+            }
+        return other
 
     def may_hold(self, facts: Facts) -> Condition:
         """Holds in every packet of which all the facts hold, and in as few others as can be told."""
         implied = {lesser for fact in facts if self._is_parsed(fact) for lesser in fact.support - {fact}}
-        weakened = [self._may_be(fact, _ZERO, among=False, depth=0) for fact in in_order(facts - implied)]
+        weakened = [self._may_be((fact, _ZERO, False)) for fact in in_order(facts - implied)]
         kept, size = [], 0
         for condition in sorted(weakened, key=lambda condition: (condition.size, -condition.number)):
             if condition is not ALWAYS and size + condition.size <= _MOST_GATES:
@@ -91,45 +113,67 @@ class Conditions:
     def _is_parsed(self, term: Term) -> bool:
         return term.kind == "parsed" and self._is_stable(term)
 
-    def _may_be(self, term: Term, values: frozenset[int], *, among: bool, depth: int) -> Condition:
-        """Holds wherever the term is `among` the values or, if that is false, outside them."""
-        if term.kind == "const":
+    def _may_be(self, asked: _Question) -> Condition:
+        """Holds wherever the answer is yes. Questions about a term's operands are answered first."""
+        answers = self._answers
+        pending = [] if asked in answers else [(asked, self._parts(asked))]
+        while pending:
+            question, parts = pending[-1]
+            for part in parts:
+                if part not in answers:
+                    pending.append((part, self._parts(part)))
+                    break
+            else:
+                answer = self._answer(question, [answers[part] for part in parts])
+                answers[question] = answer if answer.size <= _MOST_GATES else self._by_support(question)
+                pending.pop()
+        return answers[asked]
+
+    def _parts(self, question: _Question) -> list[_Question]:
+        """The questions about the term's operands that settle this one."""
+        term, values, among = question
+        if term in self._deciders or not values:
+            return []
+        match term.kind:
+            case "?":
+                fact, then, otherwise = term.operands
+                by_then = [(fact, _ZERO, False), _asking(then, values, among=among)]
+                return [*by_then, (fact, _ZERO, True), _asking(otherwise, values, among=among)]
+            case "and" | "or" if values == _ZERO:
+                return [(operand, _ZERO, among) for operand in term.operands]
+            case "not" | "among" if values == _ZERO:
+                return [_asking(term.operands[0], term.values or _ZERO, among=not among)]
+        return []
+
+    def _answer(self, question: _Question, parts: list[Condition]) -> Condition:
+        term, values, among = question
+        if term.kind == "const" or not values:
             return ALWAYS if (term.value in values) == among else NEVER
-        if term.ones == 1 and values != _ZERO:
-            if (0 in values) == (1 in values):
-                return ALWAYS if (0 in values) == among else NEVER
-            values, among = _ZERO, among == (0 in values)
-        if (known := self._weakened.get((term, values, among))) is None:
-            known = self._weaken(term, values, among=among, depth=depth)
-            known = self._weakened[term, values, among] = known if known.size <= _MOST_GATES else ALWAYS
-        return known
-
-    def _weaken(self, term: Term, values: frozenset[int], *, among: bool, depth: int) -> Condition:
-        def may_be(operand: Term, wanted: frozenset[int] = _ZERO, *, inside: bool) -> Condition:
-            return self._may_be(operand, wanted, among=inside, depth=depth + 1)
-
         if self._is_parsed(term) or term in self._deciders:
             test = self._test(term, values)
-            unsure = self.negation(self.may_hold(self._deciders.get(term, frozenset())))
+            unsure = self.negation(self._has_headers(self._deciders.get(term, NO_FACTS)))
             return self.any_of([unsure, test if among else self.negation(test)])
-        if depth < _DEEPEST_TERM and term.kind == "?":
-            fact, then, otherwise = term.operands
-            by_then = self.all_of([may_be(fact, inside=False), may_be(then, values, inside=among)])
-            by_otherwise = self.all_of([may_be(fact, inside=True), may_be(otherwise, values, inside=among)])
-            return self.any_of([by_then, by_otherwise])
-        if depth < _DEEPEST_TERM and term.kind in ("and", "or"):
-            parts = [may_be(operand, inside=among) for operand in term.operands]
-            return self.any_of(parts) if (term.kind == "and") == among else self.all_of(parts)
-        if depth < _DEEPEST_TERM and term.kind in ("not", "among"):
-            wanted = term.values if term.kind == "among" else _ZERO
-            return may_be(term.operands[0], wanted, inside=not among)
-        if (0 in values) == among:
-            return ALWAYS
-        return self.may_hold(frozenset(filter(self._is_parsed, term.support)))
+        if not parts:
+            return self._by_support(question)
+        if term.kind == "?":
+            return self.any_of([self.all_of(parts[:2]), self.all_of(parts[2:])])
+        return self.any_of(parts) if (term.kind == "and") == among else self.all_of(parts)
+
+    def _by_support(self, question: _Question) -> Condition:
+        """All that is known without looking into the term: it is 0 in a packet that lacks certain headers."""
+        term, values, among = question
+        return ALWAYS if (0 in values) == among else self._has_headers(term.support)
+
+    def _has_headers(self, facts: Facts) -> Condition:
+        """Tests those of the facts that the parser finds out, less the ones that others imply."""
+        parsed = {fact for fact in facts if fact.kind == "parsed" and self._is_stable(fact)}
+        implied = {lesser for fact in parsed for lesser in fact.support - {fact}}
+        return self.all_of(self.negation(self._test(fact, _ZERO)) for fact in in_order(parsed - implied))
 
     def _test(self, subject: Term, values: frozenset[int]) -> Condition:
         if (test := self._made.get((subject, values))) is None:
-            test = Condition(len(self._made) + 2, "test", (), subject, values, max(1, len(values)))
+            size, subjects = max(1, len(values)), frozenset({subject})
+            test = Condition(len(self._made) + 2, "test", (), subject, values, size, subjects)
             self._made[subject, values] = test
         return test
 
@@ -141,7 +185,11 @@ class Conditions:
         neutral: Condition,
         absorbing: Condition,
     ) -> Condition:
-        parts = set(_flattened(kind, conditions))
+        parts: set[Condition] = set()
+        for condition in conditions:
+            parts.update(condition.operands if condition.kind == kind else (condition,))
+        if len(parts) <= 1:
+            return parts.pop() if parts else neutral
         if absorbing in parts or any(part.kind == "not" and part.operands[0] in parts for part in parts):
             return absorbing
         # In "a and (a or b)" the second part says nothing, and so it is in "a or (a and b)".
@@ -153,10 +201,7 @@ class Conditions:
     def _gate(self, kind: Literal["not", "all", "any"], operands: tuple[Condition, ...]) -> Condition:
         if (gate := self._made.get((kind, operands))) is None:
             size = sum(operand.size for operand in operands)
-            gate = self._made[kind, operands] = Condition(len(self._made) + 2, kind, operands, size=size)
+            subjects = frozenset[Term]().union(*(operand.subjects for operand in operands))
+            gate = Condition(len(self._made) + 2, kind, operands, size=size, subjects=subjects)
+            self._made[kind, operands] = gate
         return gate
-
-
-def _flattened(kind: str, conditions: Iterable[Condition]) -> Iterator[Condition]:
-    for condition in conditions:
-        yield from condition.operands if condition.kind == kind else [condition]

@@ -8,13 +8,14 @@ value can use any room, and the carried header need only be as long as the worst
 
 import dataclasses
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import cache
 
 from tasuki import p4
 from tasuki.p4.limits import MAX_FIELD_BITS
 from tasuki.split.carry.coding import Coding
-from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, Conditions, subjects_of
+from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, Conditions
 from tasuki.split.carry.points import Points
 from tasuki.split.carry.slots import Matched, Slot, free_bits
 from tasuki.split.carry.worst_case import Packet, most_excess
@@ -22,8 +23,8 @@ from tasuki.split.dataflow import Dataflow, Demand, Growth, Term, Use, all_bits,
 from tasuki.split.result import Pass
 
 _WIDEST_DECIDER_BITS = 6
-_LEAST_DECIDED_BITS = 8
 _FLAGS_PER_CASE = 2
+_LEAST_DECIDED_BITS = 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,14 +45,17 @@ class Room:
 
 @dataclass(frozen=True, slots=True)
 class Layout:
-    """The carried header has the `restored` fields, the `deciders`, the flags, and then the string's head.
+    """The carried header has the `restored` fields, the flags, and then the string's head.
+
+    The string begins with the `deciding` groups. They always lie in the head, and their conditions test only
+    what the parser finds, so the receiver can read them before it knows where the rest is.
 
     One flag says that the `matched` bits are in use, and one for each of the `overflow_headers`, of 1, 2, 4
     and more bytes, says that it follows. `excess_bits` is the head that the `worst_packet` needs.
     """
 
     restored: tuple[tuple[p4.Field, int], ...] = ()
-    deciders: tuple[Coding, ...] = ()
+    deciding: tuple[Group, ...] = ()
     groups: tuple[Group, ...] = ()
     rooms: tuple[Room, ...] = ()
     matched: Room | None = None
@@ -61,20 +65,24 @@ class Layout:
 
     @property
     def values(self) -> list[Coding]:
-        return [*self.deciders, *(value for group in self.groups for value in group.values)]
+        return [value for group in (*self.deciding, *self.groups) for value in group.values]
+
+    @property
+    def deciders(self) -> list[Coding]:
+        return [value for group in self.deciding for value in group.values]
 
     @property
     def string_bits(self) -> int:
-        return sum(value.bits for group in self.groups for value in group.values)
+        return sum(value.bits for value in self.values)
 
     @property
     def fixed_bits(self) -> int:
         flags = bool(self.matched) + self.overflow_headers
-        return sum(bits for _, bits in self.restored) + sum(value.bits for value in self.deciders) + flags
+        return sum(bits for _, bits in self.restored) + flags
 
     @property
     def bits(self) -> int:
-        return self.fixed_bits + self.excess_bits
+        return self.fixed_bits + max(self.excess_bits, sum(value.bits for value in self.deciders))
 
     @property
     def bytes(self) -> int:
@@ -102,6 +110,8 @@ class Planner:
     def __init__(self, flow: Dataflow, points: Points, passes: Collection[Pass], still_read: Demand) -> None:
         self._flow, self._passes, self._still_read = flow, passes, still_read
         self._frame, self._partial = points.frame, points.partial
+        self._forwarded = flow.departure.forwarded
+        self._by_headers = self._conditions = Conditions(cache(self._frame.is_stable))
 
     def lay_out(
         self, values: Sequence[Coding], flags: Mapping[Term, Coding], matched: Matched | None
@@ -128,30 +138,29 @@ class Planner:
         cases += (care for parsed in self._still_read.uses for care in self._still_read.cases(parsed))
         for facts in dict.fromkeys(cases):
             # The latest facts about headers say most, and those before them are seldom worth a bit.
-            for flag in (flags[fact] for fact in in_order(facts & flags.keys())[-_FLAGS_PER_CASE:]):
+            known = facts & flags.keys()
+            latest = in_order(known - {self._forwarded})[-_FLAGS_PER_CASE:]
+            for flag in (flags[fact] for fact in (*latest, *known & {self._forwarded})):
                 if not (flag.term.kind == "among" and flag.term.operands[0] in narrow):
                     narrow.setdefault(flag.term, flag)
         decided_bits: Counter[Term] = Counter()
         for condition, bits in _weights(self._arranged(values, list(narrow.values()), None)).items():
-            decided_bits.update(dict.fromkeys(subjects_of(condition), abs(bits)))
+            decided_bits.update(dict.fromkeys(condition.subjects, abs(bits)))
         return [value for term, value in narrow.items() if decided_bits[term] >= _LEAST_DECIDED_BITS]
 
     def _arranged(
         self, values: Sequence[Coding], deciders: Sequence[Coding], matched: Matched | None
     ) -> Layout:
         # A decider is tested in more packets than the program cares about, so it must be right in them.
-        exact = [replace(value, cases=(validity_facts(value.use.care),)) for value in deciders]
-        conditions = Conditions(self._frame.is_stable, {value.term: value.cases[0] for value in exact})
-        groups: dict[Condition, list[Coding]] = {ALWAYS: []}
-        for value in values:
-            if value not in deciders:
-                cases = [care | value.term.support for care in value.cases]
-                when = conditions.one_may_hold(cases)
-                groups.setdefault(when, []).append(value)
+        exact = {value.term: replace(value, cases=(validity_facts(value.use.care),)) for value in deciders}
+        deciding = _grouped(exact.values(), self._by_headers)
+        if exact:
+            self._conditions = self._conditions.deciding_by({t: value.cases[0] for t, value in exact.items()})
+        conditions = self._conditions
         layout = Layout(
             tuple((field, self._flow.program.bits(field)) for field in self._flow.parser_facts.restored),
-            tuple(exact),
-            tuple(Group(when, tuple(members)) for when, members in groups.items() if members),
+            deciding,
+            _grouped((value for value in values if value.term not in exact), conditions),
         )
         rooms = (
             Room(when, _first(slots, layout.string_bits)) for when, slots in self._free(conditions).items()
@@ -185,11 +194,20 @@ class Planner:
 
     def _with_overflow(self, layout: Layout) -> Layout:
         """What the head has no room for follows it, in packets that will leave at least that much longer."""
-        excess_bits, packet = most_excess(_weights(layout), self._flow.departure.growth)
+        excess_bits, packet = most_excess(_weights(layout), self._flow.departure.growth, layout.excess_bits)
         overflow_bytes = -(-(layout.excess_bits - excess_bits) // 8)
         return replace(
             layout, overflow_headers=overflow_bytes.bit_length(), excess_bits=excess_bits, worst_packet=packet
         )
+
+
+def _grouped(values: Iterable[Coding], conditions: Conditions) -> tuple[Group, ...]:
+    """A value is sent where it may be needed, and may be other than 0."""
+    groups: dict[Condition, list[Coding]] = {ALWAYS: []}
+    for value in values:
+        when = conditions.one_may_hold([care | value.term.support for care in value.cases])
+        groups.setdefault(when, []).append(value)
+    return tuple(Group(when, tuple(members)) for when, members in groups.items() if members)
 
 
 def _shorter(preferred: Layout, other: Layout) -> Layout:
@@ -205,7 +223,7 @@ def _can_decide(value: Coding) -> bool:
 def _weights(layout: Layout) -> dict[Condition, int]:
     """The bits that each condition adds to a packet's excess."""
     weights: Counter[Condition] = Counter()
-    for group in layout.groups:
+    for group in (*layout.deciding, *layout.groups):
         weights[group.when] += sum(value.bits for value in group.values)
     for room in (*layout.rooms, *filter(None, [layout.matched])):
         weights[room.when] -= free_bits(room.slots)

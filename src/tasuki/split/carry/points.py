@@ -80,7 +80,7 @@ def choose_points(flow: Dataflow, passes: Collection[Pass]) -> Points:
         elif "recompute" in passes:
             is_point = term.portable and bool(inputs[term]) and _saves_bits(coding, made_of[term])
         else:
-            is_point = term.portable and bool(term.label)
+            is_point = term.portable and bool(term.label or (term.kind == "?" and term.origins))
         if is_point:
             codings[term], inputs[term] = coding, frozenset({term})
         if is_point or any(frame.occupied(coding.use)):
@@ -127,7 +127,7 @@ def _interim_terms(demand: Demand, users: Counter[Term]) -> set[Term]:
 
 def _flags(flow: Dataflow, demand: Demand, partial: set[Term]) -> Iterator[tuple[Term, Coding]]:
     """Tables yield only what the program reads, so a fact that it never uses cannot be had."""
-    for fact in facts_about_headers(flow):
+    for fact in (*facts_about_headers(flow), flow.departure.forwarded):
         if fact.origins and fact.portable and fact in demand.uses and fact not in partial:
             flag = coding_of(fact, demand, narrow=True)
             yield from ((each, flag) for each in (fact, fact.opposite) if each)

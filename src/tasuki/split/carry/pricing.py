@@ -8,11 +8,14 @@ from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from functools import cache
 
+import numpy as np
+from numpy.typing import NDArray
+
 from tasuki import p4
 from tasuki.split import search
 from tasuki.split.carry.coding import Coding
 from tasuki.split.carry.points import Points
-from tasuki.split.carry.samples import Samples
+from tasuki.split.carry.samples import Samples, as_set
 from tasuki.split.carry.slots import best_matched, free_bits
 from tasuki.split.carry.witness import Witness
 from tasuki.split.dataflow import Dataflow, Demand, Term, Use
@@ -63,7 +66,7 @@ class Pricing:
         """Those that differ only in name and width are one, since the search pays for each in time."""
         values = [value for coding in self._points.codings.values() for value in self._point_values(coding)]
         alike: dict[tuple[_Readers, _Readers, int], search.Value] = {}
-        for value in (*values, *self._occupying_values()):
+        for value in (*values, *self._occupying_values(), *self._doubted_growth()):
             other = alike.get(likeness := (value.writers, value.readers, value.classes))
             alike[likeness] = search.Value(other.name, other.bits + value.bits, *likeness) if other else value
         return list(alike.values())
@@ -76,10 +79,21 @@ class Pricing:
         if "park" in self._passes and (matched := best_matched(flow, self._points.codings.values())):
             rooms.append((matched.valid, free_bits(matched.slots)))
             fixed_bits += 1
-        room_bits = self._samples.total(rooms)
-        if "grow" in self._passes and flow.departure.growth:
-            room_bits += 8 * self._samples.total(flow.departure.growth[0].bytes_if).clip(min=0)
+        room_bits = self._samples.total(rooms) + 8 * self._grown_bytes(dropped=False)
         return [*(fixed_bits - room_bits).tolist(), fixed_bits]
+
+    def _grown_bytes(self, *, dropped: bool) -> NDArray[np.int64]:
+        growth = self._flow.departure.growth if "grow" in self._passes else ()
+        return self._samples.total(growth[dropped].bytes_if if growth else ()).clip(min=0)
+
+    def _doubted_growth(self) -> Iterator[search.Value]:
+        """What egress will add is no room until it is known that ingress does not drop the packet."""
+        doubted_bytes = (self._grown_bytes(dropped=False) - self._grown_bytes(dropped=True)).clip(min=0)
+        verdict = self._points.inputs.get(self._flow.departure.forwarded, ())
+        if deciders := tuple(sorted({self._writer[point] for point in verdict if point in self._writer})):
+            for power in range(int(doubted_bytes.max()).bit_length()):
+                samples = as_set(doubted_bytes >> power & 1 == 1)
+                yield search.Value("the growth in egress", 8 << power, (), deciders, samples)
 
     def _needed(self, use: Use) -> int:
         """A link cannot go by what tables decide after the value has been made."""

@@ -15,7 +15,17 @@ from numpy.typing import NDArray
 
 from tasuki import p4
 from tasuki.split.carry.worst_case import Packet
-from tasuki.split.dataflow import EXITED, Dataflow, Facts, Term, all_bits, in_order, validity_facts
+from tasuki.split.dataflow import (
+    EXITED,
+    Dataflow,
+    Facts,
+    Term,
+    Unit,
+    all_bits,
+    clash,
+    in_order,
+    validity_facts,
+)
 
 _SHAPES = 128
 _SAMPLES_OF_EACH = 16
@@ -25,6 +35,7 @@ _GENERATIONS = 4
 _MUTATION = 0.12
 _SAMPLES_OF_A_PACKET = 8
 _VARIATION = 0.05
+_LEAST_WIDE_BITS = 64
 _LOW_BITS = 0xFFFFFFFF
 _OPEN = -1
 
@@ -92,7 +103,7 @@ class Samples:
         distinct += range(self._drawn_size, self._size)
         self.count, self.every = len(distinct), (1 << len(distinct)) - 1
         self._truth = {fact: self._columns[fact][distinct] != 0 for fact in facts}
-        self._holds = {fact: _as_set(truth) for fact, truth in self._truth.items()}
+        self._holds = {fact: as_set(truth) for fact, truth in self._truth.items()}
         self._holds |= {f.opposite: self.every & ~self._holds[f] for f in facts if f.opposite}
 
     def settles(self, fact: Term) -> bool:
@@ -203,16 +214,24 @@ def _is_exit(term: Term) -> bool:
 
 
 def facts_about_headers(flow: Dataflow) -> list[Term]:
-    """Each header's validity at every place, and the actions that change it."""
+    """Where each header is valid and has come from, and the actions that change that or choose much."""
     headers = (name for name, header in flow.program.headers.items() if not header.metadata)
     facts = {*(flow.parsed[p4.valid(name)] for name in headers), *flow.validities}
     facts.update(fact for growth in flow.departure.growth for fact, _ in growth.bytes_if)
     for unit in flow.units:
+        facts.update(_choices_between_wide_results(unit))
         if any(field.name == p4.VALID for field in p4.writes(unit.table, flow.program)):
             facts.update(
                 test for result in unit.results if result.choices for test in flow.terms.tests_of(result)
             )
     return in_order(fact for fact in facts if fact.kind != "const")
+
+
+def _choices_between_wide_results(unit: Unit) -> set[Term]:
+    """The facts that say which action ran, of a table whose actions yield different wide results."""
+    wide = [result for result in unit.results if result.ones.bit_length() >= _LEAST_WIDE_BITS]
+    rivals = (one for one in wide if any(clash(one.support, other.support) for other in wide))
+    return {fact for result in rivals for fact in result.support if fact.origins == result.origins}
 
 
 def _shapes(flow: Dataflow) -> list[frozenset[str]]:
@@ -229,5 +248,5 @@ def _shapes(flow: Dataflow) -> list[frozenset[str]]:
     return list(shapes)
 
 
-def _as_set(truth: NDArray[np.bool_]) -> int:
+def as_set(truth: NDArray[np.bool_]) -> int:
     return int.from_bytes(np.packbits(truth, bitorder="little").tobytes(), "little")

@@ -24,10 +24,11 @@ class Witness:
 
 def witness_of(layout: Layout) -> Witness:
     """Work out what the link does with the layout's worst packet."""
-    conditions = [group.when for group in layout.groups] + [room.when for room in layout.rooms]
+    groups = (*layout.deciding, *layout.groups)
+    conditions = [group.when for group in groups] + [room.when for room in layout.rooms]
     holds = _evaluated(conditions, layout.worst_packet)
-    sent = {value.term for value in layout.deciders}
-    for group in layout.groups:
+    sent: set[Term] = set()
+    for group in groups:
         if holds[group.when]:
             sent.update(value.term for value in group.values)
     free = {slot.field for room in layout.rooms if holds[room.when] for slot in room.slots}

@@ -17,8 +17,9 @@ if TYPE_CHECKING:
     from ortools.sat.python.cp_model import CpSolver, IntVar, LinearExpr, LiteralT
 
 _MOST_FACTS = 3000
-_WORK_LIMIT = 0.2
-"""In CP-SAT's own measure, about a second for each unit. Unlike a clock, it gives one answer each time."""
+_ATTEMPTS = ((False, 0.2), (True, 0.2))
+"""Whether to go by cores, and the work allowed, at about a second a unit. Unlike a clock, it repeats."""
+_ATTEMPTS_WITH_GROWTH = ((False, 1.0),)
 
 
 Packet = Mapping[Term, int]
@@ -32,23 +33,27 @@ class Excess(NamedTuple):
     packet: Packet
 
 
-def most_excess(weights: Mapping[Condition, int], growth: Sequence[Growth] = ()) -> Excess:
+def most_excess(
+    weights: Mapping[Condition, int], growth: Sequence[Growth] = (), at_most: int | None = None
+) -> Excess:
     """The largest sum of the weights of conditions that hold together, less the packet's growth, or 0.
 
-    A packet grows as one of `growth` says, or by nothing if that comes to less.
+    A packet grows as one of `growth` says, or by nothing if that comes to less. `at_most` is a bound that
+    is already known, at which the search can stop.
     """
-    ceiling = sum(weight for weight in weights.values() if weight > 0)
+    ceiling = sum(weight for weight in weights.values() if weight > 0) if at_most is None else at_most
     if not ceiling or (len(weights) == 1 and not growth):
         return Excess(ceiling, {})
-    return _Model(weights, growth).maximum(ceiling)
+    return _Model(weights, growth, ceiling).maximum()
 
 
 class _Model:
-    def __init__(self, weights: Mapping[Condition, int], growth: Sequence[Growth]) -> None:
+    def __init__(self, weights: Mapping[Condition, int], growth: Sequence[Growth], ceiling: int) -> None:
         # Importing OR-Tools takes half a second and 100 MB, which only a process that splits should pay.
         from ortools.sat.python import cp_model
 
         self._cp_model, self._model = cp_model, cp_model.CpModel()
+        self._ceiling, self._attempts = ceiling, _ATTEMPTS_WITH_GROWTH if growth else _ATTEMPTS
         self._true = self._model.new_constant(1)
         self._equalities: dict[Term, dict[int, IntVar]] = defaultdict(dict)
         self._undefined: deque[tuple[Term, int]] = deque()
@@ -57,15 +62,18 @@ class _Model:
         for gate in gates_of(weights):
             holds[gate] = self._gate(gate, [holds[operand] for operand in gate.operands])
         excess = self._sum((holds[condition], weight) for condition, weight in weights.items())
-        self._model.maximize(excess - self._grown_bits(growth) if growth else excess)
+        if growth:
+            excess -= self._grown_bits(growth)
+            self._model.add(excess <= ceiling)
+        self._model.maximize(excess)
         self._define_facts()
 
-    def maximum(self, ceiling: int) -> Excess:
+    def maximum(self) -> Excess:
         """Plain search settles most models at once. Where it proves no bound, unsatisfiable cores may."""
-        bound, best_bits = ceiling, -math.inf
+        bound, best_bits = self._ceiling, -math.inf
         packet: Packet = {}
-        for by_cores in (False, True):
-            solver = self._solver(by_cores=by_cores)
+        for by_cores, work in self._attempts:
+            solver = self._solver(work, by_cores=by_cores)
             if solver.solve(self._model) not in (self._cp_model.OPTIMAL, self._cp_model.FEASIBLE):
                 continue
             bound = min(bound, max(0, math.floor(solver.best_objective_bound + 0.01)))
@@ -75,7 +83,7 @@ class _Model:
                 break
         return Excess(bound, packet)
 
-    def _solver(self, *, by_cores: bool) -> "CpSolver":
+    def _solver(self, work: float, *, by_cores: bool) -> "CpSolver":
         solver = self._cp_model.CpSolver()
         solver.parameters.num_workers = 1
         solver.parameters.optimize_with_core = by_cores
@@ -86,7 +94,7 @@ class _Model:
         solver.parameters.linearization_level = 0
         solver.parameters.cp_model_probing_level = 0
         solver.parameters.symmetry_level = 0
-        solver.parameters.max_deterministic_time = _WORK_LIMIT
+        solver.parameters.max_deterministic_time = work
         return solver
 
     def _packet(self, solution: Sequence[int]) -> Packet:

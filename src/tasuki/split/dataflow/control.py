@@ -12,6 +12,7 @@ from tasuki import p4
 from tasuki.split.dataflow.actions import EXITED, Fields, Ledger
 from tasuki.split.dataflow.branches import Branches
 from tasuki.split.dataflow.model import Unit
+from tasuki.split.dataflow.moves import Moves
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.tables import apply_table
 from tasuki.split.dataflow.terms import NO_FACTS, Facts, Term, Terms, assuming
@@ -29,6 +30,7 @@ class Lowering:
     terms: Terms
     parsed: Parsed
     ledger: Ledger
+    moves: Moves
     units: list[Unit]
     validities: dict[Term, None]
 
@@ -113,7 +115,7 @@ class _Walk:
             for target, value in applied.changes.items():
                 if not self._exits_drop or _outlasts_a_drop(target):
                     value = terms.select(running, value, at.before(target))
-                written[target] = _named(value, target, node.name)
+                written[target] = self._named(value, target, node.name)
             self._tie_to_validity(written, applied.changes)
         self._branches.append(tuple((fact, self._graph.position[name]) for fact, name in branches))
         self._after.append(written)
@@ -137,7 +139,7 @@ class _Walk:
             return first
         written = dict(first)
         for target, value in self._selected(dominator, node, arriving, differing):
-            written[target] = _named(value, target, self._graph.nodes[dominator].name)
+            written[target] = self._named(value, target, self._graph.nodes[dominator].name)
         self._tie_to_validity(written, differing)
         return written
 
@@ -169,10 +171,21 @@ class _Walk:
         earlier = self._lowering.fields(branch.committed, NO_FACTS)
         for target, if_reached in self._selected(start, node, ends, changed):
             value = self._terms.select(self._reached[start], if_reached, earlier.before(target))
-            committed[target] = _named(value, target, self._graph.nodes[start].name)
+            committed[target] = self._named(value, target, self._graph.nodes[start].name)
         self._tie_to_validity(committed, changed)
         branch.latest, branch.committed = node, committed
         return changed
+
+    def _named(self, term: Term, field: p4.Field, site: str) -> Term:
+        """The term as a version of the field, which gives it its name unless it is only moved there."""
+        if term.label or term.kind == "const":
+            return term
+        if moved := self._lowering.moves.by_source(term, str(field), site):
+            if field.header in self._lowering.program.deparser:
+                self._lowering.validities |= dict.fromkeys(self._lowering.moves.facts_of(moved))
+            return moved
+        term.label, term.site = str(field), site
+        return term
 
     def _tie_to_validity(self, written: Written, changed: Iterable[p4.Field]) -> None:
         """Makes each field of a header whose validity has changed a selection by the new validity.
@@ -248,9 +261,3 @@ def _drops_if_it_exits(action: p4.Action, program: p4.Program) -> bool:
 def _outlasts_a_drop(field: p4.Field) -> bool:
     """The verdict itself, and the headers by which a dropped packet's length is judged."""
     return field in (p4.EGRESS_SPEC, EXITED) or field.name == p4.VALID
-
-
-def _named(term: Term, field: p4.Field, site: str) -> Term:
-    if not term.label and term.kind != "const":
-        term.label, term.site = str(field), site
-    return term

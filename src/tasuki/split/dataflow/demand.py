@@ -76,9 +76,10 @@ def needed_operands(use: Use) -> tuple[Term, ...]:
     if term.kind != "?":
         return term.operands
     fact, then, otherwise = term.operands
-    if fact in care and otherwise.kind != "const":
-        return fact, then
-    return (fact, otherwise) if fact.opposite in care and then.kind != "const" else term.operands
+    if fact not in care and fact.opposite not in care:
+        return term.operands
+    arms = ((then, fact.opposite in care), (otherwise, fact in care))
+    return fact, *(arm for arm, is_ruled_out in arms if arm.kind == "const" or not is_ruled_out)
 
 
 def operand_uses(use: Use) -> Iterator[Use]:
@@ -87,7 +88,7 @@ def operand_uses(use: Use) -> Iterator[Use]:
     match term.kind:
         case "?" if first in care or first.opposite in care:
             yield Use(first, care=care)
-            yield Use(term.operands[1] if first in care else last, bits, care)
+            yield from (Use(arm, bits, care) for arm in needed_operands(use)[1:])
         case "?":
             yield Use(first, care=care)
             yield Use(term.operands[1], bits, care | first.support)

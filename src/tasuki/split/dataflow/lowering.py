@@ -8,6 +8,7 @@ from tasuki import p4
 from tasuki.split.dataflow.actions import EXITED, Fields, Ledger, Results
 from tasuki.split.dataflow.control import Lowering, Written, walk
 from tasuki.split.dataflow.model import Dataflow, Departure, Growth, Step, Unit, Use
+from tasuki.split.dataflow.moves import Moves
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.pruning import prune
 from tasuki.split.dataflow.terms import NO_FACTS, Term, Terms, all_bits, assuming
@@ -32,7 +33,7 @@ def lower(program: p4.Program) -> Dataflow:
     wire, terms = wire_format(program), Terms()
     facts = parser_facts(program, wire)
     parsed = Parsed(program, wire, facts, terms)
-    lowering = Lowering(program, terms, parsed, Ledger({} if measures else None), [], {})
+    lowering = Lowering(program, terms, parsed, Ledger({} if measures else None), Moves(terms), [], {})
 
     clock = program.intrinsic(p4.ARRIVAL_TIME)
     written = (
@@ -47,7 +48,7 @@ def lower(program: p4.Program) -> Dataflow:
     at_end = lowering.fields(walk(program.egress, written, lowering, in_egress=True), NO_FACTS)
     _truncate(lowering, at_end)
 
-    departure = _departure(at_end, parsed, wire, port)
+    departure = _departure(after_ingress, at_end, parsed, wire, port)
     dropped = terms.among(port, [p4.DROP_PORT])
     growth = (
         _growth(at_end, parsed, wire, terms.negate(dropped)),
@@ -152,13 +153,15 @@ def _add_unit(
     lowering.units.append(unit)
 
 
-def _departure(at: Fields, parsed: Parsed, wire: WireFormat, port: Term) -> Departure:
+def _departure(queued: Fields, at: Fields, parsed: Parsed, wire: WireFormat, port: Term) -> Departure:
     program = at.program
     updates = [checksum for checksum in program.checksums if checksum.update]
     tested = {field for checksum in updates for field in p4.fields_in(checksum.condition)}
     summed = {field for checksum in updates for field in p4.calculation_reads(checksum.calculation, program)}
     recomputed = {c.target: at.terms.truth(at.evaluate(c.condition)) for c in updates}
     valid, fields, kept = {}, {}, {}
+    framed_in_egress = [name for name in program.deparser if _may_become_valid(name, queued, at)]
+    forwarded = at.terms.negate(at.terms.among(port, [p4.DROP_PORT])) if framed_in_egress else at.terms.true
     for name in dict.fromkeys([*program.deparser, *sorted(field.header for field in tested | summed)]):
         header = program.headers[name]
         *own_fields, valid_bit = header.all_fields()
@@ -166,6 +169,7 @@ def _departure(at: Fields, parsed: Parsed, wire: WireFormat, port: Term) -> Depa
         if at.read(valid_bit) is not parsed[valid_bit]:
             valid[name] = present
         stays_as_parsed = not header.metadata and not (name in valid and name in wire.edited)
+        leaves = present.support | forwarded.support if name in framed_in_egress else present.support
         for field in own_fields:
             value = assuming(at.read(field), present.support)
             if field in tested:
@@ -177,9 +181,14 @@ def _departure(at: Fields, parsed: Parsed, wire: WireFormat, port: Term) -> Depa
             elif stays_as_parsed and value is parsed.initial(field):
                 kept[field] = Use(value, care=present.support)
             else:
-                fields[field] = Use(value, care=present.support)
+                fields[field] = Use(value, care=leaves)
     dropped = at.terms.among(at.read(p4.EGRESS_SPEC), [p4.DROP_PORT])
-    return Departure(port, dropped, valid, fields, kept)
+    return Departure(port, dropped, valid, fields, kept, forwarded)
+
+
+def _may_become_valid(header: str, earlier: Fields, later: Fields) -> bool:
+    before, after = earlier.is_valid(header), later.is_valid(header)
+    return after is not earlier.terms.false and before is not after and before not in after.support
 
 
 def _growth(at: Fields, parsed: Parsed, wire: WireFormat, when: Term) -> Growth:

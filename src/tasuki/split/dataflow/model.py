@@ -141,6 +141,8 @@ class Departure:
 
     `port` is the drop port where ingress drops it. `valid` and `fields` hold only what has changed,
     and the fields in `kept` leave as they came. `growth` is empty if no packet is known to grow.
+    A packet that ingress drops never grows by what egress adds, so those fields are wanted only where
+    `forwarded` holds. That is the constant 1 if there are none.
     """
 
     port: Term
@@ -148,10 +150,11 @@ class Departure:
     valid: Mapping[str, Term]
     fields: Mapping[p4.Field, Use]
     kept: Mapping[p4.Field, Use]
+    forwarded: Term
     growth: tuple[Growth, ...] = ()
 
     def uses(self) -> list[Use]:
-        verdicts = (self.port, self.dropped_in_egress, *self.valid.values())
+        verdicts = (self.port, self.forwarded, self.dropped_in_egress, *self.valid.values())
         return [*map(Use, verdicts), *self.fields.values()]
 
 
@@ -159,7 +162,8 @@ class Departure:
 class Dataflow:
     """Units are in source order. `program` is the source, with a parser that has no stacks.
 
-    `validities` are the facts that say whether some header is valid, at some place after the parser.
+    `validities` are the facts that say whether some header is valid at some place after the parser, or
+    where a field of it that was only moved has come from.
     """
 
     program: p4.Program

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from tasuki import p4
 from tasuki.fabric import CARRIED_HEADER_PREFIX
-from tasuki.split.carry import ALWAYS, NEVER, Coding, Condition, Layout, gates_of
+from tasuki.split.carry import ALWAYS, NEVER, Coding, Condition, Group, Layout, Room, gates_of
 from tasuki.split.dataflow import Term, all_bits
 from tasuki.split.emit.control import Item, When
 from tasuki.split.emit.values import ONE, ZERO, Scratch, Values, balanced
@@ -79,9 +79,8 @@ class _End:
             )
             for size in sizes
         }
-        self._deciders = {value.term: self._own(f"decider_{i}") for i, value in enumerate(layout.deciders)}
+        self._deciders: dict[Term, p4.Field] = {}
         widths = {field.name: bits for field, bits in layout.restored}
-        widths |= {self._deciders[value.term].name: value.bits for value in layout.deciders}
         widths |= {"matched": int(bool(layout.matched)), **{flag.name: 1 for flag in self._overflow}}
         widths["head"] = layout.head_bits
         carried = p4.Header(self._name, {name: p4.FieldType(bits) for name, bits in widths.items() if bits})
@@ -91,9 +90,8 @@ class _End:
     def _own(self, name: str) -> p4.Field:
         return p4.Field(self._name, name)
 
-    def _evaluating_conditions(self) -> Iterator[p4.Statement]:
-        layout = self._layout
-        wanted = dict.fromkeys(each.when for each in (*layout.groups, *layout.rooms, layout.matched) if each)
+    def _evaluating(self, *conditional: Group | Room | None) -> Iterator[p4.Statement]:
+        wanted = dict.fromkeys(each.when for each in conditional if each)
         for gate in gates_of(wanted):
             if gate in self._holds:
                 continue
@@ -158,6 +156,7 @@ class Receiver(_End):
             value.term: scratch.field(value.term.label, value.use.bits.bit_length())
             for value in layout.values
         }
+        self._deciders = {value.term: self.fields[value.term] for value in layout.deciders}
         known = layout.matched.slots if layout.matched else ()
         self._saved = {slot: scratch.field("matched", program.bits(slot.field)) for slot in known}
 
@@ -193,10 +192,13 @@ class Receiver(_End):
 
     def unpack(self) -> Iterator[p4.Statement]:
         layout = self._layout
-        for term, field in self._deciders.items():
-            yield p4.Assign(self.fields[term], field)
+        if layout.deciding:
+            front = self._scratch.field("front", sum(value.bits for value in layout.deciders))
+            yield p4.Assign(front, self._own("head"))
+            yield from self._evaluating(*layout.deciding)
+            yield from self._popping_values(front, layout.deciding)
         if layout.string_bits:
-            yield from self._evaluating_conditions()
+            yield from self._evaluating(*layout.groups, *layout.rooms, layout.matched)
             yield from self._taking_values(self._scratch.field("string", layout.string_bits))
         for value in layout.values:
             if value.codes:
@@ -213,7 +215,10 @@ class Receiver(_End):
         for room in reversed(layout.rooms):
             yield from self._pushing(string, self._holds[room.when], [(s.field, s.bits) for s in room.slots])
         yield from self._pushing(string, ONE, self._head())
-        for group in layout.groups:
+        yield from self._popping_values(string, (*layout.deciding, *layout.groups))
+
+    def _popping_values(self, string: p4.Field, groups: Iterable[Group]) -> Iterator[p4.Statement]:
+        for group in groups:
             wanted = [(self.fields[value.term], value.sent) for value in group.values]
             yield from self._popping(string, self._holds[group.when], wanted, {})
 
@@ -234,12 +239,13 @@ class Sender(_End):
         items: list[Item] = [p4.SetValid(header.name) for header in self.headers[:1]]
         items += (p4.Assign(self._own(field.name), kept) for field, kept in self._kept.items())
         sent = {value.term: self._sent(value, items) for value in layout.values}
-        items += (p4.Assign(field, sent[term]) for term, field in self._deciders.items())
+        self._deciders = {value.term: sent[value.term] for value in layout.deciders}
         if not layout.string_bits:
             return items
-        items += self._evaluating_conditions()
+        groups = (*layout.deciding, *layout.groups)
+        items += self._evaluating(*groups, *layout.rooms, layout.matched)
         string = self._scratch.field("string", layout.string_bits)
-        for group in reversed(layout.groups):
+        for group in reversed(groups):
             wanted = [(sent[value.term], value.sent) for value in group.values]
             items += self._pushing(string, self._holds[group.when], wanted)
         return [*items, *self._pouring(string)]

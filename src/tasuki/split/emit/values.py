@@ -58,8 +58,10 @@ class Values:
         self, flow: Dataflow, part: Part, scratch: Scratch, received: Mapping[Term, p4.Field]
     ) -> None:
         self._flow, self._uses, self._scratch = flow, part.uses, scratch
-        self._held = dict(received)
-        self._received = set(received)
+        # A link may go by the outcome of a table that runs again here. That table then has its own field.
+        yielded = {result for unit in part.units for result in unit.results}
+        self._held = {term: field for term, field in received.items() if term not in yielded}
+        self._received = set(self._held)
         self._sized: dict[tuple[Term, int], p4.Field] = {}
         self._waits_for: dict[Term, int] = defaultdict(int)
         self._groups: dict[int, list[Item]] = defaultdict(list)
@@ -83,12 +85,12 @@ class Values:
         """`inside` is `waiting_for` the unit in whose action it stands, before any glue on its results."""
         if term.kind == "const":
             return p4.Const(term.value)
+        if term not in self._uses:
+            return ZERO
         if term.kind == "result":
             return self.result(term)
         if term in self._held and not self._waits_for[term] & inside:
             return self._held[term]
-        if term not in self._uses:
-            return ZERO
         if term.source:
             return self._read(term, term.source)
         if term.kind == "param":
