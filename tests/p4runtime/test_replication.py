@@ -7,6 +7,7 @@ import pytest
 from finsy.proto import p4r
 
 from tasuki import p4
+from tasuki.client.changes import changes_from_live
 from tasuki.p4 import Assign, Const, op
 from tests.support.programs import replicating, samples
 from tests.support.programs.replicating import CLONE, GROUP, RID, SESSION, request
@@ -83,3 +84,11 @@ def test_clones_that_no_envelope_can_hold_are_stashed_or_else_left_out(
     assert [each.code for each in switch.rig.client.deployment(switch.name).warnings][:1] == [warning]
     assert switch.primary().write((INSERT, session(1, 3))) == ["OK"]
     assert copies(switch, len(instance_types)) == {(each, 0) for each in instance_types}
+
+
+def test_a_plan_compares_with_the_present_entries_where_the_file_has_groups(new_switch):
+    from_file = {"multicast_group_id": 4, "replicas": [{"egress_port": 2}]}
+    switch = deploy(new_switch, {"multicast_group_entries": [from_file]})
+    switch.primary().write((INSERT, group(7, 1)))
+    (change,) = changes_from_live(switch.rig.client, switch.name, switch.rig.client.document(switch.name, 1))
+    assert change.detail == "1 removed; 1 in all"

@@ -24,7 +24,9 @@ _TABLE_PARTS = {
     "selector": "selector",
     "direct_counter": "counter",
     "direct_meter": "meter",
+    "has_idle_timeouts": "idle time-outs",
 }
+_AMONG_THE_ROWS = ("multicast_group_entries", "clone_session_entries")
 _PROGRAM_PARTS = ("headers", "parser", "deparser", "checksums")
 
 
@@ -49,7 +51,10 @@ def changes_from_live(client: Client, name: str, body: bytes) -> list[Change]:
         present["entries"] = wanted["entries"] = None
     elif latest.writes or present.get("keep_entries"):
         rows = client.entries(name).table_entries
-        present["entries"] = {**(present.get("entries") or {}), "table_entries": rows}
+        given = {
+            key: part for key, part in (present.get("entries") or {}).items() if key not in _AMONG_THE_ROWS
+        }
+        present["entries"] = given | {"table_entries": rows}
     return changes(present, wanted)
 
 
@@ -131,8 +136,8 @@ def _outline(pipeline: p4.Pipeline) -> list[object]:
 def _of_entries(old: p4.Entries, new: p4.Entries) -> Iterator[Change]:
     for table in sorted({*old.tables, *new.tables}):
         before, after = old.of(table), new.of(table)
-        was = {(row.match, row.priority): row.calls for row in before.rows}
-        now = {(row.match, row.priority): row.calls for row in after.rows}
+        was = {(row.match, row.priority): (row.calls, row.idle_timeout_ns) for row in before.rows}
+        now = {(row.match, row.priority): (row.calls, row.idle_timeout_ns) for row in after.rows}
         counts = {
             "added": len(now.keys() - was.keys()),
             "removed": len(was.keys() - now.keys()),
@@ -144,6 +149,9 @@ def _of_entries(old: p4.Entries, new: p4.Entries) -> Iterator[Change]:
         if details:
             sign: Literal["-", "~"] = "-" if was and not now else "~"
             yield Change(sign, f"entries of {table}", f"{', '.join(details)}; {len(now):,} in all")
+    for register in sorted({*old.presets, *new.presets}):
+        if old.presets.get(register) != new.presets.get(register):
+            yield Change("~", f"presets of {register}", "it starts afresh" if register in new.presets else "")
 
 
 def _of_services(old: Service, new: Service) -> Iterator[Change]:
