@@ -51,8 +51,22 @@ The link that a packet leaves by is not enough either. A last segment often runs
 receiver follows the sender's credit from what arrives, and a segment sees the longer of two queues. To see the whole route, packets
 would have to carry the worst depth so far, and even that would miss the links after the last segment.
 
+## What it costs
+
+On a loaded machine, with one deployment.
+
+| | |
+|---|---|
+| From a packet to its digest at the controller | 6 ms at the median, and 20 at worst of 100 |
+| A burst of 3,000 new senders | all reported |
+| A flood of 7,800 new senders a second | 2,300 digests a second, for 0.02 more of a core in the leader |
+| A notification's lateness, with 0, 1,000 and 50,000 other rows watched | 0.15, 0.2 and 6 s, for at most 0.02 of a core |
+| The bytecode of the corpus's and the examples' 22 programs | the same to the byte, but for the three that read a queue or have time-outs |
+
 ## Wrong guesses
 
 - *Any bytecode becomes machine code.* LLVM knew the swaps that turn a CRC round for a reversal of bits, and made of them a vector
   instruction with a table of data, which code without a linker cannot have. Any tenant's program that reversed bits had stayed bytecode.
 - *`omit_defaults` shortens an array.* It does not in msgspec, so every row looked as if it had a time-out, of 0 s. The first live test found it.
+- *After its edit, only the updates that asked for it need be planned again.* A `MODIFY` behind the `INSERT` that turned a digest on had been
+  judged by the old program, and was `NOT_FOUND`. Giving `simple_switch_grpc` the same batch showed it.
