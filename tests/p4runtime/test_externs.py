@@ -225,6 +225,18 @@ def test_presets_are_where_a_register_starts_and_only_other_presets_start_it_aga
     assert cells() == [8, 8]
 
 
+def test_a_preset_register_that_has_been_cleared_stays_so_through_a_planned_stop(new_switch):
+    switch = new_switch(
+        entries={"register_entries": [{"register": "ingress.presets", "value": 7}]}, **externs.KEYS
+    )
+    every_cell = p4r.RegisterEntry(register_id=IDS["presets"], data={"bitstring": b"\0"})
+    assert switch.primary().write((MODIFY, every_cell)) == ["OK"]
+    switch.rig.client.stop_cluster()
+    switch.rig.client.start_cluster()
+    eventually(lambda: switch.rig.client.deployment(switch.name).state == "live")
+    assert findings(switch, frame())[0].preset == 0
+
+
 def test_a_derived_p4info_describes_them_as_p4c_does(new_switch):
     derived = new_switch(**externs.KEYS | {"p4info": None}).primary().get_pipeline().p4info
     for kind in ("meters", "direct_meters", "digests", "value_sets", "direct_counters"):

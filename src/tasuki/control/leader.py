@@ -328,7 +328,9 @@ class Leader:
         async def read(register: str) -> None:
             for switch in holders[register]:
                 with contextlib.suppress(NotFoundError, UnavailableError):
-                    found[register] = preset_of(await self.fleet.read_register(switch, register))
+                    cells = await self.fleet.read_register(switch, register)
+                    # With no cell at all it would seem new, and start from its entries' presets again.
+                    found[register] = preset_of(cells or {0: 0})
                     return
 
         await asyncio.gather(*map(read, holders))
