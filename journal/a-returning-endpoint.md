@@ -65,4 +65,20 @@ Live, on `tiny` at 400 packets a second. The nodes are paused, both tenants edit
 | an endpoint | 5,166 | 0, and none sent after it woke was over 0.3 s late |
 | both switches of a rack | 10,533 | 0, but they were up to 28 s late |
 
-**Still open.** What is buffered dies with its switch, and 128 MB do not last long at line rate. [promises.md](../docs/promises.md) has the list.
+The second checker, with its nine kinds of fault at once, for 4 minutes each. These are all the runs made, on a machine with four times more work than cores.
+Those marked * came before the simulator's later findings were mended.
+
+| fabric, its seed | seed | packets lost with a path | other faults |
+|---|---|---|---|
+| `medium`, 8812* | 21269, 19878 | 0, 0 | none |
+| `medium`, 11887 | 25521 | 0 | none |
+| `mixed`, 272171* | 496656 | 0 (was 348) | none |
+| `mixed`, 17168* and 30842 | 15831, 23016 | 0, 0 | none |
+| `planted-clos`, 312544* | 754078 | 0 (was 902) | **4 drains and 2 answers too slow** |
+| `planted-clos`, 14886 | 1411 | 0 | **5 drains and 1 rollout too slow** |
+| `planted-wan`, 11041 | 1906 | 0 | **3 drains, 3 rollouts and 2 answers too slow** |
+
+In the last two, the slow drains had no leader for 18 to 40 s of their time.
+
+**Still open.** About one seed of `--paths` in 400 still fails, where a buffered packet's version or port had gone, or its switch had no way on.
+What is buffered also dies with its switch, and 128 MB do not last long at line rate. [promises.md](../docs/promises.md) has the list.
