@@ -14,7 +14,7 @@ from tasuki.split.search.graph import ANYWHERE, Assignment, Graph, occupied_segm
 from tasuki.split.search.problem import Start
 from tasuki.split.search.recutting import Recutter
 
-_COLD = 1.5
+_COLD = 1.0
 _GLUE_PER_TABLE = 8
 _MOVES_PER_STRETCH = 6000
 _LEAST_STRETCHES = 6

@@ -25,11 +25,12 @@ from tasuki.split.search.graph import Assignment, Graph, occupied_segments
 from tasuki.split.search.orders import cut_source_order, fill_deferring, fill_in_order
 from tasuki.split.search.problem import Problem, Solution, Start
 
-_HOT, _WARM = 60.0, 10.0
+_HOT, _WARM = 50.0, 7.0
 _FIRST_MOVES_PER_TABLE = 150
 _MOST_MOVES_PER_TABLE = 2400
 _GROWTH = 1.6
 _PATIENCE_ROUNDS = 4
+_PATIENCE_ROUNDS_FOR_A_SEGMENT = 2
 _ROUNDS_BEFORE_A_REFUSAL = 5
 _HOPELESS_TIMES_THE_BUDGET = 1.5
 _FAR_OFF_BYTES = 3
@@ -39,6 +40,7 @@ _WARM_SEGMENT_WEIGHTS = (1.0, 1.0, 2.0)
 _WEIGHT_IF_TOO_LONG = 16
 _WEIGHT_IF_OVER_BUDGET = 1 / 8
 _MENDING = Run(moves_per_table=300, heat=_WARM)
+_SHEDDING = Run(moves_per_table=400, heat=15, segment_weight=3)
 _FEW_CHANGES = 2
 _WIDENINGS_WHATEVER_THE_TIME = 3
 _MOST_WIDENINGS = 6
@@ -152,13 +154,13 @@ class _Search:
 
     def run_until_stale(self, kept: Slots | None) -> Solution:
         """Run rounds until time is up or they stop gaining, and return the best that has been measured."""
-        clock, stale_rounds = self._effort.clock, 0
+        clock, stale_rounds, is_least = self._effort.clock, 0, False
         for number in count():
             began_s = clock()
             if not kept:
                 self._reprice()
             rank = self.runner.best.rank >> TOTAL_RANK_BITS
-            newcomer = self._round(number, kept)
+            newcomer = self._shed(kept) if is_least else self._round(number, kept)
             walked_s, solution = clock() - began_s, self._measure(self.runner.best)
             # Where the prices are far off, a split that they rank second may well be the better.
             if number and abs(solution.carried_bytes - solution.worst_bytes) >= _FAR_OFF_BYTES:
@@ -166,6 +168,7 @@ class _Search:
             stale_rounds = 0 if self.runner.best.rank >> TOTAL_RANK_BITS < rank else stale_rounds + 1
             if self._may_yet_fit(solution, rounds=number + 1):
                 continue
+            is_least = self._carries_the_least(solution)
             next_ends_s = 2 * clock() - began_s + (_GROWTH - 1) * walked_s
             if next_ends_s > self._effort.deadline_s or self._is_done(solution, stale_rounds):
                 break
@@ -180,10 +183,17 @@ class _Search:
 
     def _is_done(self, solution: Solution, stale_rounds: int) -> bool:
         """Once no byte is left to gain, the search has little patience for gaining a segment."""
-        least_bytes = -(-max(0, *self._graph.problem.overhead_bits) // 8)
-        if solution.carried_bytes <= least_bytes and within(self._limits, solution):
-            return stale_rounds > 0 or len(solution.segments) <= self._effort.least_segments
+        if self._carries_the_least(solution):
+            return stale_rounds >= _PATIENCE_ROUNDS_FOR_A_SEGMENT or len(solution.segments) <= self._effort.least_segments
         return stale_rounds >= _PATIENCE_ROUNDS
+
+    def _carries_the_least(self, solution: Solution) -> bool:
+        least_bytes = -(-max(0, *self._graph.problem.overhead_bits) // 8)
+        return solution.carried_bytes <= least_bytes and within(self._limits, solution)
+
+    def _shed(self, kept: Slots | None) -> Found:
+        """Run on from the best split, for a split that carries no more in fewer segments."""
+        return self.runner.recut(self.runner.run(self.runner.best.assignment, _SHEDDING, kept).assignment, kept)
 
     def _reprice(self) -> None:
         """Go on under new prices, if a measured split has shown a packet that the old ones overlooked."""
