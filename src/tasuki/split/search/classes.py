@@ -41,13 +41,12 @@ class Classes:
         unless that segment makes it anew. Of several writers, only the first does.
         """
         does_run = _as_matrix([*runs, 1 << segments[0]], segments[-1] + 1)[:, segments]
-        is_read, is_written = self._readers.any_of(does_run), self._writers.any_of(does_run)
-        first_written = is_written.argmax(axis=1)
+        first_written = self._writers.least_of(does_run.argmax(axis=1))
         is_live = np.zeros(len(self.whole_bits), bool)
         crossing = np.zeros((len(segments) - 1, len(is_live)), bool)
         for k in reversed(range(1, len(segments))):
-            is_made = (is_written[:, k] & self._has_one_writer) | (first_written >= k)
-            crossing[k - 1] = is_live = (is_live | is_read[:, k]) & ~is_made
+            is_made = (self._writers.any_of(does_run[:, k]) & self._has_one_writer) | (first_written >= k)
+            crossing[k - 1] = is_live = (is_live | self._readers.any_of(does_run[:, k])) & ~is_made
         return self._bits_of(crossing)
 
     def _bits_of(self, crossing: Flags) -> Integers:
@@ -105,8 +104,13 @@ class _Lists:
         self._starts = np.array(list(accumulate(map(len, lists), initial=0))[:-1], np.int64)
 
     def any_of(self, by_unit: Flags) -> Flags:
-        """For each list, whether the flag is set for any of its units. Flags may have further columns."""
+        """For each list, whether the flag is set for any of its units."""
         found: Flags = np.logical_or.reduceat(by_unit[self._units], self._starts)
+        return found
+
+    def least_of(self, by_unit: Integers) -> Integers:
+        """For each list, the least number of its units."""
+        found: Integers = np.minimum.reduceat(by_unit[self._units], self._starts)
         return found
 
 

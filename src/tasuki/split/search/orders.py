@@ -1,5 +1,6 @@
 """Splits that keep the source's order of tables, and only choose where to cut it."""
 
+import math
 from bisect import bisect_left
 from collections.abc import Iterable
 from functools import cache
@@ -68,16 +69,19 @@ def parts_that_fit(graph: Graph, blocks: list[tuple[int, ...]], repeated: set[in
 
 
 def cut_source_order(graph: Graph, max_segments: int | None) -> Assignment:
-    """The least worst cut that this order allows, and then the fewest segments."""
+    """The least worst cut that this order allows, and then the fewest segments. Glue stays with its table."""
     order = _Order(graph)
-    each_alone = order.assignment(list(range(1, len(graph.blocks))))
-    bits_before = [0, *graph.bits_by_class(each_alone).max(axis=1).tolist()]
+    places = [place for place, block in enumerate(graph.blocks) if place and graph.units[block[0]].staged]
+    cut_bits = graph.bits_by_class(order.assignment(places)).max(axis=1).tolist()
+    bits_before = dict(zip(places, cut_bits, strict=True))
 
     def within(limit_bits: int) -> list[int] | None:
-        found = order.fewest_cuts([bits <= limit_bits for bits in bits_before])
+        found = order.fewest_cuts(
+            [bits_before.get(place, math.inf) <= limit_bits for place in range(len(graph.blocks))]
+        )
         return found if found is not None and len(found) < (max_segments or len(found) + 1) else None
 
-    limits = sorted(set(bits_before))
+    limits = sorted(set(cut_bits))
     least = bisect_left(limits, True, key=lambda limit_bits: within(limit_bits) is not None)
     found = within(limits[least]) if least < len(limits) else None
     return fill_in_order(graph) if found is None else order.assignment(found)

@@ -9,7 +9,7 @@ worst class of packet does, so each solution is for a mix of the classes that we
 segments must pack, so a table pays a *toll* to change sides, which rises whenever its new segment does not.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Collection, Container, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -63,24 +63,23 @@ class Recutter:
         self._is_repeatable = np.array(graph.repeatable)
 
     def improved(self, assignment: Assignment, closed: Container[int] = ()) -> Assignment:
-        """Drop the cuts that are needless, and work on the rest, the worst first, while that gains anything.
+        """Drop the cuts that are needless, and improve the rest, the worst first.
 
-        The cuts beside a `closed` segment are left alone.
+        A first sweep moves only glue, which is quick and nearly always packs. A second moves tables too, for
+        as long as that gains. The cuts beside a `closed` segment are left alone.
         """
         assignment = self._merged(assignment, closed)
         segments = occupied_segments(self._graph.runs(assignment))
         split = self._split(assignment, segments)
-        cuts_left = {cut for cut, ends in enumerate(pairwise(segments)) if not any(s in closed for s in ends)}
-        while cuts_left:
-            cut_bits = split.bits.max(axis=1)
-            cut = max(cuts_left, key=cut_bits.__getitem__)
-            if cut_bits[cut] <= max(_MINOR_CUT_BITS, _MINOR_CUT_SHARE * cut_bits.max()):
-                break
-            cuts_left.remove(cut)
-            better = self._with_better_cut(split, cut)
-            if better is split:
-                break
-            split = better
+        cuts = [cut for cut, ends in enumerate(pairwise(segments)) if not any(s in closed for s in ends)]
+        for moves_tables in (False, True):
+            cuts_left = set(cuts)
+            while (cut := _worst_of(cuts_left, split)) is not None:
+                cuts_left.remove(cut)
+                better = self._with_better_cut(split, cut, moves_tables=moves_tables)
+                if moves_tables and better is split:
+                    break
+                split = better
         return split.assignment
 
     def _merged(self, assignment: Assignment, closed: Container[int]) -> Assignment:
@@ -94,12 +93,14 @@ class Recutter:
                 return self._merged(_running_in(moved, assignment.reruns), closed)
         return assignment
 
-    def _with_better_cut(self, split: _Split, cut: int) -> _Split:
+    def _with_better_cut(self, split: _Split, cut: int, *, moves_tables: bool) -> _Split:
         classes, best = self._graph.classes, split
         behind = 1 << split.segments[cut + 1]
         is_after = np.array([where >= behind for where in split.runs])
         is_late = np.array([where % behind == 0 for where in split.runs])
-        is_pinned = self._pinned(split, cut, is_late)
+        is_pinned = (
+            self._pinned(split, cut, is_late) if moves_tables else self._is_table | ~self._is_repeatable
+        )
         choice = Cut(
             self._network, np.flatnonzero(is_pinned & is_late), np.flatnonzero(is_pinned & ~is_after)
         )
@@ -184,6 +185,13 @@ class Recutter:
                     guilty.add(unit)
             blamed.update(guilty or newcomers)
         return sorted(blamed)
+
+
+def _worst_of(cuts: Collection[int], split: _Split) -> int | None:
+    """Return the worst of these cuts, or None if they are all minor."""
+    cut_bits = split.bits.max(axis=1)
+    minor_bits = max(_MINOR_CUT_BITS, _MINOR_CUT_SHARE * cut_bits.max(initial=0))
+    return max((cut for cut in cuts if cut_bits[cut] > minor_bits), key=cut_bits.__getitem__, default=None)
 
 
 def _running_in(runs: Sequence[int], reruns: Sequence[int]) -> Assignment:

@@ -1,5 +1,6 @@
 """Runs of the walk, each of which cools from hot to cold, under one set of prices."""
 
+import math
 from bisect import bisect_left
 from operator import attrgetter
 from random import Random
@@ -15,7 +16,7 @@ from tasuki.split.search.problem import Start
 from tasuki.split.search.recutting import Recutter
 
 _COLD = 1.0
-_GLUE_PER_TABLE = 8
+_USUAL_UNITS_PER_TABLE = 2.5
 _MOVES_PER_STRETCH = 6000
 _LEAST_STRETCHES = 6
 _BIT_WEIGHT, _MOST_BIT_WEIGHT = 0.04, 1.5
@@ -98,12 +99,14 @@ class Runner:
         return self._noted(Found(state, walked.best_rank, walked.best_worst_bits))
 
     def _open_tables(self, state: Assignment, kept: Slots | None) -> float:
-        """Count the tables that are in no closed slot, and a little for such glue."""
-        tables = 0.0
-        for unit, slot in zip(self.graph.units, state.segment_of, strict=True):
-            if not (kept and kept[slot].cost):
-                tables += 1 if unit.staged else 1 / _GLUE_PER_TABLE
-        return tables
+        """Count the tables that are in no closed slot.
+
+        They count for less amid much glue, where each move is slow and recutting gains more.
+        """
+        units = self.graph.units
+        slots = [slot for unit, slot in zip(units, state.segment_of, strict=True) if unit.staged]
+        open_tables = sum(not (kept and kept[slot].cost) for slot in slots)
+        return (1 + open_tables) * math.sqrt(min(1.0, _USUAL_UNITS_PER_TABLE * len(slots) / len(units)))
 
     def _noted(self, found: Found) -> Found:
         """Keep a split if it is the best. The walk has ranked it only by the classes that it watches."""

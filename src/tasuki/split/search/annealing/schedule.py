@@ -32,8 +32,13 @@ _GROWTH = 1.6
 _PATIENCE_ROUNDS = 4
 _PATIENCE_ROUNDS_FOR_A_SEGMENT = 2
 _ROUNDS_BEFORE_A_REFUSAL = 5
+_WORK_BEFORE_A_REFUSAL = 40_000
+"""In rounds times units times segments. It comes to some ten seconds."""
 _HOPELESS_TIMES_THE_BUDGET = 1.5
+_MISLED_TIMES_THE_ESTIMATE = 1.5
+_MOST_LESSONS_IN_A_ROUND = 2
 _FAR_OFF_BYTES = 3
+_WIDE_CUT_BITS = 120
 _HOT_SEGMENT_WEIGHTS = (0.4, 1.0, 0.2)
 _WARM_SEGMENT_WEIGHTS = (1.0, 1.0, 2.0)
 """What runs pay for a segment, round by round. A hot run finds better orders if it has room to spare."""
@@ -86,6 +91,11 @@ def within(limits: Limits, solution: Solution) -> bool:
     """Say whether a measured solution keeps to the budget and to the limit on segments."""
     short_enough = limits.max_segments is None or len(solution.segments) <= limits.max_segments
     return short_enough and solution.carried_bytes <= limits.carried_budget_bytes
+
+
+def _is_misled(solution: Solution) -> bool:
+    """Say whether a solution carries far more than its estimate, so that truer prices will gain much."""
+    return solution.carried_bytes > _MISLED_TIMES_THE_ESTIMATE * solution.worst_bytes + _FAR_OFF_BYTES
 
 
 def _remembering_the_least(solution: Solution, start: Start) -> Solution:
@@ -162,6 +172,9 @@ class _Search:
             rank = self.runner.best.rank >> TOTAL_RANK_BITS
             newcomer = self._shed(kept) if is_least else self._round(number, kept)
             walked_s, solution = clock() - began_s, self._measure(self.runner.best)
+            for _ in range(_MOST_LESSONS_IN_A_ROUND):
+                if not kept and _is_misled(solution) and self._reprice():
+                    solution = self._measure(self.runner.best)
             # Where the prices are far off, a split that they rank second may well be the better.
             if number and abs(solution.carried_bytes - solution.worst_bytes) >= _FAR_OFF_BYTES:
                 solution = self._measure(newcomer)
@@ -179,12 +192,16 @@ class _Search:
         if within(self._limits, solution) or rounds >= _ROUNDS_BEFORE_A_REFUSAL:
             return False
         hopeless_bytes = _HOPELESS_TIMES_THE_BUDGET * self._limits.carried_budget_bytes
-        return rounds == 1 or solution.carried_bytes < hopeless_bytes
+        work = (rounds + 1) * len(self._graph.units) * len(solution.segments)
+        return rounds == 1 or (solution.carried_bytes < hopeless_bytes and work <= _WORK_BEFORE_A_REFUSAL)
 
     def _is_done(self, solution: Solution, stale_rounds: int) -> bool:
         """Once no byte is left to gain, the search has little patience for gaining a segment."""
         if self._carries_the_least(solution):
-            return stale_rounds >= _PATIENCE_ROUNDS_FOR_A_SEGMENT or len(solution.segments) <= self._effort.least_segments
+            return (
+                stale_rounds >= _PATIENCE_ROUNDS_FOR_A_SEGMENT
+                or len(solution.segments) <= self._effort.least_segments
+            )
         return stale_rounds >= _PATIENCE_ROUNDS
 
     def _carries_the_least(self, solution: Solution) -> bool:
@@ -193,14 +210,17 @@ class _Search:
 
     def _shed(self, kept: Slots | None) -> Found:
         """Run on from the best split, for a split that carries no more in fewer segments."""
-        return self.runner.recut(self.runner.run(self.runner.best.assignment, _SHEDDING, kept).assignment, kept)
+        return self.runner.recut(
+            self.runner.run(self.runner.best.assignment, _SHEDDING, kept).assignment, kept
+        )
 
-    def _reprice(self) -> None:
+    def _reprice(self) -> bool:
         """Go on under new prices, if a measured split has shown a packet that the old ones overlooked."""
         if problem := self._effort.reprice():
             best = self.runner.best.assignment
             self.runner = Runner(self._graph.repriced(problem), self._limits, self._origin, self._random)
             self.runner.recut(best, None)
+        return problem is not None
 
     def _round(self, number: int, kept: Slots | None) -> Found:
         """A hot run from an origin looks for a new order, which it returns. A warm one polishes the best."""
@@ -210,9 +230,18 @@ class _Search:
         weight = self._segment_weight(_HOT_SEGMENT_WEIGHTS, number)
         hot = Run(moves_per_table, _HOT, weight, is_fierce=number % 3 != 0)
         newcomer = runner.recut(runner.run(origin, hot, kept).assignment, kept)
+        if not kept and runner.best.worst_bits > _WIDE_CUT_BITS:
+            runner.recut(origin, None)
+            runner.recut(self._source_order, None)
         polishing = Run(moves_per_table / 2, _WARM, self._segment_weight(_WARM_SEGMENT_WEIGHTS, number))
         runner.recut(runner.run(runner.best.assignment, polishing, kept).assignment, kept)
         return newcomer
+
+    @cached_property
+    def _source_order(self) -> Assignment:
+        """The best cuts of the source's order. Recutting makes much of it where the walk loses its way."""
+        in_order = cut_source_order(self._graph, self._limits.max_segments)
+        return in_order if max(in_order.segment_of) < MAX_SLOTS else self._origin
 
     @cached_property
     def _deferring(self) -> Assignment:
