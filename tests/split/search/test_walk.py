@@ -22,7 +22,7 @@ def test_the_native_walk_makes_exactly_the_moves_of_its_python_twin(seed):
     )
     classes = tuple(range(len(problem.overhead_bits)))
     prices = cost_model.prices(
-        worst_bits=64, temperature=2 + 3 * seed, weights=Weights(1, 0.1), kept=kept, classes=classes
+        worst_bits=64, temperature=2 + 3 * seed, weights=Weights(1, 0.1, seed % 5), kept=kept, classes=classes
     )
     adjacency = adjacency_of(graph)
 

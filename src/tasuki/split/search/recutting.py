@@ -27,6 +27,7 @@ from tasuki.split.search.graph import (
     units_in,
 )
 
+_MOST_SWEEPS = 3
 _MOST_SOLUTIONS = 8
 _NEAR_WORST_BITS = 8
 """A class that is this far below the worst gets about a third of the worst's share in the mix."""
@@ -62,25 +63,35 @@ class Recutter:
         self._is_table = np.array([unit.staged for unit in graph.units])
         self._is_repeatable = np.array(graph.repeatable)
 
-    def improved(self, assignment: Assignment, closed: Container[int] = ()) -> Assignment:
-        """Drop the cuts that are needless, and improve the rest, the worst first.
+    def improved(
+        self, assignment: Assignment, closed: Container[int] = (), *, thorough: bool = False
+    ) -> Assignment:
+        """Drop the cuts that are needless, and improve the rest. Those beside a `closed` segment stay.
 
-        A first sweep moves only glue, which is quick and nearly always packs. A second moves tables too, for
-        as long as that gains. The cuts beside a `closed` segment are left alone.
+        A first sweep moves only glue, which is quick and nearly always packs. A second moves tables too, and
+        ends at the first cut that gains nothing. But one cut may have to move before the next can, so a
+        `thorough` search goes on, and sweeps again for as long as that gains.
         """
         assignment = self._merged(assignment, closed)
         segments = occupied_segments(self._graph.runs(assignment))
-        split = self._split(assignment, segments)
         cuts = [cut for cut, ends in enumerate(pairwise(segments)) if not any(s in closed for s in ends)]
-        for moves_tables in (False, True):
-            cuts_left = set(cuts)
-            while (cut := _worst_of(cuts_left, split)) is not None:
-                cuts_left.remove(cut)
-                better = self._with_better_cut(split, cut, moves_tables=moves_tables)
-                if moves_tables and better is split:
-                    break
-                split = better
+        split = self._swept(self._split(assignment, segments), cuts, moves_tables=False, gives_up=False)
+        for _ in range(_MOST_SWEEPS if thorough else 1):
+            before, split = split, self._swept(split, cuts, moves_tables=True, gives_up=not thorough)
+            if sum(before.cost) - sum(split.cost) < _MINOR_CUT_BITS:
+                break
         return split.assignment
+
+    def _swept(self, split: _Split, cuts: Collection[int], *, moves_tables: bool, gives_up: bool) -> _Split:
+        """Work on each of these cuts once, the worst first, until those that are left are minor."""
+        cuts_left = set(cuts)
+        while (cut := _worst_of(cuts_left, split)) is not None:
+            cuts_left.remove(cut)
+            better = self._with_better_cut(split, cut, moves_tables=moves_tables)
+            if gives_up and better is split:
+                break
+            split = better
+        return split
 
     def _merged(self, assignment: Assignment, closed: Container[int]) -> Assignment:
         """Join neighbouring segments that fit one switch together."""

@@ -38,7 +38,10 @@ _SOFTNESS_SHARE = 0.04
 _EXCESS_BIT_COST = 4
 _PRICED_BITS = 1024
 _SEGMENT_COST = 20
+_UNWANTED_COUNT_COST = 300
+_SPARE_SEGMENTS = 2
 _SIZE_COST = 70
+_SPREADING_WEIGHT = -1.0
 _CLOSED_COST = 1 << 13
 _OVER_LENGTH_COST = 1 << 16
 _EXPONENTIAL_QUANTILES = -np.log((np.arange(256) + 0.5) / 256)
@@ -79,10 +82,15 @@ class Prices:
 
 
 class Weights(NamedTuple):
-    """What a segment costs, relative to the usual, and what each bit costs on any cut."""
+    """What a segment costs, relative to the usual, and what each bit costs on any cut.
+
+    With `wanted_segments` a walk keeps to that many or a few more, and spreads the units evenly over them. A
+    new segment starts with next to nothing in it, and would otherwise seldom last until it is of use.
+    """
 
     segment: float
     bit: float
+    wanted_segments: int = 0
 
 
 def closed(kept: Kept) -> Kept:
@@ -120,9 +128,14 @@ class CostModel:
         excess_bits = softness_bits * np.logaddexp(0, (bits - worst_bits + _AIM_BELOW_BITS) / softness_bits)
         cut_cost = _EXCESS_BIT_COST * excess_bits + weights.bit * bits
         count_cost = weights.segment * _SEGMENT_COST * self._counts + _OVER_LENGTH_COST * self._over_length
+        size_weight = weights.segment
+        if weights.wanted_segments:
+            allowed = self._counts.clip(weights.wanted_segments, weights.wanted_segments + _SPARE_SEGMENTS)
+            count_cost += _UNWANTED_COUNT_COST * np.abs(self._counts - allowed)
+            size_weight = _SPREADING_WEIGHT
         return Prices(
             cut_cost=_fixed(cut_cost - cut_cost[0]),
-            size_cost=_fixed(weights.segment * _SIZE_COST * self._relative_size),
+            size_cost=_fixed(size_weight * _SIZE_COST * self._relative_size),
             count_cost=_fixed(count_cost),
             worst_rank=self._worst_rank,
             count_rank=self._count_rank,

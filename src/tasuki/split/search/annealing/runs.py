@@ -35,6 +35,7 @@ class Run(NamedTuple):
     heat: float
     segment_weight: float = 1.0
     is_fierce: bool = False
+    wanted_segments: int = 0
 
 
 class Found(NamedTuple):
@@ -70,7 +71,9 @@ class Runner:
         scale = max(1.0, (self.best.worst_bits or worst_bits) / _ORDINARY_CUT_BITS)
         hot_power, cold_power = _FIERCE_POWERS if run.is_fierce else _MILD_POWERS
         heat, cold = run.heat * scale**hot_power, _COLD * scale**cold_power
-        weights = Weights(run.segment_weight, min(_MOST_BIT_WEIGHT, _BIT_WEIGHT * scale**2))
+        weights = Weights(
+            run.segment_weight, min(_MOST_BIT_WEIGHT, _BIT_WEIGHT * scale**2), run.wanted_segments
+        )
         for stretch in range(stretches):
             state, slots = (state, kept) if kept else self._spaced_out(state)
             temperature = heat * (cold / heat) ** (stretch / (stretches - 1))
@@ -82,11 +85,11 @@ class Runner:
                 worst_bits = self._worst_bits(state)
         return found
 
-    def recut(self, state: Assignment, kept: Slots | None) -> Found:
+    def recut(self, state: Assignment, kept: Slots | None, *, thorough: bool = False) -> Found:
         """Improve the worst cuts of `state` by minimum cuts."""
         closed = frozenset(slot for slot, was in enumerate(kept or ()) if was.cost)
         if (state, closed) not in self._recut:
-            improved = self._recutter.improved(state, closed)
+            improved = self._recutter.improved(state, closed, thorough=thorough)
             self._recut[state, closed] = self._recut[improved, closed] = improved
         return self.ranked(self._recut[state, closed], kept)
 

@@ -153,6 +153,7 @@ class _Search:
         self, graph: Graph, limits: Limits, effort: Effort, origin: Assignment, start: Start | None = None
     ) -> None:
         self._graph, self._limits, self._effort, self._origin = graph, limits, effort, origin
+        self._most_segments = min(limits.max_segments or MAX_SLOTS, MAX_SLOTS)
         self._random = Random(effort.seed)
         self.runner = Runner(graph, limits, origin, self._random, start)
         self._measured: dict[tuple[tuple[int, ...], ...], tuple[int, Solution]] = {}
@@ -223,19 +224,32 @@ class _Search:
         return problem is not None
 
     def _round(self, number: int, kept: Slots | None) -> Found:
-        """A hot run from an origin looks for a new order, which it returns. A warm one polishes the best."""
+        """A hot run from an origin looks for a new order, which it returns. A warm one polishes the best.
+
+        Every other round starts from the second origin, and tries one segment more than the best has.
+        """
         runner = self.runner
         moves_per_table = min(_MOST_MOVES_PER_TABLE, _FIRST_MOVES_PER_TABLE * _GROWTH**number)
-        origin = self._deferring if number % 2 and not kept else self._origin
+        origin, wanted_segments = self._origin, 0
+        if number % 2 and not kept:
+            origin = self._deferring
+            if (segments := self._segments_of_best()) < self._most_segments:
+                wanted_segments = segments + 1
+
         weight = self._segment_weight(_HOT_SEGMENT_WEIGHTS, number)
-        hot = Run(moves_per_table, _HOT, weight, is_fierce=number % 3 != 0)
+        hot = Run(moves_per_table, _HOT, weight, number % 3 != 0, wanted_segments)
         newcomer = runner.recut(runner.run(origin, hot, kept).assignment, kept)
         if not kept and runner.best.worst_bits > _WIDE_CUT_BITS:
-            runner.recut(origin, None)
-            runner.recut(self._source_order, None)
-        polishing = Run(moves_per_table / 2, _WARM, self._segment_weight(_WARM_SEGMENT_WEIGHTS, number))
-        runner.recut(runner.run(runner.best.assignment, polishing, kept).assignment, kept)
+            runner.recut(origin, None, thorough=True)
+            runner.recut(self._source_order, None, thorough=True)
+
+        weight = self._segment_weight(_WARM_SEGMENT_WEIGHTS, number)
+        warm = Run(moves_per_table / 2, _WARM, weight, wanted_segments=wanted_segments)
+        runner.recut(runner.run(runner.best.assignment, warm, kept).assignment, kept)
         return newcomer
+
+    def _segments_of_best(self) -> int:
+        return len(occupied_segments(self._graph.runs(self.runner.best.assignment)))
 
     @cached_property
     def _source_order(self) -> Assignment:
@@ -252,8 +266,7 @@ class _Search:
     def _segment_weight(self, weights: tuple[float, ...], number: int) -> float:
         """Return what a run of this round pays for a segment, which depends on the limit that is broken."""
         weight, best = weights[number % len(weights)], self.runner.best
-        segments = len(occupied_segments(self._graph.runs(best.assignment)))
-        if segments > (self._limits.max_segments or MAX_SLOTS):
+        if self._segments_of_best() > self._most_segments:
             return max(1, weight) * _WEIGHT_IF_TOO_LONG
         is_over_budget = best.worst_bits > 8 * self._limits.carried_budget_bytes
         return weight * _WEIGHT_IF_OVER_BUDGET if is_over_budget else weight
