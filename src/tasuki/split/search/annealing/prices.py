@@ -38,8 +38,7 @@ _SOFTNESS_SHARE = 0.04
 _EXCESS_BIT_COST = 4
 _PRICED_BITS = 1024
 _SEGMENT_COST = 20
-_UNWANTED_COUNT_COST = 300
-_SPARE_SEGMENTS = 2
+_MISSING_SEGMENT_COST = 300
 _SIZE_COST = 70
 _SPREADING_WEIGHT = -1.0
 _CLOSED_COST = 1 << 13
@@ -84,7 +83,7 @@ class Prices:
 class Weights(NamedTuple):
     """What a segment costs, relative to the usual, and what each bit costs on any cut.
 
-    With `wanted_segments` a walk keeps to that many or a few more, and spreads the units evenly over them. A
+    With `wanted_segments` a walk keeps to at least that many, and spreads the units evenly over them. A
     new segment starts with next to nothing in it, and would otherwise seldom last until it is of use.
     """
 
@@ -130,8 +129,7 @@ class CostModel:
         count_cost = weights.segment * _SEGMENT_COST * self._counts + _OVER_LENGTH_COST * self._over_length
         size_weight = weights.segment
         if weights.wanted_segments:
-            allowed = self._counts.clip(weights.wanted_segments, weights.wanted_segments + _SPARE_SEGMENTS)
-            count_cost += _UNWANTED_COUNT_COST * np.abs(self._counts - allowed)
+            count_cost += _MISSING_SEGMENT_COST * np.maximum(0, weights.wanted_segments - self._counts)
             size_weight = _SPREADING_WEIGHT
         return Prices(
             cut_cost=_fixed(cut_cost - cut_cost[0]),

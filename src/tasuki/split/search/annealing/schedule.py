@@ -13,7 +13,7 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import count
-from operator import itemgetter
+from operator import attrgetter, itemgetter
 from random import Random
 
 from tasuki.split.result import Limits
@@ -226,7 +226,8 @@ class _Search:
     def _round(self, number: int, kept: Slots | None) -> Found:
         """A hot run from an origin looks for a new order, which it returns. A warm one polishes the best.
 
-        Every other round starts from the second origin, and tries one segment more than the best has.
+        Every other round starts from the second origin, and spreads out over more segments than the best has.
+        Cheap cuts are easier to find with room to spare, and a third run then sheds the segments that it can.
         """
         runner = self.runner
         moves_per_table = min(_MOST_MOVES_PER_TABLE, _FIRST_MOVES_PER_TABLE * _GROWTH**number)
@@ -245,7 +246,10 @@ class _Search:
 
         weight = self._segment_weight(_WARM_SEGMENT_WEIGHTS, number)
         warm = Run(moves_per_table / 2, _WARM, weight, wanted_segments=wanted_segments)
-        runner.recut(runner.run(runner.best.assignment, warm, kept).assignment, kept)
+        polished = runner.recut(runner.run(runner.best.assignment, warm, kept).assignment, kept)
+        if wanted_segments:
+            roomy = min(newcomer, polished, key=attrgetter("worst_bits"))
+            runner.recut(runner.run(roomy.assignment, Run(moves_per_table / 2, _WARM), kept).assignment, kept)
         return newcomer
 
     def _segments_of_best(self) -> int:
