@@ -1,9 +1,10 @@
 """The main job: from submitting an edit until it is live, under checked traffic, and the bytes added.
 
-python benchmarks/main_job.py
-python benchmarks/main_job.py WORKLOAD --edits 300 --gap 2 --store etcd
-python benchmarks/main_job.py WORKLOAD --edits 100 --gap 1 --store etcd --everything
-python benchmarks/main_job.py WORKLOAD --edits 0 --burst --drain random --reprogram-ms 10000
+python -m benchmarks.main_job
+python -m benchmarks.main_job WORKLOAD --edits 300 --gap 2 --store etcd
+python -m benchmarks.main_job WORKLOAD --edits 100 --gap 1 --store etcd --everything
+python -m benchmarks.main_job WORKLOAD --edits 0 --burst --drain random --reprogram-ms 10000
+python -m benchmarks.main_job WORKLOAD --edits 0 --beside flood dry-runs ports ranges
 
 WORKLOAD is a folder, or the name of a preset. It exits 1 if a packet was lost or wrong.
 """
@@ -25,6 +26,7 @@ from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from statistics import fmean
 
+from benchmarks.control import hostile
 from tasuki import api
 from tasuki.client import Client
 from tasuki.cluster import RunningCluster, running_cluster
@@ -264,6 +266,11 @@ def under_traffic(
             time.sleep(PAUSE_S)
             with showing_the_leaders_time(cluster):
                 yield from drain(client, editor, case, edits=options.edits_in_a_drain)
+    for attack in options.beside:
+        with hostile.attacking(client, attack) as answers, showing_the_leaders_time(cluster):
+            time.sleep(PAUSE_S)
+            edits = editor.submit_next(options.edits_beside_each, options.gap)
+            yield from describe_edits(f"edits beside {attack} {dict(answers)}", edits)
     if options.kill_leader or options.everything:
         time.sleep(PAUSE_S)
         yield kill_leader(cluster, client, editor)
@@ -325,6 +332,14 @@ def main() -> None:
     parser.add_argument(
         "--kill-leader", action="store_true", help="then time an edit across a change of leader"
     )
+    parser.add_argument(
+        "--beside",
+        nargs="*",
+        default=[],
+        choices=hostile.ATTACKS,
+        help="then time edits beside a hostile tenant",
+    )
+    parser.add_argument("--edits-beside-each", type=int, default=10)
     parser.add_argument("--settle", type=float, default=0, help="then leave seconds for splits to improve")
     parser.add_argument("--idle", action="store_true", help="then count the cores in use with no traffic")
     parser.add_argument("--from-scratch", action="store_true", help="compare the bytes with `tasuki place`'s")
