@@ -110,7 +110,13 @@ def _house_added_nodes(situation: Situation, present: Mapping[str, Home]) -> Non
 def _turn_back(situation: Situation, topology: Topology, under_way: FabricChange, back: FabricChange) -> None:
     """Drop a change that the planner has not seen. Any other is undone by a change the other way."""
     if topology.is_under_way:
-        _update(situation, revise=True, present=under_way.wanted, change=replace(back, step=Step.MOVING))
+        # A switch that has yet to get its new model must not get it now, should an upgrade restart it.
+        installed, wanted = topology.installed().switches, unpack(under_way.wanted)
+        switches = {
+            name: replace(each, model=installed[name].model) for name, each in wanted.switches.items()
+        }
+        present = pack(replace(wanted, switches=switches))
+        _update(situation, revise=True, present=present, change=replace(back, step=Step.MOVING))
         _drain_retired_switches(situation)
     else:
         added = topology.difference.added_nodes
