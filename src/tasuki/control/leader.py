@@ -46,7 +46,8 @@ from tasuki.rollout import (
 from tasuki.store import Term
 from tasuki.writes import Kept
 
-SLOW_TICK_S = 0.5
+SLOW_STEP_S = 0.5
+REPORTS_LAST_S = 0.02
 LONGEST_BREATH_S = 0.005
 LONGEST_READ_WAIT_S = 2.0
 POLL_S = 0.02
@@ -117,6 +118,7 @@ class Leader:
         self._reconciler = Reconciler(
             network, state, time.time(), epoch=term.epoch, splitters=workers.splitters
         )
+        self._observe()
         self._freshness = Freshness(time.monotonic(), self.fleet.heard_until_s, self._damage)
         self._tried_to_repair: frozenset[int] = frozenset()
         self._inbox: list[reconciler.Input] = []
@@ -141,8 +143,16 @@ class Leader:
         return self._reconciler.frozen
 
     def situation(self) -> Situation:
-        """Return the state in force, with reports that may be later than any the reconciler has seen."""
-        return Situation(self.network, self.state, self._observer.observed(), time.time())
+        """Return the state in force, with reports at least as late as any that the reconciler has seen.
+
+        Gathering them takes time with the size of the fabric, so a crowd of requests shares that.
+        """
+        if time.monotonic() > self._observed_s + REPORTS_LAST_S:
+            self._observe()
+        return Situation(self.network, self.state, self._observed, time.time())
+
+    def _observe(self) -> None:
+        self._observed, self._observed_s = self._observer.observed(), time.monotonic()
 
     async def catch_up(self) -> None:
         """Wait until its counts may be shown, as they may unless `Freshness` knows them to be old."""
@@ -198,9 +208,11 @@ class Leader:
         self._woken.clear()
         if self.fleet.ahead:
             self._observer.hear_of_later_leader()
+        self._observe()
         self.entries.follow(self.situation())
         self._observer.hear_of_writes(self.entries.lagging)
-        events, self._inbox = [*self._inbox, reconciler.Reported(self._observer.observed())], []
+        self._observe()
+        events, self._inbox = [*self._inbox, reconciler.Reported(self._observed)], []
         was_frozen = machine.frozen
         for event in events:
             self._carry_out(machine.handle(event, time.time()))
@@ -210,12 +222,10 @@ class Leader:
 
         began_s = time.monotonic()
         self._carry_out(machine.handle(reconciler.Tick(), time.time()))
-        if (took_s := time.monotonic() - began_s) > SLOW_TICK_S:
-            log.warning("slow step", took_s=round(took_s, 2))
         if machine.is_superseded:
             raise FabricChangedError
         # A request or a save takes many turns of the event loop, and must not wait for a tick at each.
-        await asyncio.sleep(min(took_s, LONGEST_BREATH_S))
+        await asyncio.sleep(min(time.monotonic() - began_s, LONGEST_BREATH_S))
 
     def _carry_out(self, outputs: list[reconciler.Output]) -> None:
         if any(isinstance(output, reconciler.Send | reconciler.Answer) for output in outputs):
@@ -237,8 +247,10 @@ class Leader:
                     _settle(ticket, outcome)
                     ticket.ended.set()
                 case reconciler.Planned(began_s, hit):
-                    self._tried_to_repair, now_s = hit, time.monotonic()
-                    self._freshness.note_step(now_s - (time.time() - began_s), now_s, self._damage())
+                    self._tried_to_repair, now_s, took_s = hit, time.monotonic(), time.time() - began_s
+                    self._freshness.note_step(now_s - took_s, now_s, self._damage())
+                    if took_s > SLOW_STEP_S:
+                        log.warning("slow step", took_s=round(took_s, 2))
                     self.informed.set()
                 case reconciler.Fault(error, deployment):
                     log.error("a fault was contained", deployment=deployment, exc_info=error)

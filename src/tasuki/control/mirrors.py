@@ -97,14 +97,19 @@ class Sent:
 
     def __init__(self) -> None:
         self.serial: int | None = None
-        self._tables: Tables = {}
+        self._tables: dict[str, tuple[object, Mapping[Any, object]]] = {}
 
     def update_to(self, outline: Situation) -> Update:
         """Work out what the mirror lacks, and take it as sent."""
-        tables = {name: dict(getattr(outline.state, name)) for name in OUTLINED_TABLES}
-        tables[_REPORTS] = dict(outline.observed.reports)
-        changes = {name: _differences(self._tables.get(name, {}), table) for name, table in tables.items()}
-        is_from_scratch, self._tables = not self._tables, tables
+        tables = {name: getattr(outline.state, name) for name in OUTLINED_TABLES}
+        tables[_REPORTS] = outline.observed.reports
+        is_from_scratch, changes = not self._tables, {}
+        for name, table in tables.items():
+            stamp = outline.observed.pipelines if name == _REPORTS else getattr(table, "stamp", None)
+            old_stamp, old = self._tables.get(name, (None, {}))
+            if stamp is None or stamp is not old_stamp:
+                changes[name] = _differences(old, table)
+                self._tables[name] = stamp, dict(table)
         down, self.serial = outline.observed.down, outline.state.serial
         return Update(is_from_scratch, changes, down, self.serial, outline.now_s, outline.policy)
 

@@ -153,6 +153,8 @@ class Admission:
             return (yield from self.place(edit.deployment, build.chain, decide, tenant=subject.tenant))
 
         self._tenants_by_name[name] = submission.caller.tenant
+        newcomers = self._now().memory.newcomers
+        newcomers[edit.tenant] += edit.version == 1
         try:
             yield from self._check_ports(edit, submission)
             outcome = yield from self.first_split_that_fits(subject, store)
@@ -161,6 +163,7 @@ class Admission:
                 outcome = (yield from self.make_room(subject, decide, tried)) or outcome
         finally:
             del self._tenants_by_name[name]
+            newcomers[edit.tenant] -= edit.version == 1
         if isinstance(outcome, Refusal):
             return outcome
         version = outcome.versions[version_key(edit.deployment, edit.version)]

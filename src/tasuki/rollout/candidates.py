@@ -83,13 +83,11 @@ class Candidates:
                 if (yield from were_all_accepted(rivals)):
                     raise
                 continue
-            if outcome is _OUT_OF_DATE:
-                continue
-            if not (isinstance(outcome, Obstacle) and second_chances) or (
-                yield from were_all_accepted(rivals)
-            ):
+            may_be_undeserved = isinstance(outcome, Obstacle) and second_chances > 0
+            if may_be_undeserved and not (yield from were_all_accepted(rivals)):
+                second_chances -= 1
+            elif outcome is not _OUT_OF_DATE:
                 return outcome
-            second_chances -= 1
 
     def _rehearse_and_store(self, outlook: Situation, decide: Decide) -> Procedure[State | Refusal]:
         decided = decide(outlook)
@@ -111,9 +109,9 @@ class Candidates:
         outcome: State | Refusal = _OUT_OF_DATE
         try:
             verdict = yield from in_worker(outlook, partial(_rehearse, candidate))
-            outcome = (
-                verdict if isinstance(verdict, Obstacle) else (yield from commit(partial(store, verdict)))
-            )
+            if isinstance(verdict, Obstacle):
+                return verdict
+            outcome = yield from commit(partial(store, verdict))
             return outcome
         finally:
             candidate.is_accepted = isinstance(outcome, State)

@@ -25,6 +25,12 @@ def cached_while_alive(function: Callable[[*Subjects], Result]) -> Callable[[*Su
     return cached
 
 
+@cached_while_alive
+def difference(these: frozenset[str], but_not: frozenset[str]) -> frozenset[str]:
+    """Subtract one long-lived set from another."""
+    return frozenset(name for name in these if name not in but_not)
+
+
 class Stamp:
     """Stands for the contents of a table, as a key of caches."""
 

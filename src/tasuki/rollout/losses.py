@@ -18,7 +18,7 @@ from itertools import pairwise
 
 from tasuki.forwarding import Phase
 from tasuki.rollout.accounts import add_to_totals
-from tasuki.rollout.indexed import cached_while_alive
+from tasuki.rollout.indexed import cached_while_alive, difference
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Elsewhere, Generation, Stage, State
@@ -51,7 +51,8 @@ def is_hit(situation: Situation, generation: Generation) -> bool:
     """Say whether a node or link that carries its packets has failed. A backup's failure costs nothing."""
     carrying = generation.routing.carrying
     faultless = situation.observed.faultless_on(generation.number)
-    for node in carrying.difference(faultless, situation.yet_to_join(generation)):
+    doubtful = difference(carrying, faultless)
+    for node in doubtful - situation.yet_to_join(generation) if doubtful else ():
         progress = situation.heard(node, generation)
         if progress is None and not _was_emptied(situation, node, generation):
             return True

@@ -2,11 +2,14 @@
 
 It is level-triggered. It looks only at how things are, and never at how they came to be so. Recovering from
 a crash is therefore the same as carrying on.
+
+An edit takes a dozen steps, and on a large fabric nearly all deployments have nothing to do with it. So most
+steps look only at those that are `changing`. Every tick, and after any mishap, a step looks at all. A reason
+to act that `changing` does not know of therefore costs a tick at most.
 """
 
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import islice
 
 from tasuki.forwarding import Pipeline
 from tasuki.rollout import accounts, buffering, generations, losses, routes, stopping, switches, upkeep
@@ -25,7 +28,7 @@ def step(given: Situation) -> Procedure[State]:
     situation = given.draft()
     _take_in_reports(situation, before=given.state)
     _hold_down_broken_links(situation)
-    for deployment in list(situation.state.deployments.values()):
+    for deployment in situation.in_focus():
         with situation.containing_faults(deployment.id):
             generations.advance(situation, deployment)
     switches.advance(situation)
@@ -39,13 +42,26 @@ def step(given: Situation) -> Procedure[State]:
     if not (has_news or _is_repairing(situation) or restarts.awaiting_a_rack(situation)):
         situation = yield from switches.claim(situation)
         switches.advance(situation)
-        yield from routes.renew(situation, dict(islice(_needs(situation), given.policy.renewals_in_a_step)))
+        # Somebody waits for a flip, and nobody for better routes.
+        needs = sorted(_needs(situation), key=lambda each: not _is_awaited(situation.state, each[0]))
+        yield from routes.renew(situation, dict(needs[: given.policy.renewals_in_a_step]))
 
     _forget(situation)
     with situation.containing_faults(None):
         machines.advance(situation)
         changes.advance(situation)
     return situation.state
+
+
+def changing(situation: Situation) -> frozenset[str]:
+    """Return the deployments that are between two releases or two sets of routes, or wait for better ones."""
+    state, found = situation.state, set(situation.memory.routes)
+    for deployment in state.deployments.values():
+        generations = state.generations.by_deployment.get(deployment.id, ())
+        is_live = deployment.serving == deployment.target and deployment.live_version == deployment.version
+        if not is_live or len(generations) != 1 or generations[0].missing or generations[0].routing.stranded:
+            found.add(deployment.id)
+    return frozenset(found)
 
 
 def _take_in_reports(situation: Situation, before: State) -> None:
@@ -65,7 +81,7 @@ def _take_in_reports(situation: Situation, before: State) -> None:
             _admit_boot(situation, node, report.boot)
         accounts.absorb(situation.state, node, report, situation.observed.before_restart.get(node))
     losses.date_reports(situation, before, reporters)
-    situation.memory.taken_in = situation.state.tallies.stamp, observed.last_arrival
+    situation.memory.taken_in = situation.state.tallies.stamp, observed.arrivals
     if restarted:
         switches.reload(situation, restarted)
 
@@ -161,7 +177,7 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tupl
     state = situation.state
     newest = {name: generation.number for name, generation in state.newest_generations().items()}
     waiting = _first_versions_that_wait(situation) | restarts.awaiting_a_rack(situation)
-    for deployment in sorted(state.deployments.values(), key=lambda each: newest.get(each.id, 0)):
+    for deployment in sorted(situation.in_focus(), key=lambda each: newest.get(each.id, 0)):
         if deployment.id in waiting:
             continue
         need = None
@@ -177,6 +193,11 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tupl
             yield deployment.id, need
 
 
+def _is_awaited(state: State, name: str) -> bool:
+    deployment = state.deployments[name]
+    return deployment.serving != deployment.target
+
+
 def _first_versions_that_wait(situation: Situation) -> set[str]:
     """Return those that are part of a crowd from one tenant, of which more are still coming.
 
@@ -188,12 +209,11 @@ def _first_versions_that_wait(situation: Situation) -> set[str]:
         if deployment.serving is None and deployment.target is not None:
             acknowledged_s[deployment.tenant][deployment.id] = state.target(deployment).created_s
     waiting: set[str] = set()
-    for crowd in acknowledged_s.values():
+    for tenant, crowd in acknowledged_s.items():
         ages_s = [situation.now_s - at_s for at_s in crowd.values()]
-        is_growing = (
-            0 <= min(ages_s) < policy.crowd_lull_s and max(ages_s) < policy.longest_wait_for_a_crowd_s
-        )
-        if is_growing and len(crowd) >= policy.fewest_in_a_crowd:
+        newcomers = situation.memory.newcomers[tenant]
+        is_growing = newcomers >= policy.fewest_in_a_crowd or min(ages_s) < policy.crowd_lull_s
+        if is_growing and min(ages_s) >= 0 and max(ages_s) < policy.patience_s(len(crowd) + newcomers):
             waiting.update(crowd)
     return waiting
 

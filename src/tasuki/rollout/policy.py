@@ -17,7 +17,7 @@ class Policy:
     """A change to nothing but the nodes' counts waits this long for a save."""
     longest_batching_s: float = 0.5
     """While edits queue up, the planner stands back for as long as its last step took, up to this."""
-    renewals_in_a_step: int = 12
+    renewals_in_a_step: int = 16
     """Routes that are not urgent are laid this many at a time, so that every step is short."""
 
     # Failures
@@ -58,8 +58,10 @@ class Policy:
     fewest_in_a_crowd: int = 8
     """So many rollouts at once keep the leader busy, and work that can wait then does."""
     crowd_lull_s: float = 1.0
-    longest_wait_for_a_crowd_s: float = 10.0
     """A crowd of first versions is routed together after such a lull, and one of moves when it has ended."""
+    wait_for_a_crowd_s: float = 10.0
+    wait_for_each_in_a_crowd_s: float = 0.25
+    """Neither waits for longer than the larger of these."""
     retry_drain_s: float = 1.0
     """A blocked drain is tried again only once the facts have changed, and no sooner than this."""
     wait_for_rest_s: float = 10.0
@@ -73,7 +75,7 @@ class Policy:
 
     # Admission
 
-    edit_search_s: float = 0.5
+    edit_search_s: float = 0.3
     first_search_s: float = 3.0
     last_chance_search_s: float = 8.0
     """Processor time for the split of an edit, of a first version, and of one that would be refused."""
@@ -150,6 +152,12 @@ class Policy:
     """Noticing that a node has frozen takes 1.5 s, and a sum of counts is shown for 0.25 s."""
     longest_catch_up_s: float = 15.0
     """With no controller left, or no way to repair, old counts are better than no status at all."""
+
+    def patience_s(self, crowd: int) -> float:
+        """Say how long work may wait for a crowd of this size, and 0 if those are too few to be one."""
+        if crowd < self.fewest_in_a_crowd:
+            return 0.0
+        return max(self.wait_for_a_crowd_s, crowd * self.wait_for_each_in_a_crowd_s)
 
 
 DEFAULT_POLICY = Policy()

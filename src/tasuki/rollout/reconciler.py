@@ -422,7 +422,8 @@ class Reconciler:
     def _plan(self) -> Procedure[None]:
         """Take one step of the planner. No other decision is made until it is in force."""
         situation = self.situation()
-        self._timing.note_step(situation)
+        if not self._timing.note_step(situation):
+            situation = replace(situation, focus=planner.changing(situation))
         hit = self._hit_before_step = Damage(situation).hit
         state = yield from planner.step(situation)
         if not self.frozen:
@@ -503,19 +504,27 @@ class _StepTiming:
     def __init__(self, policy: Policy) -> None:
         self._policy = policy
         self._last_step_s = -float("inf")
+        self._looked_at_all_s = -float("inf")
         self._seen_news: int | None = None
+        self._seen_mishaps: int | None = None
         self._not_before_s = -float("inf")
         self._lull_awaited_since_s: float | None = None
         self.is_planners_turn = True
 
-    def note_step(self, situation: Situation) -> None:
+    def note_step(self, situation: Situation) -> bool:
+        """Note that a step begins, and say whether it is to look at all deployments."""
         self._last_step_s = situation.now_s
         self._seen_news = situation.observed.news
         self._lull_awaited_since_s = None
         self.is_planners_turn = False
+        is_recent = self._looked_at_all_s <= situation.now_s < self._looked_at_all_s + self._policy.tick_s
+        if is_recent and situation.observed.mishaps == self._seen_mishaps:
+            return False
+        self._looked_at_all_s, self._seen_mishaps = situation.now_s, situation.observed.mishaps
+        return True
 
     def note_dropped_step(self) -> None:
-        self._seen_news, self._not_before_s = None, -float("inf")
+        self._seen_news, self._seen_mishaps, self._not_before_s = None, None, -float("inf")
         self.is_planners_turn = True
 
     def note_commits(self, situation: Situation, count: int) -> None:
@@ -537,4 +546,4 @@ class _StepTiming:
             lull_s = max(situation.observed.down.values()) + policy.lull_s
             return min(lull_s, self._lull_awaited_since_s + policy.longest_wait_for_a_lull_s)
         has_news = situation.observed.news != self._seen_news
-        return max(self._not_before_s, now_s if has_news else self._last_step_s + policy.tick_s)
+        return max(self._not_before_s, now_s if has_news else self._looked_at_all_s + policy.tick_s)

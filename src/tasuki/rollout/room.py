@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 from tasuki.fabric import StageUse, stage_use, sum_stage_use
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import Load, Occupancy, Placement, Routing
-from tasuki.rollout.indexed import cached_while_alive, known_while
+from tasuki.rollout.indexed import cached_while_alive, difference, known_while
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Generation, Release, Stage, State
@@ -103,12 +103,7 @@ def _programs(release: Release) -> dict[str, str]:
 
 def stale_switches(state: State) -> frozenset[str]:
     """Return the switches that hold retired segments and no others."""
-    return _difference(state.nodes.with_segments, _hosts(state))
-
-
-@cached_while_alive
-def _difference(these: frozenset[str], but_not: frozenset[str]) -> frozenset[str]:
-    return frozenset(name for name in these if name not in but_not)
+    return difference(state.nodes.with_segments, _hosts(state))
 
 
 @cached_by_intent

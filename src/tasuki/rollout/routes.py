@@ -14,6 +14,7 @@ from tasuki.forwarding.packets import TAGS
 from tasuki.place import TOLERANCE_MBPS, Routing, is_overloaded, pairs_without_an_endpoint
 from tasuki.rollout import buffering, rest
 from tasuki.rollout.hardware.misfits import is_outdated
+from tasuki.rollout.indexed import difference
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.losses import is_hit
@@ -76,7 +77,8 @@ def may_need_repair(situation: Situation, deployment: Deployment) -> bool:
 def _has_lost_a_part(situation: Situation, current: Generation) -> bool:
     """Say whether any node or link of its paths, backups or registers is gone, or is to go."""
     lasting = current.routing.lasting
-    if not lasting - situation.yet_to_join(current) <= situation.observed.faultless_on(current.number):
+    doubtful = difference(lasting, situation.observed.faultless_on(current.number))
+    if doubtful and not doubtful <= situation.yet_to_join(current):
         return True
     if not lasting.isdisjoint(situation.state.nodes.out_of_service):
         return True

@@ -4,10 +4,10 @@ Only the state is stored. A new leader listens to the nodes afresh, and tries ev
 """
 
 import contextlib
-from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
-from itertools import count, takewhile
 from typing import Any
 
 from cachetools import LRUCache
@@ -20,6 +20,8 @@ from tasuki.rollout.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.state import Deployment, Event, Generation, Release, State, link_ends
 
+_KEPT_SENDERS = 1 << 16
+_NOBODY = frozenset[str]()
 _KEPT_OUTLINES = 1 << 15
 _KEPT_DETOURS = 1024
 
@@ -57,24 +59,29 @@ class Observed:
     """The highest that any node has reported."""
     pipelines: Stamp = field(default_factory=Stamp)
     """Stays the same until a node comes, goes, or reports another pipeline."""
-    arrivals: dict[str, int] = field(default_factory=dict)
-    """Each node's latest report by its number among all that have come, and in that order."""
+    mishaps: int = 0
+    """Rises with all news that is not of a rollout going well."""
+    arrivals: int = 0
+    """How many reports have come."""
+    senders: tuple[int, Sequence[str]] = (0, ())
+    """How many of them are forgotten, and the nodes that sent the others. Later ones may follow those."""
 
-    def reported_since(self, arrival: int) -> list[str]:
-        """List the nodes whose latest report came after the one with this number."""
-        return list(takewhile(lambda node: self.arrivals[node] > arrival, reversed(self.arrivals.keys())))
-
-    @property
-    def last_arrival(self) -> int:
-        return next(reversed(self.arrivals.values()), 0)
+    def reported_since(self, arrivals: int) -> Collection[str]:
+        """Return at least the nodes that have reported after so many `arrivals`."""
+        forgotten, senders = self.senders
+        if arrivals < forgotten:
+            return self.reports
+        return set(senders[arrivals - forgotten : self.arrivals - forgotten])
 
     def faultless_on(self, generation: int) -> frozenset[str]:
-        return self.faultless.get(generation, frozenset())
+        return self.faultless.get(generation, _NOBODY)
 
     def outline(self) -> "Observed":
         """Keep only which nodes are in reach, and which pipeline each has loaded."""
-        reports = {node: _outline_of_report(report.pipeline) for node, report in self.reports.items()}
-        return Observed(reports, self.down, pipelines=self.pipelines)
+        known = known_while(self.pipelines, self.pipelines)
+        if Observed not in known:
+            known[Observed] = {node: _outline_of_report(each.pipeline) for node, each in self.reports.items()}
+        return Observed(known[Observed], self.down, pipelines=self.pipelines)
 
     def is_amid_failures(self, now_s: float, policy: Policy) -> bool:
         """Say whether many nodes have just gone out of reach, so that news of more may be on its way."""
@@ -93,8 +100,9 @@ class Observer:
     def __init__(self, nodes: Iterable[str]) -> None:
         self._unheard = set(nodes)
         self._reports: dict[str, NodeReport] = {}
-        self._arrivals: dict[str, int] = {}
-        self._arrival_numbers = count(1)
+        self._senders: list[str] = []
+        self._forgotten_senders = 0
+        self._mishaps = 0
         self._down: dict[str, float] = {}
         self._dead: set[str] = set()
         self._back: dict[str, float] = {}
@@ -119,7 +127,9 @@ class Observer:
                 is_complete=not self._unheard,
                 news=self._news,
                 pipelines=self._pipelines,
-                arrivals=self._arrivals.copy(),
+                mishaps=self._mishaps,
+                arrivals=self._forgotten_senders + len(self._senders),
+                senders=(self._forgotten_senders, self._senders),
                 faultless=dict(self._faultless),
                 troubled=frozenset[int]().union(*self._troubles.values()),
                 latest_revision=self._latest_revision,
@@ -136,13 +146,13 @@ class Observer:
         was_faultless_in = _faultless_in(earlier) if node not in self._down else set()
         if not (report and earlier and report.pipeline == earlier.pipeline and node not in self._down):
             self._pipelines = Stamp()
+        goes_well = node not in self._down and _goes_well(earlier, report)
         if report is None:
             is_news = node not in self._down
             self._down.setdefault(node, now_s)
         else:
             self._reports[node] = report
-            self._arrivals.pop(node, None)
-            self._arrivals[node] = next(self._arrival_numbers)
+            self._note_sender(node)
             self._dead.discard(node)
             self._latest_revision = max(self._latest_revision, report.revision)
             if earlier and earlier.boot != report.boot:
@@ -152,8 +162,15 @@ class Observer:
                 self._back[node] = now_s - self._down.pop(node)
         if is_news:
             self._news += 1
+            self._mishaps += not goes_well
             self._index(node, report, was_faultless_in)
         return is_news
+
+    def _note_sender(self, node: str) -> None:
+        if len(self._senders) >= _KEPT_SENDERS:
+            self._forgotten_senders += len(self._senders)
+            self._senders = []
+        self._senders.append(node)
 
     def _index(self, node: str, report: NodeReport | None, was_faultless_in: set[int]) -> None:
         """Bring the views by generation up to date. A node that is out of reach keeps its last troubles."""
@@ -168,6 +185,7 @@ class Observer:
     def hear_of_death(self, node: str) -> None:
         """Take in that a node which is out of reach has no process any more."""
         self._news += node not in self._dead
+        self._mishaps += node not in self._dead
         self._dead.add(node)
         self._snapshot = None
 
@@ -178,6 +196,15 @@ class Observer:
 
     def hear_of_later_leader(self) -> None:
         self._snapshot, self._is_outranked = None, True
+
+
+def _goes_well(earlier: NodeReport | None, report: NodeReport | None) -> bool:
+    if earlier is None or report is None or earlier.boot != report.boot or report.rejected:
+        return False
+    for each in (*earlier.generations.values(), *report.generations.values()):
+        if each.cut or each.buffered or each.took_over or each.incomplete:
+            return False
+    return True
 
 
 def _faultless_in(report: NodeReport | None) -> set[int]:
@@ -223,7 +250,9 @@ class Memory:
     swept_s: dict[tuple[str, str], float] = field(default_factory=dict)
     """By node and deployment, when its buffered packets were last swept, or else first seen."""
     taken_in: tuple[Stamp, int] | None = None
-    """The tallies with this stamp have taken in the reports up to this one of the `Observed.arrivals`."""
+    """The tallies with this stamp have taken in so many of the `Observed.arrivals`."""
+    newcomers: Counter[str] = field(default_factory=Counter)
+    """By tenant, the first versions that are being admitted."""
     faults: list[tuple[str | None, Exception]] = field(default_factory=list)
     """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
 
@@ -238,6 +267,8 @@ class Situation:
     now_s: float
     policy: Policy = DEFAULT_POLICY
     memory: Memory = field(default_factory=Memory)
+    focus: frozenset[str] | None = None
+    """The only deployments that this step of the planner looks at, or None for all."""
 
     @property
     def fabric(self) -> Fabric:
@@ -245,6 +276,10 @@ class Situation:
 
     def draft(self) -> "Situation":
         return replace(self, state=self.state.draft())
+
+    def in_focus(self) -> list[Deployment]:
+        deployments = self.state.deployments.values()
+        return [each for each in deployments if self.focus is None or each.id in self.focus]
 
     def outline(self) -> "Situation":
         """Keep who holds what, which is all that a worker is told. It changes far less than the rest."""

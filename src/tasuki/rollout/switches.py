@@ -75,7 +75,17 @@ def _lacks_a_segment(situation: Situation, switch: str, wanted: Wanted) -> bool:
 
 
 def _all_that_lack(situation: Situation, wanted: Wanted) -> list[str]:
-    """List the switches that lack a segment. Few steps change that, so the last answer is kept."""
+    """List the switches that lack a segment, at least of the deployments in focus.
+
+    Few steps change that, so the last answer for all of them is kept.
+    """
+    if situation.focus is not None:
+        state = situation.state
+        suspects = [*state.nodes.blocked, *_awaiting_rest(situation)]
+        for deployment in situation.in_focus():
+            copies = wanted_by(state.release(deployment.serving), state.next_release(deployment))
+            suspects += [switch for switch, _ in copies]
+        return [switch for switch in dict.fromkeys(suspects) if _lacks_a_segment(situation, switch, wanted)]
     known = situation.known_of_switches()
     asked, lacking = known.get(_all_that_lack, (None, list[str]()))
     if asked is not wanted:
@@ -177,6 +187,10 @@ def claim(situation: Situation) -> Procedure[Situation]:
         if situation.admin_state(switch) is not AdminState.IN_SERVICE or switch not in (*ready, *lacking):
             del situation.memory.awaiting_rest[switch]
     to_drain = _due(situation, ready)
+    if situation.reprogramming():
+        # One that needs its leave to drop must be due at the moment when none is away, however short that is.
+        needing_drops = state.may_drop().intersection(situation.memory.drains)
+        to_drain = [switch for switch in to_drain if switch not in needing_drops]
     situation = yield from _claim_harmless(situation, to_drain)
     if not situation.reprogramming():
         refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]
@@ -248,7 +262,7 @@ def _ready_to_drain(situation: Situation) -> list[str]:
     ready = maintained - _awaiting_moves(state)
     if ready and len(maintained - ready) >= policy.fewest_in_a_crowd:
         age_s = situation.now_s - max(request.created_s for request in state.maintenance.values())
-        if 0 <= age_s < policy.longest_wait_for_a_crowd_s:
+        if 0 <= age_s < policy.patience_s(len(maintained)):
             ready = ready.difference(*(each.routing.lasting for each in state.newest_generations().values()))
     return sorted(ready)
 
@@ -487,6 +501,8 @@ def _to_collect(situation: Situation) -> list[str]:
         return []
     stale = sorted(filter(situation.in_service, stale_switches(state)))
     stale.sort(key=lambda switch: state.node(switch).pipeline.number)
+    if len(stale) <= policy.stale_kept_for_undo:
+        return []
     in_use = len(state.nodes.with_segments)
     excess = len(stale) - int(policy.stale_tolerated_share * in_use)
     carried, crossed = _crossings(state)

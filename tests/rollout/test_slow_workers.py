@@ -1,0 +1,100 @@
+"""What goes on while a worker is busy, and what becomes of its answer if things have changed meanwhile."""
+
+from collections.abc import Callable
+
+from tasuki.fabric import Refusal
+from tasuki.rollout import AdminState, Receipt, RouteBatch, SituationJob, candidates, planner, reconciler
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_full_links import fabric, with_a_thin_detour
+from tests.rollout.test_maintenance import drain
+
+
+class SlowJobs:
+    """Holds back the jobs that `is_slow` picks, until `finish`."""
+
+    def __init__(self, cluster: Scenario, is_slow: Callable[[object], bool]) -> None:
+        self.held: list[reconciler.Solve] = []
+        self.is_slow = is_slow
+        self._carry_out = cluster.leader.carry_out
+        cluster.leader.carry_out = self._hold_or_carry_out
+
+    def finish(self) -> None:
+        self.is_slow = lambda job: False
+        while self.held:
+            self._carry_out(self.held.pop(0))
+
+    def _hold_or_carry_out(self, output: reconciler.Output) -> None:
+        if isinstance(output, reconciler.Solve) and self.is_slow(output.job):
+            self.held.append(output)
+        else:
+            self._carry_out(output)
+
+
+def is_a_rehearsal(job: object) -> bool:
+    return isinstance(job, SituationJob) and job.work.func is candidates._rehearse
+
+
+def fail_a_host_and_await_the_repair(cluster: Scenario, name: str) -> None:
+    hit = cluster.leader.state.current(name)
+    cluster.wiring.kill(min(hit.routing.carrying.intersection(hit.hosts[0])))
+    cluster.until(lambda: cluster.leader.state.current(name).number > hit.number, within_s=3)
+
+
+def test_a_repair_and_another_edit_do_not_wait_for_a_rehearsal():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x")
+    slow = SlowJobs(cluster, is_a_rehearsal)
+    ticket = cluster.send_version("b", cluster.build("b", "x"))
+    cluster.until(lambda: slow.held)
+    slow.is_slow = lambda job: False
+    assert cluster.submit("c", "x") is None
+    fail_a_host_and_await_the_repair(cluster, "a")
+    assert ticket not in cluster.leader.answers
+    slow.finish()
+    assert isinstance(cluster.answer(ticket), Receipt)
+
+
+def test_a_repair_does_not_wait_for_the_routes_of_an_edit():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 1))
+    cluster.deploy("b", "x", racks=(-1, -2))
+    slow = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch))
+    cluster.submit("b", "x", racks=(-1, -2), entries="new")
+    cluster.until(lambda: slow.held)
+    slow.is_slow = lambda job: False
+    fail_a_host_and_await_the_repair(cluster, "a")
+    slow.finish()
+    cluster.until(lambda: cluster.deployment("b").live_version == 2)
+
+
+def test_versions_that_are_rehearsed_side_by_side_do_not_count_on_the_same_room():
+    cluster = Scenario(fabric("wh99 he99 wm99 me99", "hm", from_rack="w", to_rack="e"))
+    slow, tickets = SlowJobs(cluster, is_a_rehearsal), []
+    for name in "ab":
+        tickets.append(cluster.send_version(name, cluster.build(name, "x", blocks=9, copies=1)))
+        cluster.until(lambda: len(slow.held) == len(tickets))
+    first, second = (solve.job.work.args[0].release.switches for solve in slow.held)
+    assert first.isdisjoint(second)
+    slow.finish()
+    assert all(isinstance(cluster.answer(ticket), Receipt) for ticket in tickets)
+
+
+def test_a_version_is_rehearsed_again_if_a_drain_has_taken_its_detour_meanwhile():
+    cluster = with_a_thin_detour("hd9 de9")
+    slow = SlowJobs(cluster, is_a_rehearsal)
+    ticket = cluster.send_version("b", cluster.build("b", "x", copies=1))
+    cluster.until(lambda: slow.held)
+    drain(cluster, "d")
+    assert cluster.situation.admin_state("d") is AdminState.DRAINED
+    slow.finish()
+    assert isinstance(cluster.answer(ticket), Refusal)
+
+
+def test_an_edit_keeps_the_planner_busy_with_no_other_deployment():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 1))
+    cluster.deploy("b", "x", racks=(-1, -2))
+    cluster.wait(6)
+    assert not planner.changing(cluster.situation)
+    cluster.submit("b", "x", racks=(-1, -2), entries="new")
+    assert planner.changing(cluster.situation) == {"b"}
