@@ -221,6 +221,9 @@ class Client:
     def fabric(self) -> api.Fabric:
         return self._get(api.Fabric, "fabric")
 
+    def fabric_status(self) -> api.FabricStatus:
+        return self._get(api.FabricStatus, "fabric", "status")
+
     def plan_fabric(self, body: bytes) -> api.FabricPlan:
         """`body` is a whole fabric file, as JSON or YAML."""
         return self._ask(api.FabricPlan, Request("POST", _path("fabric", "plan"), SOLVE_TIMEOUT_S, body))
