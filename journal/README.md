@@ -86,6 +86,8 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Closing the doors to a machine's other users](other-users.md)
 - [One tenant must not slow another](fair-shares.md)
 - [A planned stop, and what a restore is](a-planned-stop.md)
+- [Changing the fabric while it carries traffic](changing-the-fabric.md)
+- [A rolling upgrade](a-rolling-upgrade.md)
 - [A deployment as one P4Runtime switch](one-big-switch.md)
 - [What a poll costs the leader](api-polling.md)
 - [How far `plan`, `drain --dry-run` and `trace` can be believed](dry-runs.md)

@@ -1,8 +1,10 @@
 """The fabric changes under traffic, on one machine and on several, and no packet or register is lost."""
 
+import os
 import signal
 from contextlib import ExitStack, closing
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
@@ -11,7 +13,7 @@ from tasuki.cluster import Role, running_cluster, running_machine
 from tasuki.cluster.etcd import find_etcd
 from tasuki.fabric import Fabric, dump_fabric, load_fabric
 from tasuki.workload import RMT, clos
-from tests.cluster.test_up import tasuki
+from tests.cluster.test_up import is_alive, tasuki
 from tests.support.cluster import Rig
 from tests.support.fabrics import without
 from tests.support.programs import samples
@@ -31,6 +33,10 @@ def pods(count: int, **changes) -> Fabric:
 def run(command: str, fabric: Fabric, state, *options):
     (file := state.parent / "wanted.json").write_bytes(dump_fabric(fabric))
     return tasuki("fabric", command, file, "--state", state, *options)
+
+
+def parent_of(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[1])
 
 
 def apply(client, fabric: Fabric) -> None:
@@ -63,7 +69,6 @@ def test_every_kind_of_change_on_one_machine_loses_nothing_and_outlasts_a_restar
         Rig(cluster, client).send(20, samples.frame(a=1, rest=bytes(8000)), endpoint="pod2-rack0")
         eventually(lambda: client.deployment("added").delivered > len(added.sent_s))
         client.delete("added")
-        eventually(lambda: not client.plan_fabric(dump_fabric(first)).reasons)
         apply(client, pods(2, spines=3))
         apply(client, last := without(pods(2, spines=3), client.registers("across")[0].owner))
         across.expect_nothing_lost()
@@ -104,6 +109,24 @@ def test_a_change_that_would_break_a_deployment_is_refused_and_a_link_can_be_dra
             assert not client.capture(api.CaptureRequest(node=link.a, neighbour=link.b, duration_s=0.3))
         client.undrain("optics")
         across.expect_nothing_lost()
+
+
+def test_a_change_is_finished_after_its_whole_machine_has_crashed(tmp_path):
+    first, wanted = pods(2), without(pods(3, model=replace(MODEL, stages=6)), "plane0-spine0")
+    with running_cluster(first, tmp_path) as cluster, patient_client(cluster) as client:
+        Stream(client, "across", 10, ("pod0-rack0", "pod1-rack0")).close()
+        cluster.signal(signal.SIGSTOP, "pod0-leaf0")  # It keeps the change from ending.
+        client.apply_fabric(dump_fabric(wanted))
+        eventually(lambda: client.fabric_change().state != "starting")
+        pids = [process.pid for process in cluster.processes().values()]
+        os.kill(parent_of(parent_of(pids[0])), signal.SIGKILL)
+        eventually(lambda: not any(map(is_alive, pids)))
+    with running_cluster(first, tmp_path) as cluster, patient_client(cluster) as client:
+        assert client.wait_for_fabric().state == "done"
+        assert cluster.processes(*NODES).keys() == wanted.neighbours.keys()
+        with closing(Stream(client, "added", 20, ("pod2-rack0", "pod0-rack0"))) as added:
+            added.expect_nothing_lost()
+        assert client.deployment("across").state == "live"
 
 
 @pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")

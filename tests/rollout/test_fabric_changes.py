@@ -144,3 +144,15 @@ def test_an_upgrade_moves_an_only_copy_and_loses_nothing():
     cluster.until(lambda: cluster.inherited.isdisjoint(p.boot for p in cluster.wiring.processes.values()))
     cluster.expect_nothing_lost()
     assert not cluster.leader.state.maintenance
+
+
+def test_undoing_a_shrink_before_any_restart_gives_no_switch_the_small_model(cluster):
+    first = cluster.fabric
+    host = min(cluster.leader.state.target(cluster.deployment("a")).switches)
+    relay = replace(first.switches[host], model=replace(MODEL, name="relay", stages=0))
+    assert not cluster.ask_for(replace(first, switches={**first.switches, host: relay})).reasons
+    cluster.until(lambda: cluster.fabric != first)
+    assert not cluster.ask_for(first).moved
+    assert cluster.leader.state.topology.installed().switches[host].model.stages == MODEL.stages
+    cluster.until(lambda: cluster.fabric == first)
+    cluster.expect_nothing_lost()

@@ -132,6 +132,9 @@ class RefittingWorld(World):
 
     def tick(self, happen) -> None:
         super().tick(happen)
+        for process in self.wiring.processes.values() if self._unplugged else ():
+            for session in (s for n, s in process.sessions.items() if {process.name, n} in self._unplugged):
+                session.queues[process.name].clear()  # What is sent into an unplugged link never arrives.
         for machine in MACHINES:
             if self.leader and self.rng.random() < 0.5:
                 self._attempt(partial(self._report, machine))
@@ -284,6 +287,3 @@ class RefittingWorld(World):
         self._unplugged = set(map(frozenset, links_of(before) - links_of(fabric))) | self._unplugged
         self._unplugged -= set(map(frozenset, links_of(fabric)))
         self.wiring.cut |= self._unplugged
-        for process in self.wiring.processes.values():
-            for session in (s for n, s in process.sessions.items() if {process.name, n} in self._unplugged):
-                session.queues[process.name].clear()  # What was on an unplugged link never arrives.

@@ -7,6 +7,7 @@ from pydantic import AfterValidator, Field
 
 from tasuki.api.base import Document, Input, Reason
 from tasuki.api.fabric import SwitchState
+from tasuki.api.hardware import FabricChange
 
 Vni = Annotated[int, Field(ge=0, lt=1 << 24)]
 Cidr = Annotated[str, AfterValidator(lambda text: str(ipaddress.ip_network(text)))]
@@ -45,6 +46,10 @@ class Cluster(Document):
     endpoints_down: tuple[str, ...]
     failures: tuple[Failure, ...] = ()
     """Every part that is down, but for drained switches."""
+    fabric_change: FabricChange | None = None
+    """One that is under way."""
+    upgrading: tuple[str, ...] = ()
+    """The machines that still have processes of an earlier version to replace."""
 
 
 class Event(Document):

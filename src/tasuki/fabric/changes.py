@@ -80,6 +80,15 @@ def as_planned(old: Fabric, new: Fabric) -> Fabric:
     )
 
 
+def with_old_models(old: Fabric, new: Fabric) -> Fabric:
+    """Return the new fabric as it is while no switch has changed its model."""
+    models = _old_models(old, new)
+    switches = {
+        name: replace(each, model=models.get(name, each.model)) for name, each in new.switches.items()
+    }
+    return replace(new, switches=switches)
+
+
 def _union(old: Fabric, new: Fabric, models: Mapping[str, SwitchModel], mbps: Mapping[Ends, float]) -> Fabric:
     """Join two fabrics. All is as in the new one, but for these models and speeds."""
     switches: dict[str, Switch] = {}

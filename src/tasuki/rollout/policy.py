@@ -122,14 +122,18 @@ class Policy:
 
     # Changes of the fabric, and upgrades
 
+    wait_for_flips_s: float = 3.0
+    """A change waits this long for versions that are on their way out, before they get it refused."""
     restarts_at_once: int = 64
     """No switch is drained for a restart while so many are out of service for a moment."""
     blocked_after_s: float = 15.0
     """A change is reported as blocked once a switch has been impossible to drain for this long."""
+    racks_at_once: int = 4
+    """Of those that have a port, so many restart together."""
     rack_restarts_within_s: float = 5.0
     """Routes to a rack that was told to restart stay as they are for this long, and buffer its packets."""
     settle_after_restarts_s: float = 15.0
-    """The next machine waits this long, at most, for the last one's racks to carry traffic again."""
+    """The next racks, or the next machine, wait this long at most for the last to carry traffic again."""
 
     # Garbage collection of switches that hold only retired segments
 

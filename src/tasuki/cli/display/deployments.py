@@ -88,6 +88,9 @@ def overview(shown: Overview) -> Lines:
 def _cluster(cluster: api.Cluster, maintenance: Sequence[api.Maintenance]) -> Lines:
     alive = sum(controller.alive for controller in cluster.controllers)
     answering = f"{alive} of {len(cluster.controllers)} controllers answer it"
+    changing = None
+    if change := cluster.fabric_change:
+        changing = plain(f"the fabric waits for {change.waiting_for}", "red" if change.blocked else "yellow")
     down = [failure.name for failure in cluster.failures]
     states = (Text.assemble(f"{n:,} ", state(name)) for name, n in cluster.switches.items() if n)
     yield facts(
@@ -95,6 +98,8 @@ def _cluster(cluster: api.Cluster, maintenance: Sequence[api.Maintenance]) -> Li
         ("control", f"{cluster.leader} is the leader, and {answering}"),
         ("switches", Text(", ").join(states)),
         ("down", plain(few(down, 12), "red") if down else None),
+        ("changing", changing),
+        ("upgrading", few(cluster.upgrading)),
         ("stopped", plain("by the operator: it carries no traffic", "red") if cluster.stopped else None),
         ("frozen", cluster.frozen and plain(cluster.frozen, "red")),
         *(

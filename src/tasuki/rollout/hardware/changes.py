@@ -14,11 +14,12 @@ topology's `revision`, which ends the leader's term. The next term begins on the
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
+from itertools import pairwise
 from typing import Any
 
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, Reason, Refusal
-from tasuki.fabric.changes import Difference, Ends, difference, links_of, share_out
+from tasuki.fabric.changes import Difference, Ends, difference, links_of, share_out, with_old_models
 from tasuki.rollout import accounts, intent, losses
 from tasuki.rollout.hardware.misfits import conflicts, is_outdated, misfits, overloads
 from tasuki.rollout.hardware.records import RETIREMENT, FabricChange, Home, Step, Topology, pack, unpack
@@ -45,6 +46,17 @@ def _update(situation: Situation, *, revise: bool = False, **changes: Any) -> No
     topology, serial = topology_of(situation), situation.state.next_serial()
     revision = serial if revise else topology.revision
     situation.state.set_topology(replace(topology, revision=revision, edition=serial, **changes))
+    if revise:
+        _forget_lost_detours(situation.state, topology_of(situation).planned())
+
+
+def _forget_lost_detours(state: State, fabric: Fabric) -> None:
+    """Give up the ways round drained switches that the next fabric has no links for. Others are found."""
+    given_up = fabric.drained_links | fabric.slowed_links
+    for release in list(state.releases.values()):
+        links = set(release.detour_load).union(*(pairwise(route.path) for route in release.detour_routes))
+        if any(link not in fabric.capacity_mbps or frozenset(link) in given_up for link in links):
+            state.releases[release.serial] = replace(release, detour_load={}, detour_routes=())
 
 
 # Asking for one
@@ -110,13 +122,11 @@ def _house_added_nodes(situation: Situation, present: Mapping[str, Home]) -> Non
 def _turn_back(situation: Situation, topology: Topology, under_way: FabricChange, back: FabricChange) -> None:
     """Drop a change that the planner has not seen. Any other is undone by a change the other way."""
     if topology.is_under_way:
-        # A switch that has yet to get its new model must not get it now, should an upgrade restart it.
-        installed, wanted = topology.installed().switches, unpack(under_way.wanted)
-        switches = {
-            name: replace(each, model=installed[name].model) for name, each in wanted.switches.items()
-        }
-        present = pack(replace(wanted, switches=switches))
-        _update(situation, revise=True, present=present, change=replace(back, step=Step.MOVING))
+        reached = topology.wanted
+        if not under_way.has_remodelled:
+            reached = with_old_models(unpack(topology.present), reached)
+        back = replace(back, step=Step.MOVING, has_remodelled=under_way.has_remodelled)
+        _update(situation, revise=True, present=pack(reached), change=back)
         _drain_retired_switches(situation)
     else:
         added = topology.difference.added_nodes
@@ -162,7 +172,7 @@ def advance(situation: Situation) -> None:
     if topology.change.step is Step.STARTING:
         start_moving(situation, topology.change)
     elif topology.change.step is Step.MOVING and topology.difference.remodelled:
-        _update(situation, change=replace(topology.change, step=Step.RESTARTING))
+        _update(situation, change=replace(topology.change, step=Step.RESTARTING, has_remodelled=True))
     else:
         _finish(situation, topology, topology.change)
 

@@ -11,8 +11,9 @@ from dataclasses import dataclass, field, replace
 
 from tasuki.rollout.hardware import restarts
 from tasuki.rollout.hardware.records import Home, Machine
+from tasuki.rollout.losses import Damage
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Stage, State
+from tasuki.rollout.state import State
 from tasuki.rollout.tenancy import OPERATOR
 from tasuki.software import Software
 
@@ -92,13 +93,14 @@ def advance(situation: Situation) -> None:
         return
     machine = state.machines[name]
     restarts.advance(situation)
-    if not _outdated_switches(situation, machine) and not _outdated_control(situation, machine):
-        for node, boot in machine.outdated.items():
-            if state.node(node).boot == boot != state.node(node).ended_boot:
-                situation.update_node(node, ended_boot=boot)
-    if not restarts.may_restart(state, machine) or (
-        not machine.outdated and _has_settled(situation, machine)
+    is_settled = _has_settled(situation, machine)
+    if (
+        is_settled
+        and not _outdated_switches(situation, machine)
+        and not _outdated_control(situation, machine)
     ):
+        restarts.restart_racks(situation, machine)
+    if not restarts.may_restart(state, machine) or (is_settled and not machine.outdated):
         state.machines[name] = replace(machine, has_turn=False, is_upgrading=False)
         if machine.is_upgrading:
             message = f"Machine {name} runs Tasuki {machine.software.version}."
@@ -126,18 +128,9 @@ def _outdated_control(situation: Situation, machine: Machine) -> dict[str, str]:
 
 def _has_settled(situation: Situation, machine: Machine) -> bool:
     """Say whether what was restarted carries traffic again, or has had its time to."""
-    state = situation.state
     if situation.now_s > machine.changed_s + situation.policy.settle_after_restarts_s:
         return True
-    if situation.reprogramming() or state.nodes.restarting:
-        return False
-    for generation in state.generations.values():
-        is_passing = generation.stage is Stage.PENDING or generation is not state.current(
-            generation.deployment
-        )
-        if is_passing or generation.routing.stranded:
-            return False
-    return True
+    return not situation.state.nodes.restarting and not Damage(situation).hit
 
 
 def waiting_for(situation: Situation, name: str) -> str | None:
@@ -146,6 +139,8 @@ def waiting_for(situation: Situation, name: str) -> str | None:
     machine = machines[name]
     if not (machine.outdated or machine.has_turn or machine.is_upgrading):
         return None
+    if situation.state.is_stopped:
+        return "the cluster to start again"
     if not machine.has_turn:
         ahead = [other for other, each in machines.items() if each.has_turn]
         return f"machine {ahead[0]} to finish" if ahead else "its turn"

@@ -26,10 +26,13 @@ class Step(enum.Enum):
 
 @dataclass(frozen=True, slots=True)
 class FabricChange:
+    """It `has_remodelled` once any switch may have restarted with another model, even if it is undone."""
+
     wanted: bytes
     step: Step
     author: str
     summary: str
+    has_remodelled: bool = False
 
 
 @dataclass(frozen=True, slots=True)

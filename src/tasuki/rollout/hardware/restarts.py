@@ -101,6 +101,23 @@ def _is_needed_only_by_its_own_racks(situation: Situation, switch: str) -> bool:
     return all(reason.code == "no_path" and not racks.isdisjoint(reason.subjects) for reason in reasons)
 
 
+def restart_racks(situation: Situation, machine: Machine) -> None:
+    """End the boots of a few of a machine's racks that are in use, and of all that are not.
+
+    What a rack's hosts send is lost until it has new routes, and those take longer the more there are to lay.
+    """
+    state = situation.state
+    in_use = {port.endpoint for release in state.releases.values() for port in release.chain.service.ports}
+    racks = []
+    for name, boot in sorted(machine.outdated.items()):
+        if state.node(name).boot == boot and not state.node(name).is_restarting:
+            racks.append(name)
+    waiting = [name for name in racks if name in in_use][situation.policy.racks_at_once :]
+    for name in racks:
+        if name not in waiting:
+            situation.update_node(name, ended_boot=state.node(name).boot)
+
+
 def awaiting_a_rack(situation: Situation) -> set[str]:
     """Return the deployments with a port at a rack that is restarting by order, and is due back.
 

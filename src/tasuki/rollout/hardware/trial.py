@@ -19,12 +19,12 @@ from tasuki.rollout.admission import Admission, Move
 from tasuki.rollout.hardware import changes
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.indexed import IndexedTable
-from tasuki.rollout.jobs import CallJob, Compiled, ForJob, Procedure, RouteJob, commit, run_here
+from tasuki.rollout.jobs import CallJob, Compiled, ForJob, Procedure, RouteJob, commit, run_here, until
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.room import charges_of, wanted_by
 from tasuki.rollout.routes import harm
 from tasuki.rollout.situation import Observed, Situation
-from tasuki.rollout.state import Build, Deployment, Release, State
+from tasuki.rollout.state import Build, Deployment, Release, Stage, State
 from tasuki.rollout.upkeep import wanted_moves
 from tasuki.split import Limits
 
@@ -53,6 +53,12 @@ def try_and_commit(
     before = now()
     asked = decide(before)
     if isinstance(asked, Refusal):
+        # What stands in the way may be a version that has just been replaced, or deleted.
+        deadline_s = before.now_s + before.policy.wait_for_flips_s
+        yield from until(lambda: not _has_releases_on_their_way_out(now().state) or now().now_s > deadline_s)
+        before = now()
+        asked = decide(before)
+    if isinstance(asked, Refusal):
         return Verdict(reasons=asked.reasons)
     if not asked.changed_tables(before.state):
         return Verdict()
@@ -79,6 +85,12 @@ def try_and_commit(
 
     outcome = yield from commit(decide_on_the_same_fabric)
     return Verdict(reasons=outcome.reasons) if isinstance(outcome, Refusal) else verdict
+
+
+def _has_releases_on_their_way_out(state: State) -> bool:
+    running = {each.release for each in state.generations.values() if each.stage is not Stage.CLOSED}
+    staying = {deployment.target for deployment in state.deployments.values()}
+    return not running <= staying | {None}
 
 
 def _links_and_fabric(state: State) -> object:

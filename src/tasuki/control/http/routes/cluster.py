@@ -31,6 +31,7 @@ async def get_cluster(context: Context) -> api.Cluster:
     """Who leads, and how many switches are in each state."""
     situation, leader, fabric = context.situation, context.leader, context.situation.fabric
     states = Counter(views.switch_state(situation, name) for name in fabric.switches)
+    change = views.fabric_change(situation)
     return api.Cluster(
         fabric=fabric.name,
         budget_bytes=fabric.metadata_budget_bytes,
@@ -44,6 +45,8 @@ async def get_cluster(context: Context) -> api.Cluster:
         switches={state: states[state] for state in get_args(api.SwitchState)},
         endpoints_down=tuple(name for name in fabric.endpoints if not situation.up(name)),
         failures=tuple(context.server.health.failures.values()) if context.server.health else (),
+        fabric_change=change if change.state != "done" else None,
+        upgrading=tuple(name for name, machine in situation.state.machines.items() if machine.is_upgrading),
     )
 
 

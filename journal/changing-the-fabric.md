@@ -1,0 +1,60 @@
+# Changing the fabric while it carries traffic
+
+The fabric could only grow, and only on one machine. The supervisor wrote a new blueprint, sent the rewired nodes a
+signal to read it, and restarted the whole control plane. Nothing was stored, nothing was drained, and with a cluster
+file it was refused. The commit "fabric: plan, apply and drain links; upgrade a running machine" replaced that.
+
+## Where the fabric lives
+
+Everything in the leader is built from one `Network`: its indexes, its caches, the workers' copies, the list of nodes that
+must be heard from. Only the second of these designs was built.
+
+| design | why, or why not |
+|---|---|
+| Swap the network inside a running reconciler | No gap in the API. But every cache and every procedure that is under way could mix two fabrics, in code that runs once a month. |
+| **Store it, and end the term when it changes** | A change of leader is the best tested path that there is. It costs two gaps in the API for each change. |
+
+The gaps are longer than I had guessed: 4 to 6 s on `kestrel`, not one. Traffic does not notice. If fabrics ever change as often
+as programs do, this is the choice to revisit.
+
+Nodes had been told by a signal, to read a file. For a new budget all 1,620 would have had to parse the whole fabric, and nothing
+would have said when they had. Now a controller tells each node its own few links before it writes anything else. A node that
+starts from an old file is thereby put right too.
+
+## The fabric in between
+
+A reconciler that drains a switch needs that switch in its fabric, so there is a third fabric on the way: every part of both,
+the new speeds, and for each changing switch the lesser of each limit. What fits that runs on either hardware, so the restarts
+need no further term. A drained link is a link of the planner's fabric that no view of the network has. That one line in
+`Network.without` made the placer, the router and the rehearsal all right about it, where treating it as a hold-down would
+have told only the router. All routes are laid again after each change, which is simpler than working out whose need it.
+
+## What trying found
+
+A refusal is worked out by the real placer, gate and rehearsal, on a copy of the state. The simulator's operator makes random
+changes, drains links and upgrades (`--refits`), and its machines kill or cut whatever they are told that they may. It and the
+live tests found these:
+
+- **A slowed link that only a detour used.** No placement was on it, and new routes are allowed to be as bad as the old, so the
+  change ended with 4.19 Mbit/s on a link that had less. A change now waits for the routes' load too.
+- **A switch that only handed registers over** stays in the new generation for good, closed. Both the restart and the
+  retirement waited for that generation to go, for ever.
+- **A change that retires a plane and gives every switch a new model** passed, and then stuck: the aggregation switches that
+  were left could not be drained. Cut switches must be those of the fabric afterwards.
+- **Undoing a shrink** swapped the two fabrics, so the machines were told of a small model that no switch had ever had. One that
+  then restarted could not hold its segments. The way back now starts from the models that the switches really have.
+- **Going back to a smaller model was refused** although the program had run on it before. A better split had used the room
+  meanwhile. The trial now splits again, as the real move does.
+
+## On four machines
+
+`kestrel` with 60 tenants at 60,000 packets a second, on four virtual machines of 8 cores, by
+`benchmarks.control.fabric_changes`. One run. Of 10.2 million packets none was lost or wrong, and no register slipped.
+
+| change | tried in | deployments moved | in all | longest gap in the API |
+|---|---|---|---|---|
+| add 8 switches and a rack | 4.4 s | 0 | 23 s | 6.1 s |
+| retire the 8 busiest inner switches | 5.7 s | 23 | 33 s | 6.1 s |
+| slow the 8 fullest links to half their load, and raise the MTU | 4.2 s | 2 | 22 s | 5.7 s |
+| a larger model for 64 switches | 4.7 s | 0 | 40 s | 5.5 s |
+| drain the 8 fullest links | | | 15 s | 3.8 s |
