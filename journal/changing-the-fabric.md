@@ -43,6 +43,8 @@ live tests found these:
   were left could not be drained. Cut switches must be those of the fabric afterwards.
 - **Undoing a shrink** swapped the two fabrics, so the machines were told of a small model that no switch had ever had. One that
   then restarted could not hold its segments. The way back now starts from the models that the switches really have.
+- **A switch shrank in the middle of two rollouts.** Each tenant's next version fitted, and so did each copy that still served, but
+  not all of them together. A restart now waits until they do.
 - **Going back to a smaller model was refused** although the program had run on it before. A better split had used the room
   meanwhile. The trial now splits again, as the real move does.
 

@@ -15,3 +15,14 @@ def test_every_promise_holds_and_every_change_ends_or_says_why_not(first):
         except Exception as error:
             error.add_note(f"Replay it with: python -m tests.simulator --refits --replay {seed}")
             raise
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(1110, id="a switch shrinks while two rollouts still need its room"),
+        pytest.param(1357, id="a switch is recalled for routes that are never laid, and claimed again"),
+    ],
+)
+def test_every_promise_holds_on_a_seed_that_once_broke_one(seed):
+    RefittingWorld.of(seed).run()

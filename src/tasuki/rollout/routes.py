@@ -348,6 +348,8 @@ def _recall_switches(
         newly_stranded(better.routing, proposal.routing) or worsened_links(better.routing, proposal.routing)
     ):
         return False
+    if needless_harm(trial, current, better):
+        return False  # Those routes would not be laid either, and the switches only be claimed again.
     for switch in sorted(better.routing.lasting & draining):
         situation.transition(switch, Cause.NEEDED)
     return True

@@ -21,7 +21,7 @@ from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.fabric.changes import Difference, Ends, difference, links_of, share_out, with_old_models
 from tasuki.rollout import accounts, intent, losses
-from tasuki.rollout.hardware.misfits import conflicts, is_outdated, misfits, overloads
+from tasuki.rollout.hardware.misfits import conflicts, crowded_switches, is_outdated, misfits, overloads
 from tasuki.rollout.hardware.records import RETIREMENT, FabricChange, Home, Step, Topology, pack, unpack
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation, in_words
@@ -213,9 +213,12 @@ def waiting_for(situation: Situation) -> Wait | None:
     if topology.change.step is Step.STARTING:
         return _waiting_for_added_nodes(situation.state, topology)
     wait = waiting_for_traffic(situation) or _waiting_for_retired_nodes(situation, topology.difference)
-    if wait is None and topology.change.step is Step.RESTARTING:
+    if wait:
+        return wait
+    if topology.change.step is Step.RESTARTING:
         return _waiting_for_restarts(situation, topology)
-    return wait
+    crowded = crowded_switches(situation, topology.difference.remodelled)
+    return Wait(f"the rollouts on {in_words(crowded)} to finish") if crowded else None
 
 
 def _waiting_for_added_nodes(state: State, topology: Topology) -> Wait | None:
@@ -235,7 +238,7 @@ def waiting_for_traffic(situation: Situation) -> Wait | None:
         for release in state.releases_of(deployment):
             if reason := in_the_way.of(release):
                 moving.append(deployment.name)
-                reasons += (reason, *deployment.stuck) if deployment.is_stuck_on(release) else ()
+                reasons += (reason, *deployment.stuck) if deployment.stuck else ()
     if moving:
         return Wait(f"{_few(moving)} to move", tuple(reasons))
     for generation in state.generations.values():

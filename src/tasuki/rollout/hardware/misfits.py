@@ -5,7 +5,7 @@ is a release that uses what is to go, and `upkeep` places it again as it would f
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 from tasuki.fabric import Fabric, Reason, overuse, stage_use, sum_stage_use
@@ -13,7 +13,7 @@ from tasuki.place import TOLERANCE_MBPS, Chain
 from tasuki.rollout.hardware.records import RETIREMENT
 from tasuki.rollout.indexed import known_while
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.room import charge_for, charges_of, others_of
+from tasuki.rollout.room import charge_for, charges_of, occupancy, others_of
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release, State
 
@@ -145,6 +145,15 @@ def _full_switches(state: State, fabric: Fabric, remodelled: frozenset[str]) -> 
         if overuse(model, total) or route_entries[switch] > model.route_entries:
             full.add(switch)
     return frozenset(full)
+
+
+def crowded_switches(situation: Situation, remodelled: Collection[str]) -> list[str]:
+    """List those whose new model is too small for all releases together, as they are during a rollout."""
+    stages, switches = (
+        occupancy(situation, besides=None).stages if remodelled else {},
+        situation.fabric.switches,
+    )
+    return [name for name in remodelled if overuse(switches[name].model, stages.get(name, ()))]
 
 
 def _full_links(state: State, fabric: Fabric) -> frozenset[tuple[str, str]]:
