@@ -28,14 +28,15 @@ from tasuki.split.search.graph import (
 )
 
 _MOST_SWEEPS = 3
-_MOST_SOLUTIONS = 8
+_MOST_SOLUTIONS = 10
 _NEAR_WORST_BITS = 8
 """A class that is this far below the worst gets about a third of the worst's share in the mix."""
 _LEAST_SHARE = 0.01
 _UNSEEN_SHARE = 0.02
 """Every value is taken to count in so many packets more, since some kinds of packet are in no class."""
 _FIRST_TOLL_BITS = 0.5
-_TOLL_GROWTH = 4
+_TOLL_GROWTH = 16
+_FEW_TABLES = 2
 _MINOR_CUT_SHARE = 0.7
 _MINOR_CUT_BITS = 8
 
@@ -139,7 +140,8 @@ class Recutter:
     def _pinned(self, split: _Split, cut: int, is_late: Flags) -> Flags:
         """Say which units cannot change sides.
 
-        They are those of segments away from the cut, and the tables whose chain would then be too long.
+        They are those of segments away from the cut, and the tables whose chain would then be too long. A
+        table farther up such a chain may run again behind the cut, since the chain is broken below it.
         """
         graph = self._graph
         beside = 1 << split.segments[cut] | 1 << split.segments[cut + 1]
@@ -147,8 +149,9 @@ class Recutter:
         ending_at, beginning_at = _chain_stages(graph, near)
         is_pinned: Flags = ~self._is_repeatable
         for unit in near:
-            stages = ending_at[unit] if is_late[unit] else beginning_at[unit]
-            is_pinned[unit] = graph.units[unit].staged and stages > graph.model.stages
+            excess_stages = (ending_at[unit] if is_late[unit] else beginning_at[unit]) - graph.model.stages
+            may_run_again = graph.repeatable[unit] and not is_late[unit] and excess_stages > graph.spans[unit]
+            is_pinned[unit] = graph.units[unit].staged and excess_stages > 0 and not may_run_again
         return is_pinned
 
     def _split(self, assignment: Assignment, segments: list[int]) -> _Split:
@@ -183,19 +186,30 @@ class Recutter:
         return _Split(assignment, split.segments, runs, graph.classes.cut_bits(runs, split.segments))
 
     def _blamed(self, old: _Split, new: _Split) -> list[int]:
-        """List the units that have come into segments which do not pack: the tables, and what needs them."""
+        """List the units that are to pay more, since the segment that they have come into does not pack."""
         gained = [now & ~before for before, now in zip(old.runs, new.runs, strict=True)]
         blamed: set[int] = set()
         for segment in occupied_segments(gained):
             newcomers = units_in(segment, gained)
-            if not newcomers or self._graph.fits(units_in(segment, new.runs)):
-                continue
-            guilty: set[int] = set()
-            for unit in newcomers:
-                if self._is_table[unit] or not guilty.isdisjoint(self._graph.predecessors[unit]):
-                    guilty.add(unit)
-            blamed.update(guilty or newcomers)
+            if newcomers and not self._graph.fits(units_in(segment, new.runs)):
+                came_forward = bool(old.runs[newcomers[-1]] >> segment)
+                blamed.update(self._most_guilty(newcomers, came_forward=came_forward))
         return sorted(blamed)
+
+    def _most_guilty(self, newcomers: Sequence[int], *, came_forward: bool) -> Collection[int]:
+        """Of many tables, choose the half that has come farthest, so that the cut is found by bisection.
+
+        A few tables may be here only because some glue reads them, so that is blamed with them.
+        """
+        tables = [unit for unit in newcomers if self._is_table[unit]]
+        if len(tables) > _FEW_TABLES:
+            half = len(tables) // 2
+            return tables[half:] if came_forward else tables[:half]
+        guilty = set(tables)
+        for unit in newcomers:
+            if not guilty.isdisjoint(self._graph.predecessors[unit]):
+                guilty.add(unit)
+        return guilty or newcomers
 
 
 def _worst_of(cuts: Collection[int], split: _Split) -> int | None:
