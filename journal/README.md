@@ -14,6 +14,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Holding the interpreter against simple_switch](agreeing-with-simple-switch.md)
 - [A frame that stays as it arrived](a-frame-that-stays-as-it-arrived.md)
 - [Searching for splits](searching-for-splits.md)
+- [Cutting by flows](cutting-by-flows.md)
 - [Carrying less than whole fields](carrying-less.md)
 - [Any value in any room](any-value-in-any-room.md)
 - [The plain split, and a search that cannot get worse](the-plain-split.md)

@@ -30,3 +30,12 @@ The outside check (check_plan.py) finds no fault in these. With `--down` it cann
 has lost one of its two switches: it wants a backup without the other, and rejects any route over the one that is
 down. It reports that 57 times for `random` and 39 for `pods`. With switches that are down left out of the
 endpoints, it finds nothing.
+
+## The deadline refused what fitted
+
+With `--time-limit 10`, a tangled `kestrel` lost 2 deployments on an idle machine, 15 on a loaded one, and 18 on six cores. Its quickest
+splits alone take 30 core-seconds, so no schedule can meet every limit on every machine. Either the limit gives way or a tenant does.
+
+**Now the limit does.** It ends the search for fewer bytes, and a deployment without a place still gets its turn, as it already did when no limit
+was given. That took one option and one reason for refusal out of the code. Each program first gets the splitter's quickest answer, where
+it used to get a share of 40% of the time, so the overrun is as short as it can be: 11.9 s on those six cores, with none refused.

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Mapping
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 
@@ -92,9 +93,10 @@ def compile_version(
     program, entries, result = found
     result = with_omissions(result, find_omissions(request.program, request.entries))
     banks = segment_entries(program, result, entries)
+    fits_beside = partial(_fits_beside, program, entries, blobs, written_rows or {})
     segments = tuple(
         ChainSegment(
-            _segment_id(job, segment, bank, blobs, written_rows or {}),
+            _segment_id(job, segment, partial(fits_beside, segment, digest(bank))),
             segment.needs,
             tuple(_register(job, r, entries.presets.get(r.name)) for r in segment.registers),
         )
@@ -160,13 +162,7 @@ def _split(
     return result
 
 
-def _segment_id(
-    job: CompileJob,
-    segment: Segment,
-    bank: bytes,
-    blobs: Mapping[str, bytes],
-    written_rows: Mapping[str, int],
-) -> str:
+def _segment_id(job: CompileJob, segment: Segment, fits_beside: Callable[[str], bool]) -> str:
     """Name a segment. An unchanged one keeps its name, and so its switches, if its two banks fit there."""
     content = digest(segment.program)
     rivals = [
@@ -179,14 +175,28 @@ def _segment_id(
         return f"{job.deployment}:{content[:24]}"
     kept = rivals[-1][0]
     others = {other for name, other in rivals if name == kept}
-    if others != {digest(bank)} or not written_rows.keys().isdisjoint(segment.tables):
-        program = load_segment(segment.program)
-        ours = load_entries(bank, program)
-        for other in others:
-            theirs = ours if other == digest(bank) else load_entries(blobs[other], program)
-            if not fit_together(program, ours, theirs, written_rows):
-                return f"{job.deployment}:{content[:24]}.{job.version}"
-    return kept
+    return kept if all(map(fits_beside, others)) else f"{job.deployment}:{content[:24]}.{job.version}"
+
+
+def _fits_beside(
+    program: Program,
+    entries: Entries,
+    blobs: Mapping[str, bytes],
+    written_rows: Mapping[str, int],
+    segment: Segment,
+    bank: str,
+    other_bank: str,
+) -> bool:
+    """Say whether a segment's tables hold its new bank beside an earlier one. Both are given by digest.
+
+    A segment's tables are the source's, so the source stands in for it, which saves loading the segment.
+    """
+    written_here = {table: written_rows[table] for table in written_rows.keys() & segment.tables}
+    if bank == other_bank and not written_here:
+        return True
+    ours = entries.restrict(set(segment.tables))
+    theirs = ours if bank == other_bank else load_entries(blobs[other_bank], program)
+    return fit_together(program, ours, theirs, written_here)
 
 
 def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] | None) -> Register:

@@ -280,11 +280,7 @@ class Admission:
         if is_first and not job.earlier:
             fair_s = policy.queue_search_s * self._splitters / (self.compiling + 1)
             job = replace(job, search_s=min(policy.first_search_s, max(policy.edit_search_s, fair_s)))
-        compiled = yield from self.compile(job, subject.tenant)
-        if is_first and isinstance(compiled, Refusal) and not _is_proven(compiled):
-            longer = replace(job, improve=True, search_s=policy.last_chance_search_s)
-            compiled = yield from self.compile(longer, subject.tenant)
-        return compiled
+        return (yield from self.compile(job, subject.tenant))
 
     def compile_job(self, subject: Subject, limits: Limits, search_s: float) -> CompileJob:
         state = self._now().state

@@ -77,8 +77,7 @@ class Policy:
 
     edit_search_s: float = 0.3
     first_search_s: float = 3.0
-    last_chance_search_s: float = 8.0
-    """Processor time for the split of an edit, of a first version, and of one that would be refused."""
+    """Processor time for the split of an edit and of a first version. One that does not fit takes longer."""
     queue_search_s: float = 3.0
     """However many first versions wait, their searches together should take about this long."""
     most_splits: int = 8

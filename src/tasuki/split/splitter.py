@@ -339,7 +339,4 @@ def _start(memo: _Memo, fingerprints: dict[str, int], *, improve: bool) -> searc
     if memo.start is None:
         return None
     edited = frozenset(name for name, _ in fingerprints.items() ^ (memo.fingerprints or {}).items())
-    start = replace(
-        memo.start, edited=edited, carried_bytes=memo.start.carried_bytes or memo.start.usual_bytes
-    )
-    return replace(start, usual_bits=0, usual_bytes=0, carried_bytes=0) if improve else start
+    return replace(memo.start, edited=edited, seeks_gains=improve)

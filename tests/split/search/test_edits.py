@@ -78,7 +78,4 @@ def test_a_poor_start_is_improved_on_request():
     problem = random_problem(3, 60, passes=False)
     poor = search(problem, solver="hermes")
     assert search(problem, start=poor.restart).segments == poor.segments
-    assert (
-        search(problem, start=replace(poor.restart, usual_bits=0, usual_bytes=0, carried_bytes=0)).worst_bytes
-        < poor.worst_bytes
-    )
+    assert search(problem, start=replace(poor.restart, seeks_gains=True)).worst_bytes < poor.worst_bytes

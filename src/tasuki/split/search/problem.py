@@ -73,10 +73,11 @@ class Start:
     `carried` names the values on each cut. `edited` are the units whose code is changed, new or gone, so
     that their segments are new in any case. Any other new unit is taken for a step that its readers
     used to do by themselves.
-    `usual_bytes` is the least that has been carried since the last split from scratch, and `usual_bits` the
-    least estimate. The search will change a few more segments to get back there, so that bytes do not creep.
-    But where the old cuts still fit and carry no more than `carried_bytes`, it changes none. With all three
-    at 0 it looks for any gain that is worth its changes.
+
+    `carried_bytes` is its worst cut. Where its cuts still fit and carry no more, the search changes none,
+    unless it `seeks_gains`. `usual_bytes` is the least that has been carried since the last split from
+    scratch, and `usual_bits` the least estimate. A search that must change cuts will change a few more to get
+    back there, so that bytes do not creep.
     """
 
     segments: tuple[tuple[str, ...], ...]
@@ -86,6 +87,7 @@ class Start:
     usual_bytes: int = 0
     edited: frozenset[str] = frozenset()
     carried_bytes: int = 0
+    seeks_gains: bool = False
 
 
 @dataclass(frozen=True, slots=True)

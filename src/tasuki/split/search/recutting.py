@@ -192,18 +192,17 @@ class Recutter:
         for segment in occupied_segments(gained):
             newcomers = units_in(segment, gained)
             if newcomers and not self._graph.fits(units_in(segment, new.runs)):
-                came_forward = bool(old.runs[newcomers[-1]] >> segment)
-                blamed.update(self._most_guilty(newcomers, came_forward=came_forward))
+                blamed.update(self._most_guilty(newcomers, segment, old))
         return sorted(blamed)
 
-    def _most_guilty(self, newcomers: Sequence[int], *, came_forward: bool) -> Collection[int]:
+    def _most_guilty(self, newcomers: Sequence[int], segment: int, old: _Split) -> Collection[int]:
         """Of many tables, choose the half that has come farthest, so that the cut is found by bisection.
 
         A few tables may be here only because some glue reads them, so that is blamed with them.
         """
         tables = [unit for unit in newcomers if self._is_table[unit]]
         if len(tables) > _FEW_TABLES:
-            half = len(tables) // 2
+            half, came_forward = len(tables) // 2, old.runs[tables[0]] >> segment
             return tables[half:] if came_forward else tables[:half]
         guilty = set(tables)
         for unit in newcomers:

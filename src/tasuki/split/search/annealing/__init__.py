@@ -1,9 +1,10 @@
 """The default solver: simulated annealing over which segment each unit is in, and which are repeated.
 
-`walk` says what one move is, `prices` what a split is worth, `runs` how it cools, and `schedule`
-how time is spent.
+`walk` says what one move is, `prices` what a split is worth, `runs` how a walk cools, and `rounds` how time
+is spent. `schedule` says where to start, which after an edit is the split that `edits` has mended.
 """
 
-from tasuki.split.search.annealing.schedule import Effort, anneal, within
+from tasuki.split.search.annealing.rounds import Effort, within
+from tasuki.split.search.annealing.schedule import anneal
 
 __all__ = ["Effort", "anneal", "within"]

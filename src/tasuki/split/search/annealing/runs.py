@@ -64,7 +64,7 @@ class Runner:
         self._watchlist = Watchlist(graph.classes)
 
     def run(self, state: Assignment, run: Run, kept: Slots | None) -> Found:
-        """Anneal from `state`, and return the best split of the coldest stretch."""
+        """Anneal from `state`, and return the best split of the coldest stretch, recut."""
         moves = int(run.moves_per_table * self._open_tables(state, kept))
         stretches = max(_LEAST_STRETCHES, moves // _MOVES_PER_STRETCH)
         worst_bits = self._worst_bits(state)
@@ -83,7 +83,7 @@ class Runner:
             state, worst_bits = walked.last, walked.last_worst_bits
             if not self._watchlist.is_complete:
                 worst_bits = self._worst_bits(state)
-        return found
+        return self.recut(found.assignment, kept)
 
     def recut(self, state: Assignment, kept: Slots | None, *, thorough: bool = False) -> Found:
         """Improve the worst cuts of `state` by minimum cuts."""
@@ -91,9 +91,9 @@ class Runner:
         if (state, closed) not in self._recut:
             improved = self._recutter.improved(state, closed, thorough=thorough)
             self._recut[state, closed] = self._recut[improved, closed] = improved
-        return self.ranked(self._recut[state, closed], kept)
+        return self._ranked(self._recut[state, closed], kept)
 
-    def ranked(self, state: Assignment, kept: Slots | None) -> Found:
+    def _ranked(self, state: Assignment, kept: Slots | None) -> Found:
         """Give a split its rank, by a walk of no moves."""
         worst_bits = self._worst_bits(state)
         spaced, slots = (state, kept) if kept else self._spaced_out(state)
