@@ -26,7 +26,7 @@ replaces the other. Flows cannot swap two features between full switches, and on
   endless capacity of each pinned unit through the graph and back.
 - **Packing.** A table pays a toll to change sides. Raising it for all the newcomers of an overfull segment swung between too many
   tables before the cut and too many behind it. Raising it for the half that came farthest is a bisection: PINS fell from 433 bits to 323.
-- **One sweep is not enough.** In one planted program the first cut must get *dearer* before the second can reach its waist.
+- **One sweep is not enough.** One planted program stayed at 50 bytes until the sweeps went on past a cut that gained nothing.
 
 | no time given, so one round | before | with flows |
 |---|---|---|
@@ -35,15 +35,15 @@ replaces the other. Flows cannot swap two features between full switches, and on
 
 ## The worst packet mattered less than expected
 
-| feedback from a measured cut | fabric-tna | switch.p4 | freeRtr | chain 36 |
-|---|---|---|---|---|
-| none | 12 | 211 | 144 | 40 |
-| its worst packet as a new sample | 11 | 159 | 144 | 40 |
-| **the same, with all that the link really sent in it** | 11 | 119 | 139 | 36 |
-| every value counts a share more, chosen so that the estimate is right | 12 | 211 | 144 | 40 |
-| the same, but only the values on that cut | 12 | 80 | 144 | 35 |
+| feedback from a measured cut | switch.p4 | freeRtr | chain 36 |
+|---|---|---|---|
+| none | 211 | 144 | 40 |
+| its worst packet is a new sample, with all that the link really sent in it | 159 | 144 | 40 |
+| **the same for seven variants of that packet too** | 119 | 139 | 36 |
+| every value counts a share more, chosen so that the estimate is right | 211 | 144 | 40 |
+| the same, but only the values on that cut | 80 | 144 | 35 |
 
-The last row looks as good as the one that was kept, but it wandered: one chain went from 41 to 58 on the way. Neither of the last two was committed.
+The last row is better here than the one that was kept, but it wandered: one chain went from 41 to 58 on the way, and another from 25 to 43. Neither of the last two was committed.
 Counting the parts of each layout showed why no feedback closed the gap. It was flags for headers, which the estimate took as free,
 and packets that are dropped, which do not grow and were still sent everything. Those were for the compiler to mend.
 
@@ -55,10 +55,10 @@ unsatisfiable cores proves those and fails on others, so it runs only where the 
 A tangled program of 120 tables carried 1 byte in three segments or 4 in two, by the seed. A new segment begins as a second copy of a
 cut with one table between, and is gone at the next move.
 
-| in every other round | seeds that reach 1 byte | 24 tangled programs at 2 s: mean bytes, segments |
+| in every other round | seeds that reach 1 byte | tangled programs at 2 s: mean bytes, segments |
 |---|---|---|
-| nothing special | 10 of 20 | 7.4, 7.3 |
-| one segment more is paid for | 12 of 20 | 6.9, 7.6 |
+| nothing special | 11 of 20 | 7.4, 7.3 |
+| one segment more is paid for | 11 of 20 | 6.9, 7.6 |
 | exactly one more, with the units spread evenly | 12 of 20 | 7.0, 7.7 |
 | any number more, spread evenly | 24 of 24 | 6.7, 8.3 |
 | **the same, and then a run that sheds segments** | 24 of 24 | 6.6, 7.9 |
