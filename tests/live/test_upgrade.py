@@ -16,6 +16,7 @@ from tasuki.cluster import Role, running_cluster
 from tasuki.cluster.etcd import find_etcd
 from tasuki.software import PROTOCOL, SCHEMA
 from tests.live.test_fabric_changes import pods
+from tests.support.fabrics import without
 from tests.support.streams import Stream, patient_client, running_machines
 
 pytestmark = pytest.mark.timeout(400)
@@ -115,6 +116,19 @@ def test_one_machine_is_upgraded_and_goes_back_with_no_loss_until_its_racks_rest
 
         assert old.run("upgrade", "--state", state)[0] == 0
         assert old.runs(cluster.processes()["pod0-leaf0"].pid)
+        expect_registers_whole(client, stream)
+
+
+def test_a_racks_only_switch_restarts_too_and_its_registers_move_first(tmp_path):
+    state, new = tmp_path / "run", Version(tmp_path, "99.0")
+    with (
+        running_cluster(without(pods(2), "pod0-leaf1", "pod1-leaf1"), state) as cluster,
+        patient_client(cluster) as client,
+        closing(Stream(client, "across", 10, ("pod0-rack0", "pod1-rack0"))) as stream,
+    ):
+        assert new.run("upgrade", "--state", state)[0] == 0
+        assert all(new.runs(process.pid) for process in cluster.processes().values())
+        assert client.all_maintenance() == []
         expect_registers_whole(client, stream)
 
 

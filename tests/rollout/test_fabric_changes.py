@@ -1,15 +1,17 @@
 """Changes of the fabric and restarts, step by step, with packets flowing all the while."""
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Endpoint, Fabric
 from tasuki.rollout import AdminState, intent
-from tasuki.rollout.hardware import changes
+from tasuki.rollout.hardware import changes, trial
 from tasuki.rollout.hardware.records import Step, unpack
 from tasuki.rollout.hardware.trial import Verdict
+from tasuki.rollout.jobs import run_here
 from tests.rollout.scenario import Scenario, small_clos
 from tests.simulator.refits import RefittingWorld
 from tests.simulator.tenants import MODEL
@@ -156,3 +158,15 @@ def test_undoing_a_shrink_before_any_restart_gives_no_switch_the_small_model(clu
     assert cluster.leader.state.topology.installed().switches[host].model.stages == MODEL.stages
     cluster.until(lambda: cluster.fabric == first)
     cluster.expect_nothing_lost()
+
+
+def test_a_failure_that_has_just_cut_a_deployment_off_gets_no_change_refused(cluster):
+    with cluster.stalled():
+        for name in cluster.fabric.endpoints["pod0-rack0"].switches:
+            cluster.fail_node(name, "kill", 5)
+        cluster.wait(1)
+    wanted = replace(cluster.fabric, mtu_bytes=9000)
+    homes = {name: cluster.homes[name] for name in wanted.neighbours}
+    decide = partial(changes.begin, wanted=wanted, author="operator", homes=homes)
+    trying = trial.try_and_commit(lambda: cluster.situation, None, decide, dry=True)
+    assert not run_here(trying, cluster.network).reasons

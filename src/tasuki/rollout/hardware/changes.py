@@ -77,10 +77,9 @@ def begin(given: Situation, wanted: Fabric, author: str, homes: Mapping[str, Hom
         )
     if given.state.is_stopped:
         raise ConflictError("The cluster is stopped. Start it before you change its fabric.")
-    for name in sorted(
-        (present.switches.keys() & wanted.endpoints) | (present.endpoints.keys() & wanted.switches)
-    ):
-        raise InputError(f"{name} cannot turn from a switch into a rack, or back. Give it another name.")
+    kept = present.neighbours.keys() & wanted.neighbours.keys()
+    if turned := sorted(name for name in kept if (name in present.switches) != (name in wanted.switches)):
+        raise InputError(f"{turned[0]} cannot turn from a switch into a rack, or back. Give it another name.")
     reasons: list[Reason] = []
     for release in _in_use(given.state):
         reasons += conflicts(release.chain, topology.wanted, wanted)

@@ -10,9 +10,9 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 
 from tasuki.errors import ConflictError
-from tasuki.fabric import Reason, Refusal
+from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.forwarding import Pipeline
-from tasuki.place import Network, Outage, Placement, first_limits, lacks_room
+from tasuki.place import Network, Outage, Placement, Routing, first_limits, lacks_room
 from tasuki.place.network import View
 from tasuki.rollout import intent
 from tasuki.rollout.admission import Admission, Move
@@ -22,7 +22,7 @@ from tasuki.rollout.indexed import IndexedTable
 from tasuki.rollout.jobs import CallJob, Compiled, ForJob, Procedure, RouteJob, commit, run_here, until
 from tasuki.rollout.policy import Policy
 from tasuki.rollout.room import charges_of, wanted_by
-from tasuki.rollout.routes import harm
+from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Build, Deployment, Release, Stage, State
 from tasuki.rollout.upkeep import wanted_moves
@@ -64,7 +64,7 @@ def try_and_commit(
         return Verdict()
     needed = replace(asked, events=IndexedTable(), receipts={}, tallies=IndexedTable(), totals={})
     needed.set_topology(changes.topology_of(replace(before, state=asked)))
-    attempt = partial(_try, needed, before.observed, before.now_s, before.policy)
+    attempt = partial(_try, replace(before.fabric), needed, before.observed, before.now_s, before.policy)
     builds: dict[str, Build] = {}
     verdict: Verdict = yield ForJob(CallJob(partial(attempt, builds)))
     while unsplit := {name: limits for name, limits in verdict.to_split.items() if name not in builds}:
@@ -99,22 +99,50 @@ def _links_and_fabric(state: State) -> object:
 
 
 def _try(
-    state: State, observed: Observed, now_s: float, policy: Policy, builds: Mapping[str, Build]
+    present: Fabric,
+    state: State,
+    observed: Observed,
+    now_s: float,
+    policy: Policy,
+    builds: Mapping[str, Build],
 ) -> Verdict:
+    before = Situation(Network(present), state, observed, now_s, policy)
     draft = _under_way(state, observed, now_s, policy)
-    before = {name: draft.state.current(name) for name in draft.state.deployments}
     verdict = _move_misfits(draft, builds)
     if verdict.reasons:
         return verdict
-    reasons, slowed_links = list(_needed_for_ever(draft)), draft.fabric.slowed_links
-    for deployment in draft.state.deployments.values():
-        current, release = before[deployment.id], draft.state.next_release(deployment)
-        if current and release:
-            routing = _job_afterwards(draft, deployment, release).run(draft.network, charges_of(draft.state))
-            # What a slowed link carries now is no excuse for it.
-            load = {k: mbps for k, mbps in current.routing.load.items() if frozenset(k) not in slowed_links}
-            reasons += _about(deployment, harm(replace(current.routing, load=load), routing)[:1])
+    reasons = list(_needed_for_ever(draft))
+    for deployment in state.deployments.values():
+        if state.current(deployment.id):
+            reasons += _about(deployment, _harm_to(deployment.id, before, draft)[:1])
     return replace(verdict, reasons=tuple(reasons))
+
+
+def _harm_to(deployment: str, before: Situation, draft: Situation) -> tuple[Reason, ...]:
+    """List what a deployment's routes would lose by the change. A failure's cost does not count."""
+    state = before.state
+    away = state.under_maintenance().intersection(state.nodes.out_of_service).union(before.observed.down)
+    new = _routes_without(away | misfits(draft).retired_switches, draft, deployment)
+    if not harm(NO_ROUTES, new):
+        return ()
+    old = _routes_without(away, before, deployment)
+    # What a slowed link carries now is no excuse for it.
+    load = {link: mbps for link, mbps in old.load.items() if frozenset(link) not in draft.fabric.slowed_links}
+    return harm(replace(old, load=load), new)
+
+
+def _routes_without(away: frozenset[str], situation: Situation, deployment: str) -> Routing:
+    state = situation.state
+    release = state.next_release(state.deployments[deployment])
+    if release is None:
+        return NO_ROUTES
+    hosts = tuple(
+        tuple(c.switch for c in copies if c.switch not in away) for copies in release.placement.copies
+    )
+    job = RouteJob(
+        deployment, release.chain, hosts, release.placement.routes, Outage(away), {}, with_backups=False
+    )
+    return job.run(situation.network, charges_of(state))
 
 
 def _under_way(state: State, observed: Observed, now_s: float, policy: Policy) -> Situation:
@@ -193,21 +221,6 @@ def _suppose_moved(draft: Situation, deployment: Deployment, old: Release, new: 
     for switch, segment in wanted_by(None, release):
         pipeline = state.node(switch).pipeline
         draft.update_node(switch, pipeline=Pipeline(pipeline.number, (*pipeline.segments, segment)))
-
-
-def _job_afterwards(draft: Situation, deployment: Deployment, release: Release) -> RouteJob:
-    """Describe routing a release on the new fabric, while what is drained or down now is still away."""
-    state = draft.state
-    away = state.under_maintenance().intersection(state.nodes.out_of_service).union(draft.observed.down)
-    away |= misfits(draft).retired_switches
-    hosts = tuple(
-        tuple(copy.switch for copy in copies if copy.switch not in away)
-        for copies in release.placement.copies
-    )
-    outage = Outage(away)
-    return RouteJob(
-        deployment.id, release.chain, hosts, release.placement.routes, outage, {}, with_backups=False
-    )
 
 
 def _needed_for_ever(draft: Situation) -> Iterator[Reason]:

@@ -59,8 +59,8 @@ async def _refit(context: RequestContext, body: bytes, *, is_dry_run: bool) -> a
         *directory.orchestrators,
         *context.server.settings.store_members.values(),
     }
-    for name in sorted(control.intersection(wanted.neighbours)):
-        raise InputError(f"The fabric names a node {name}, which is the name of a control process.")
+    if taken := sorted(control.intersection(wanted.neighbours)):
+        raise InputError(f"The fabric names a node {taken[0]}, which is the name of a control process.")
     nodes = {name: directory.nodes[name] for name in context.situation.fabric.neighbours}
     homes = {name: Home(each.machine, each.device_id) for name, each in nodes.items()}
     decide = partial(changes.begin, wanted=wanted, author=context.caller.name, homes=homes)
