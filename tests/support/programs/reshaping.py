@@ -262,6 +262,13 @@ class _Draw:
         if self._chance(0.5):
             self._parameters.append(p4.Parameter(f"p{len(self._parameters)}", _BITS[target]))
             argument = p4.Param(len(self._parameters) - 1)
+            if _BITS[target] > 64 and self._chance(0.6):
+                mask = random.choice([0xFFFF << 56, 0xFFFF << 56, 0xFF << 48])
+                return op(
+                    "|",
+                    op("&", target, (1 << _BITS[target]) - 1 - mask),
+                    op("&", random.choice([argument, alike]), mask),
+                )
             return random.choice([argument, argument, op("^", target, argument), op("+", alike, argument)])
         return random.choice([alike, alike, Const(random.randint(0, _OPTIONS)), op("-", target, 1)])
 

@@ -12,6 +12,8 @@ from typing import Literal
 
 from tasuki.split.dataflow import NO_FACTS, Facts, Term, in_order
 
+_FEW_GATES = 16
+"""A condition on a selection that takes more goes by its arms alone, if they say anything."""
 _MOST_GATES = 48
 """Every packet pays for a condition in time, so one that is larger than this is taken to hold."""
 
@@ -86,8 +88,12 @@ class Conditions:
         """Holds in every packet of which all the facts hold, and in as few others as can be told."""
         implied = {lesser for fact in facts if self._is_parsed(fact) for lesser in fact.support - {fact}}
         weakened = [self._may_be((fact, _ZERO, False)) for fact in in_order(facts - implied)]
+        return self._all_that_fit(weakened)
+
+    def _all_that_fit(self, conditions: Iterable[Condition]) -> Condition:
+        """Joins the conditions, the smallest first, and leaves out those for which there are too few gates."""
         kept, size = [], 0
-        for condition in sorted(weakened, key=lambda condition: (condition.size, -condition.number)):
+        for condition in sorted(conditions, key=lambda condition: (condition.size, -condition.number)):
             if condition is not ALWAYS and size + condition.size <= _MOST_GATES:
                 kept.append(condition)
                 size += condition.size
@@ -156,8 +162,13 @@ class Conditions:
         if not parts:
             return self._by_support(question)
         if term.kind == "?":
-            return self.any_of([self.all_of(parts[:2]), self.all_of(parts[2:])])
-        return self.any_of(parts) if (term.kind == "and") == among else self.all_of(parts)
+            by_arms = self.any_of([parts[1], parts[3]])
+            exactly = self.any_of([self.all_of(parts[:2]), self.all_of(parts[2:])])
+            is_simpler = exactly.size > _MOST_GATES or (exactly.size > _FEW_GATES and by_arms is not ALWAYS)
+            return by_arms if is_simpler else exactly
+        if (term.kind == "and") == among:
+            return self.any_of(parts)
+        return self._all_that_fit(parts)
 
     def _by_support(self, question: _Question) -> Condition:
         """All that is known without looking into the term: it is 0 in a packet that lacks certain headers."""

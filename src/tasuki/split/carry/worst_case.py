@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 _MOST_FACTS = 3000
 _ATTEMPTS = ((False, 0.2), (True, 0.2))
 """Whether to go by cores, and the work allowed, at about a second a unit. Unlike a clock, it repeats."""
-_ATTEMPTS_WITH_GROWTH = ((False, 1.0),)
+_ATTEMPTS_WITH_GROWTH = ((False, 2.0),)
 
 
 Packet = Mapping[Term, int]

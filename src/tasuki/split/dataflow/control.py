@@ -14,6 +14,7 @@ from tasuki.split.dataflow.branches import Branches
 from tasuki.split.dataflow.model import Unit
 from tasuki.split.dataflow.moves import Moves
 from tasuki.split.dataflow.parsed import Parsed
+from tasuki.split.dataflow.slices import Slices
 from tasuki.split.dataflow.tables import apply_table
 from tasuki.split.dataflow.terms import NO_FACTS, Facts, Term, Terms, assuming
 
@@ -31,6 +32,7 @@ class Lowering:
     parsed: Parsed
     ledger: Ledger
     moves: Moves
+    slices: Slices
     units: list[Unit]
     validities: dict[Term, None]
 
@@ -177,7 +179,14 @@ class _Walk:
         return changed
 
     def _named(self, term: Term, field: p4.Field, site: str) -> Term:
-        """The term as a version of the field, which gives it its name unless it is only moved there."""
+        """The term as a version of the field, or of what that remembers."""
+        own = self._lowering.parsed.remembering.get(field, field)
+        if own.header.startswith("$"):
+            return self._named_part(term, field, site)
+        return self._lowering.slices.by_parts(term, own, lambda part: self._named_part(part, field, site))
+
+    def _named_part(self, term: Term, field: p4.Field, site: str) -> Term:
+        """The field gives the term its name, unless it is only moved there."""
         if term.label or term.kind == "const":
             return term
         if moved := self._lowering.moves.by_source(term, str(field), site):

@@ -11,6 +11,7 @@ from tasuki.split.dataflow.model import Dataflow, Departure, Growth, Step, Unit,
 from tasuki.split.dataflow.moves import Moves
 from tasuki.split.dataflow.parsed import Parsed
 from tasuki.split.dataflow.pruning import prune
+from tasuki.split.dataflow.slices import Slices
 from tasuki.split.dataflow.terms import NO_FACTS, Term, Terms, all_bits, assuming
 from tasuki.split.naming import with_stable_names
 from tasuki.split.parsing import (
@@ -33,7 +34,8 @@ def lower(program: p4.Program) -> Dataflow:
     wire, terms = wire_format(program), Terms()
     facts = parser_facts(program, wire)
     parsed = Parsed(program, wire, facts, terms)
-    lowering = Lowering(program, terms, parsed, Ledger({} if measures else None), Moves(terms), [], {})
+    ledger = Ledger({} if measures else None)
+    lowering = Lowering(program, terms, parsed, ledger, Moves(terms), Slices(program, terms), [], {})
 
     clock = program.intrinsic(p4.ARRIVAL_TIME)
     written = (

@@ -53,7 +53,8 @@ class Moves:
 
     def _where_present(self, source: Term) -> Term:
         """A field of an absent header is 0, so the facts about it need not hold without the header."""
-        valid = p4.valid(source.source.header) if source.source else None
+        field = (source.operands or (source,))[0].source
+        valid = field and p4.valid(field.header)
         return next((fact for fact in source.support if valid and fact.source == valid), self._terms.true)
 
     def _merged(self, selection: Term) -> _Sources | None:

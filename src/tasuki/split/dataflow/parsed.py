@@ -31,6 +31,7 @@ class Parsed(dict[p4.Field, Term]):
         self.remembered = {
             f: p4.Field(REMEMBERED, str(f)) for f in self.shown & _read_by_expressions(program)
         }
+        self.remembering = {pseudo: field for field, pseudo in self.remembered.items()}
         wide = (field for field in self.remembered if program.bits(field) >= _LEAST_MARKED_BITS)
         self.marks = {field: p4.Field(MARKED, str(field)) for field in wide}
         for header, context in facts.contexts.items():
