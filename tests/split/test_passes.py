@@ -11,6 +11,7 @@ from tasuki.split.carry import abstract, parts_of
 from tasuki.split.dataflow import lower
 from tasuki.split.packaging import compiled_split
 from tests.support.chains import differences
+from tests.support.programs import samples
 from tests.support.programs.drawing import draw
 from tests.support.programs.small import ADDRESS, FLAG, KIND, MARK, X, Y, program, reader, table
 
@@ -209,3 +210,15 @@ def test_a_packet_that_ingress_has_dropped_is_not_sent_the_header_that_egress_wo
     egress = program(adding, table("read", KIND, (Assign(ADDRESS, Param(0)),))).ingress
     source = replace(program(table("route", KIND, (Assign(p4.EGRESS_SPEC, Param(0)),))), egress=egress)
     assert carried_bytes(source, ALL_PASSES) == 2
+
+
+def test_an_absent_header_remembers_only_the_slice_that_was_written():
+    wide = Field("inner", "mark")
+    prefixing = Assign(wide, op("|", op("&", wide, 2**96 - 1), op("<<", Param(0), 96)))
+    source = program(
+        table("write", KIND, (prefixing,), (), then="write_strip"),
+        table("write_strip", ADDRESS, (p4.SetInvalid("inner"),), (), then="read"),
+        table("read", KIND, (Assign(p4.EGRESS_SPEC, op("+", Param(0), op("<", wide, Param(1)))),)),
+    )
+    source = replace(source, headers={**source.headers, "inner": samples.header("inner", mark=128)})
+    assert carried_bytes(source, ALL_PASSES - {"park"}) <= 9

@@ -4,7 +4,7 @@ Both are glue on one wide field, the *string*. Where a condition holds, bits are
 popped off it. The sender pushes values and pops into room, and the receiver pushes room and pops values.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import NamedTuple
@@ -61,6 +61,10 @@ def _where(when: p4.Expression, then: p4.Expression, otherwise: p4.Expression) -
     return then if when == ONE else p4.op("?", when, then, otherwise)
 
 
+def _negated(fact: p4.Expression) -> p4.Expression:
+    return fact.operands[0] if isinstance(fact, p4.Op) and fact.operator == "not" else p4.op("not", fact)
+
+
 def _lookup(key: p4.Expression, pairs: list[tuple[int, int]]) -> p4.Expression:
     cases = [p4.op("?", p4.op("==", key, given), found, 0) for given, found in pairs if found]
     return balanced("|", cases) if cases else ZERO
@@ -91,18 +95,19 @@ class _End:
         return p4.Field(self._name, name)
 
     def _evaluating(self, *conditional: Group | Room | None) -> Iterator[p4.Statement]:
+        """Each of their conditions gets a field, and so does every gate that two others share."""
         wanted = dict.fromkeys(each.when for each in conditional if each)
-        for gate in gates_of(wanted):
-            if gate in self._holds:
-                continue
+        gates = [gate for gate in gates_of(wanted) if gate not in self._holds]
+        users = Counter(operand for gate in gates for operand in gate.operands)
+        for gate in gates:
             operands = [self._holds[operand] for operand in gate.operands]
             if gate.subject:
                 self._holds[gate] = self._test(gate.subject, gate.values)
             elif gate.kind == "not":
-                self._holds[gate] = p4.op("not", *operands)
+                self._holds[gate] = _negated(operands[0])
             else:
                 self._holds[gate] = balanced("and" if gate.kind == "all" else "or", operands)
-            if gate in wanted:
+            if gate in wanted or (users[gate] > 1 and gate.size > 1):
                 field = self._scratch.field("holds", 1)
                 yield p4.Assign(field, self._holds[gate])
                 self._holds[gate] = field
@@ -117,6 +122,8 @@ class _End:
             held = field = subject.source or p4.EGRESS_SPEC
             if field.name != p4.VALID and not self._program.headers[field.header].metadata:
                 held = p4.op("?", p4.valid(field.header), field, 0)
+        if subject.ones == 1 and values == {0}:
+            return _negated(held)
         return balanced("or", [p4.op("==", held, value) for value in sorted(values)]) if values else ZERO
 
     def _pushing(
