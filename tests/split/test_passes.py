@@ -216,9 +216,9 @@ def test_an_absent_header_remembers_only_the_slice_that_was_written():
     wide = Field("inner", "mark")
     prefixing = Assign(wide, op("|", op("&", wide, 2**96 - 1), op("<<", Param(0), 96)))
     source = program(
-        table("write", KIND, (prefixing,), (), then="write_strip"),
-        table("write_strip", ADDRESS, (p4.SetInvalid("inner"),), (), then="read"),
+        *(table(f"write_{i}", KIND, (prefixing,), (), then=f"write_{i + 1}") for i in range(6)),
+        table("write_6", ADDRESS, (p4.SetInvalid("inner"),), (), then="read"),
         table("read", KIND, (Assign(p4.EGRESS_SPEC, op("+", Param(0), op("<", wide, Param(1)))),)),
     )
     source = replace(source, headers={**source.headers, "inner": samples.header("inner", mark=128)})
-    assert carried_bytes(source, ALL_PASSES - {"park"}) <= 9
+    assert carried_bytes(source, ALL_PASSES) == 5
