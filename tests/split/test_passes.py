@@ -222,3 +222,8 @@ def test_an_absent_header_remembers_only_the_slice_that_was_written():
     )
     source = replace(source, headers={**source.headers, "inner": samples.header("inner", mark=128)})
     assert carried_bytes(source, ALL_PASSES) == 5
+
+
+def test_a_rewritten_field_that_steers_the_parser_costs_only_the_parsers_choice():
+    source = program(table("write", KIND, (Assign(KIND, Param(0)),), then="read"), reader("read", KIND))
+    assert carried_bytes(source, ALL_PASSES) == 1

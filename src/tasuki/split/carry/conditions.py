@@ -91,7 +91,7 @@ class Conditions:
         return self._all_that_fit(weakened)
 
     def _all_that_fit(self, conditions: Iterable[Condition]) -> Condition:
-        """Joins the conditions, the smallest first, and leaves out those for which there are too few gates."""
+        """Joins the conditions, the smallest first, and leaves out those that take too many gates."""
         kept, size = [], 0
         for condition in sorted(conditions, key=lambda condition: (condition.size, -condition.number)):
             if condition is not ALWAYS and size + condition.size <= _MOST_GATES:

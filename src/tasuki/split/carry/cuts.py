@@ -45,7 +45,7 @@ class _Cutter:
             for use in (use for use in uses.values() if use.term.kind == "parsed"):
                 for care in demand.cases(use.term):
                     self._still_read.add(self._frame.occupied(use._replace(care=care)))
-            incoming = self._layout(earlier & uses.keys(), demand, k) if k else Layout()
+            incoming = self._layout(earlier & uses.keys(), demand, k, outgoing) if k else Layout()
             parts.append(Part(units, uses, incoming, outgoing))
             outgoing = incoming
         return parts[::-1]
@@ -66,18 +66,19 @@ class _Cutter:
         made = {point for point, i in writers.items() if i not in here and self._first_segment[i] < k}
         return made | {leaf for leaf in self._flow.parsed.values() if leaf.kind == "arrival" and k}
 
-    def _layout(self, crossing: Iterable[Term], demand: Demand, k: int) -> Layout:
+    def _layout(self, crossing: Iterable[Term], demand: Demand, k: int, later: Layout | None) -> Layout:
         passes = self._abstraction.passes
         # By name, so that a value keeps its place when an edit gives it another writer.
         by_name = sorted(crossing, key=lambda term: (term.description, term.index))
         values = [coding_of(term, demand, narrow="narrow" in passes) for term in by_name]
-        matched = best_matched(self._flow, values) if "park" in passes else None
+        matched = best_matched(self._flow, self._frame, values) if "park" in passes else None
         nodes = (self._abstraction.nodes[i] for i, first in self._first_segment.items() if first < k)
         done = sum(1 << node.number for node in nodes if isinstance(node, Unit))
         flags = {f: flag for f, flag in self._abstraction.points.flags.items() if not f.origins & ~done}
-        return Planner(self._flow, self._abstraction.points, passes, self._still_read).lay_out(
-            values, flags, matched
-        )
+        # A segment that is told the parser's choice cannot make it again, so it must pass it on.
+        choices = later.choices if later else self._frame.choices.values()
+        planner = Planner(self._flow, self._abstraction.points, passes, self._still_read, choices)
+        return planner.lay_out(values, flags, matched)
 
 
 def _check_sources(needed_here: Collection[Term], units: Sequence[Unit]) -> None:

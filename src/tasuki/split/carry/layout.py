@@ -19,7 +19,18 @@ from tasuki.split.carry.conditions import ALWAYS, NEVER, Condition, Conditions
 from tasuki.split.carry.points import Points
 from tasuki.split.carry.slots import Matched, Slot, free_bits
 from tasuki.split.carry.worst_case import Packet, most_excess
-from tasuki.split.dataflow import Dataflow, Demand, Growth, Term, Use, all_bits, in_order, validity_facts
+from tasuki.split.dataflow import (
+    Dataflow,
+    Demand,
+    Facts,
+    Growth,
+    Term,
+    Use,
+    all_bits,
+    in_order,
+    validity_facts,
+)
+from tasuki.split.parsing import Choice
 from tasuki.split.result import Pass
 
 _WIDEST_DECIDER_BITS = 6
@@ -45,7 +56,7 @@ class Room:
 
 @dataclass(frozen=True, slots=True)
 class Layout:
-    """The carried header has the `restored` fields, the flags, and then the string's head.
+    """The carried header has the `restored` fields, the parser's `choices`, flags, and the string's head.
 
     The string begins with the `deciding` groups. They always lie in the head, and their conditions test only
     what the parser finds, so the receiver can read them before it knows where the rest is.
@@ -55,6 +66,7 @@ class Layout:
     """
 
     restored: tuple[tuple[p4.Field, int], ...] = ()
+    choices: tuple[Choice, ...] = ()
     deciding: tuple[Group, ...] = ()
     groups: tuple[Group, ...] = ()
     rooms: tuple[Room, ...] = ()
@@ -78,7 +90,7 @@ class Layout:
     @property
     def fixed_bits(self) -> int:
         flags = bool(self.matched) + self.overflow_headers
-        return sum(bits for _, bits in self.restored) + flags
+        return sum(bits for _, bits in self.restored) + sum(choice.bits for choice in self.choices) + flags
 
     @property
     def bits(self) -> int:
@@ -105,21 +117,31 @@ class Layout:
 
 
 class Planner:
-    """Lays out one cut. `still_read` has the uses that later segments make of overwritable fields."""
+    """Lays out one cut. `still_read` has the uses that later segments make of overwritable fields.
 
-    def __init__(self, flow: Dataflow, points: Points, passes: Collection[Pass], still_read: Demand) -> None:
-        self._flow, self._passes, self._still_read = flow, passes, still_read
+    The cut may carry any of `choices`. It does where that frees some field by which the parser chose.
+    """
+
+    def __init__(
+        self,
+        flow: Dataflow,
+        points: Points,
+        passes: Collection[Pass],
+        still_read: Demand,
+        choices: Collection[Choice],
+    ) -> None:
+        self._flow, self._passes, self._still_read, self._choices = flow, passes, still_read, choices
         self._frame, self._partial = points.frame, points.partial
-        self._forwarded = flow.departure.forwarded
-        self._by_headers = self._conditions = Conditions(cache(self._frame.is_stable))
+        self._by_headers = Conditions(cache(self._frame.is_stable))
 
     def lay_out(
         self, values: Sequence[Coding], flags: Mapping[Term, Coding], matched: Matched | None
     ) -> Layout:
         """The shortest layout that is found, and of equals the simplest."""
-        layout = finest = self._measured(self._arranged(values, [], matched))
-        if layout.bytes > 1 and "overlay" in self._passes and (deciders := self._deciders(values, flags)):
-            finest = self._measured(self._arranged(values, deciders, matched))
+        layout = finest = self._measured(self._arranged(values, [], self._by_headers, matched))
+        if layout.bytes > 1 and "overlay" in self._passes:
+            overlaid = self._overlaid(values, flags, matched)
+            finest = self._measured(overlaid) if overlaid.deciding else layout
             layout = _shorter(layout, finest)
         if layout.matched and layout.bits % 8 == 1:
             layout = _shorter(self._measured(replace(layout, matched=None)), layout)
@@ -129,52 +151,64 @@ class Planner:
         # No field could hold a longer string, so such a cut is given a length that no budget allows.
         return bare if layout.string_bits > MAX_FIELD_BITS else _shorter(bare, layout)
 
-    def _deciders(self, values: Sequence[Coding], flags: Mapping[Term, Coding]) -> list[Coding]:
-        """The narrow values, and the further flags, on which enough bits depend to be worth their place."""
-        narrow = {
-            value.term: value for value in values if _can_decide(value) and value.term not in self._partial
-        }
+    def _overlaid(
+        self, values: Sequence[Coding], flags: Mapping[Term, Coding], matched: Matched | None
+    ) -> Layout:
+        """A layout that goes by the narrow values and flags on which enough bits depend to earn a place."""
+        candidates = self._candidates(values, flags)
+        conditions = self._by_headers.deciding_by(_headers_needed(candidates))
+        decided_bits: Counter[Term] = Counter()
+        for condition, bits in _weights(self._arranged(values, candidates, conditions, None)).items():
+            decided_bits.update(dict.fromkeys(condition.subjects, abs(bits)))
+        deciders = [value for value in candidates if decided_bits[value.term] >= _LEAST_DECIDED_BITS]
+        return self._arranged(values, deciders, conditions.deciding_by(_headers_needed(deciders)), matched)
+
+    def _candidates(self, values: Sequence[Coding], flags: Mapping[Term, Coding]) -> list[Coding]:
+        """What could decide, made right in every packet that has its headers, since all such test it."""
+        narrow = {each.term: each for each in values if _can_decide(each) and each.term not in self._partial}
         cases = [care | value.term.support for value in values for care in value.cases if value.bits > 2]
         cases += (care for parsed in self._still_read.uses for care in self._still_read.cases(parsed))
+        forwarded = {self._flow.departure.forwarded}
         for facts in dict.fromkeys(cases):
             # The latest facts about headers say most, and those before them are seldom worth a bit.
             known = facts & flags.keys()
-            latest = in_order(known - {self._forwarded})[-_FLAGS_PER_CASE:]
-            for flag in (flags[fact] for fact in (*latest, *known & {self._forwarded})):
+            latest = in_order(known - forwarded)[-_FLAGS_PER_CASE:]
+            for flag in (flags[fact] for fact in (*latest, *known & forwarded)):
                 if not (flag.term.kind == "among" and flag.term.operands[0] in narrow):
                     narrow.setdefault(flag.term, flag)
-        decided_bits: Counter[Term] = Counter()
-        for condition, bits in _weights(self._arranged(values, list(narrow.values()), None)).items():
-            decided_bits.update(dict.fromkeys(condition.subjects, abs(bits)))
-        return [value for term, value in narrow.items() if decided_bits[term] >= _LEAST_DECIDED_BITS]
+        return [replace(value, cases=(validity_facts(value.use.care),)) for value in narrow.values()]
 
     def _arranged(
-        self, values: Sequence[Coding], deciders: Sequence[Coding], matched: Matched | None
+        self,
+        values: Sequence[Coding],
+        deciders: Sequence[Coding],
+        conditions: Conditions,
+        matched: Matched | None,
     ) -> Layout:
-        # A decider is tested in more packets than the program cares about, so it must be right in them.
-        exact = {value.term: replace(value, cases=(validity_facts(value.use.care),)) for value in deciders}
-        deciding = _grouped(exact.values(), self._by_headers)
-        if exact:
-            self._conditions = self._conditions.deciding_by({t: value.cases[0] for t, value in exact.items()})
-        conditions = self._conditions
+        deciding, flow = {value.term for value in deciders}, self._flow
         layout = Layout(
-            tuple((field, self._flow.program.bits(field)) for field in self._flow.parser_facts.restored),
-            deciding,
-            _grouped((value for value in values if value.term not in exact), conditions),
+            restored=tuple((field, flow.program.bits(field)) for field in flow.parser_facts.restored),
+            deciding=_grouped(deciders, self._by_headers),
+            groups=_grouped((value for value in values if value.term not in deciding), conditions),
         )
-        rooms = (
-            Room(when, _first(slots, layout.string_bits)) for when, slots in self._free(conditions).items()
-        )
-        layout = replace(layout, rooms=tuple(room for room in rooms if room.slots and room.when is not NEVER))
-        if not matched:
+        if not layout.string_bits:
             return layout
-        return replace(layout, matched=Room(conditions.may_hold(frozenset({matched.valid})), matched.slots))
+        free = {when: slots for when, slots in self._free(conditions).items() if when is not NEVER}
+        choices = (self._frame.choices.get(slot.field) for slots in free.values() for slot in slots)
+        return replace(
+            layout,
+            choices=tuple(dict.fromkeys(filter(None, choices))),
+            rooms=tuple(Room(when, _first(slots, layout.string_bits)) for when, slots in free.items()),
+            matched=Room(conditions.may_hold(frozenset({matched.valid})), matched.slots) if matched else None,
+        )
 
     def _free(self, conditions: Conditions) -> dict[Condition, list[Slot]]:
         """Bits that nobody reads are free wherever their header is, and the others where nobody cares."""
         flow = self._flow
         free: dict[Condition, list[Slot]] = defaultdict(list)
         for field in self._frame.overwritable:
+            if field in self._frame.choices and self._frame.choices[field] not in self._choices:
+                continue
             parsed = flow.parsed[field]
             present = conditions.may_hold(frozenset({flow.parsed[p4.valid(field.header)]}))
             read_bits = self._still_read.bits(parsed)
@@ -199,6 +233,10 @@ class Planner:
         return replace(
             layout, overflow_headers=overflow_bytes.bit_length(), excess_bits=excess_bits, worst_packet=packet
         )
+
+
+def _headers_needed(deciders: Iterable[Coding]) -> dict[Term, Facts]:
+    return {value.term: value.cases[0] for value in deciders}
 
 
 def _grouped(values: Iterable[Coding], conditions: Conditions) -> tuple[Group, ...]:

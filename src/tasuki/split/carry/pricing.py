@@ -73,10 +73,11 @@ class Pricing:
 
     def overhead_bits(self) -> list[int]:
         """The last is that of a packet which needs no value, and still has the header's fixed part."""
-        flow, program = self._flow, self._flow.program
-        rooms = [(flow.parsed[p4.valid(f.header)], program.bits(f)) for f in self._points.frame.overwritable]
+        flow, program, frame = self._flow, self._flow.program, self._points.frame
+        rooms = [(flow.parsed[p4.valid(f.header)], program.bits(f)) for f in frame.overwritable]
         fixed_bits = sum(map(program.bits, flow.parser_facts.restored))
-        if "park" in self._passes and (matched := best_matched(flow, self._points.codings.values())):
+        fixed_bits += sum(choice.bits for choice in set(frame.choices.values()))
+        if "park" in self._passes and (matched := best_matched(flow, frame, self._points.codings.values())):
             rooms.append((matched.valid, free_bits(matched.slots)))
             fixed_bits += 1
         room_bits = self._samples.total(rooms) + 8 * self._grown_bytes(dropped=False)

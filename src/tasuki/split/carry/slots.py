@@ -1,17 +1,19 @@
 """Bits of the tenant's own headers that can hold values between segments.
 
 That is safe where no later segment can tell. Every segment parses the frame anew, so a slot never steers the
-parser, unless its bits are known and put back first. And nothing may need the field as it arrived: no later
-table, nothing that the parser makes of it, and not the packet that leaves.
+parser, unless its bits are known and put back first, or the parser is told its way. And nothing may need
+the field as it arrived: no later table, nothing that the parser makes of it, and not the packet that leaves.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 
 from tasuki import p4
 from tasuki.split.carry.coding import Coding
-from tasuki.split.dataflow import Dataflow, Term, Use
-from tasuki.split.parsing import SWITCH_HEADERS
+from tasuki.split.dataflow import Dataflow, Demand, Term, Use
+from tasuki.split.parsing import SWITCH_HEADERS, Choice
+
+_LEAST_GAIN = 4
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,11 +34,16 @@ class Matched:
 
 
 class Frame:
-    """`overwritable` are the fields that some packet does not leave with as they came."""
+    """`overwritable` are the fields that some packet does not leave with as they came.
+
+    Those in `choices` steer the parser, and so are room only on a cut that carries its choice.
+    """
 
     def __init__(self, flow: Dataflow, *, in_place: bool) -> None:
         self._flow = flow
-        self.overwritable = _overwritable_fields(flow) if in_place else []
+        rewritten = _rewritten_steering(flow) if in_place else {}
+        self.overwritable = _overwritable_fields(flow, rewritten) if in_place else []
+        self.choices = {field: rewritten[field] for field in self.overwritable if field in rewritten}
         self._is_overwritable = set(self.overwritable)
 
     def on_the_wire(self, field: p4.Field) -> p4.Field:
@@ -70,14 +77,15 @@ class Frame:
         return [use for use in self._flow.departure.kept.values() if any(self.occupied(use))]
 
 
-def best_matched(flow: Dataflow, values: Iterable[Coding]) -> Matched | None:
+def best_matched(flow: Dataflow, frame: Frame, values: Iterable[Coding]) -> Matched | None:
     """The header whose matched bits these values gain most from."""
     values = list(values)
     best, most_bits = None, 0
     for header, context in sorted(flow.parser_facts.contexts.items()):
         valid = flow.parsed[p4.valid(header)]
         widest = dict(sorted(context.matched, key=lambda m: (m[0], m[1].mask.bit_count(), m[1].mask)))
-        slots = tuple(Slot(f, m.mask, m.value) for f, m in widest.items() if m.mask and _is_plain(f, flow))
+        usable = {f: m for f, m in widest.items() if m.mask and _is_plain(f, flow) and f not in frame.choices}
+        slots = tuple(Slot(f, m.mask, m.value) for f, m in usable.items())
         bits = min(free_bits(slots), sum(value.bits for value in values if valid in value.when))
         if bits > most_bits:
             best, most_bits = Matched(valid, slots), bits
@@ -88,12 +96,35 @@ def free_bits(slots: Iterable[Slot]) -> int:
     return sum(slot.bits.bit_count() for slot in slots)
 
 
-def _overwritable_fields(flow: Dataflow) -> list[p4.Field]:
+def _rewritten_steering(flow: Dataflow) -> dict[p4.Field, Choice]:
+    """The fields that steer the parser, and that a table gives a value much wider than the choice.
+
+    One that gets only constants and copies costs a few facts as it is.
+    """
+    rewritten = {}
+    for field, choice in flow.parser_facts.choices.items():
+        if (leaving := flow.departure.fields.get(field)) and flow.wire.homes.get(
+            field.header
+        ) == field.header:
+            results = (use for use in Demand([leaving], _is_fact).uses.values() if use.term.kind == "result")
+            if any(
+                use.bits.bit_count() >= _LEAST_GAIN * choice.bits and not use.term.choices for use in results
+            ):
+                rewritten[field] = choice
+    return rewritten
+
+
+def _is_fact(term: Term) -> bool:
+    return term.ones == 1
+
+
+def _overwritable_fields(flow: Dataflow, replayed: Container[p4.Field]) -> list[p4.Field]:
     departure, facts, fields = flow.departure, flow.parser_facts, []
     for name, home in flow.wire.homes.items():
         for field in flow.program.headers[name].all_fields():
             always_leaves = field in departure.kept and name not in departure.valid
-            is_looked_at = field in facts.steering or p4.Field(home, field.name) in facts.peeked
+            steers = field in facts.steering and field not in replayed
+            is_looked_at = steers or p4.Field(home, field.name) in facts.peeked
             if _is_plain(field, flow) and not is_looked_at and not always_leaves:
                 fields.append(field)
     return fields

@@ -85,6 +85,7 @@ class _End:
         }
         self._deciders: dict[Term, p4.Field] = {}
         widths = {field.name: bits for field, bits in layout.restored}
+        widths |= {choice.field.name: choice.bits for choice in layout.choices}
         widths |= {"matched": int(bool(layout.matched)), **{flag.name: 1 for flag in self._overflow}}
         widths["head"] = layout.head_bits
         carried = p4.Header(self._name, {name: p4.FieldType(bits) for name, bits in widths.items() if bits})
@@ -181,7 +182,10 @@ class Receiver(_End):
             states.append(p4.ParserState(f"{header.name}_test", (), (flag,), (present,), following))
             following = states[-1].name
         for header in self.headers[:1]:
-            restored = (p4.Assign(field, self._own(field.name)) for field, _ in self._layout.restored)
+            told = [field for field, _ in self._layout.restored] + [
+                each.field for each in self._layout.choices
+            ]
+            restored = (p4.Assign(field, self._own(field.name)) for field in told)
             states.append(p4.ParserState(header.name, (*extract(header), *restored), default=following))
         return states[::-1]
 
@@ -245,6 +249,7 @@ class Sender(_End):
         layout = self._layout
         items: list[Item] = [p4.SetValid(header.name) for header in self.headers[:1]]
         items += (p4.Assign(self._own(field.name), kept) for field, kept in self._kept.items())
+        items += (p4.Assign(self._own(choice.field.name), choice.field) for choice in layout.choices)
         sent = {value.term: self._sent(value, items) for value in layout.values}
         self._deciders = {value.term: sent[value.term] for value in layout.deciders}
         if not layout.string_bits:

@@ -15,7 +15,7 @@ from tasuki.split.emit.departure import depart
 from tasuki.split.emit.link import Receiver, Sender
 from tasuki.split.emit.units import UnitWriter
 from tasuki.split.emit.values import LOCALS, ZERO, Scratch, Values
-from tasuki.split.parsing import PREFIX, SWITCH_HEADERS, checksum_fields, overran_skip
+from tasuki.split.parsing import CHOICES, PREFIX, SWITCH_HEADERS, Choice, checksum_fields, overran_skip
 
 _START = f"{PREFIX}start"
 
@@ -101,8 +101,22 @@ class _Writer:
         }
         fix_length = self._reads(p4.PACKET_LENGTH) or p4.PACKET_LENGTH in checked
         first = self._receiver.first_states(start, fix_length=fix_length)
-        states += [*first, *map(self._receiver.restoring, wire.parser.states.values())]
+        states += [*first, *map(self._receiver.restoring, self._source_states())]
         return p4.Parser(first[0].name if first else start, {state.name: state for state in states})
+
+    def _source_states(self) -> Iterator[p4.ParserState]:
+        """They follow the choices that came with the packet, and note those that are to go on with it."""
+        told = {choice.state: choice for choice in self._part.incoming.choices}
+        asked = {choice.state: choice for choice in self._choices()}
+        for name, state in self._flow.wire.parser.states.items():
+            if name in told:
+                yield told[name].replaying(state)
+            else:
+                yield from asked[name].noting(state) if name in asked else [state]
+
+    def _choices(self) -> tuple[Choice, ...]:
+        """A cut carries all the choices that the one before it does."""
+        return (self._part.outgoing or self._part.incoming).choices
 
     def _reads(self, field: p4.Field | None) -> bool:
         return field is not None and (
@@ -135,6 +149,8 @@ class _Writer:
                 headers[name] = replace(header, fields=fields)
         in_front = self._receiver.headers + (self._sender.headers if self._sender else [])
         headers |= {header.name: header for header in in_front}
+        if choices := {choice.field.name: p4.FieldType(choice.bits) for choice in self._choices()}:
+            headers[CHOICES] = p4.Header(CHOICES, choices, metadata=True)
         if self._scratch.fields:
             headers[LOCALS] = p4.Header(LOCALS, self._scratch.fields, metadata=True)
         return headers | self._scratch.headers

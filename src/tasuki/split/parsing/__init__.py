@@ -3,6 +3,7 @@
 from tasuki.split.parsing.constants import Constants, parser_constants
 from tasuki.split.parsing.facts import Context, ParserFacts, parser_facts
 from tasuki.split.parsing.lengths import PARSED_BYTES, noting_lengths, varbit_bits
+from tasuki.split.parsing.replay import CHOICES, Choice
 from tasuki.split.parsing.stacks import without_stacks
 from tasuki.split.parsing.steps import (
     PREFIX,
@@ -15,9 +16,11 @@ from tasuki.split.parsing.steps import (
 from tasuki.split.parsing.wire import WireFormat, overran_skip, wire_format
 
 __all__ = [
+    "CHOICES",
     "PARSED_BYTES",
     "PREFIX",
     "SWITCH_HEADERS",
+    "Choice",
     "Constants",
     "Context",
     "ParserFacts",

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki import p4
+from tasuki.split.parsing.replay import Choice, choices_by_field
 from tasuki.split.parsing.steps import SWITCH_HEADERS, following, step_expressions, step_reads, step_writes
 from tasuki.split.parsing.wire import WireFormat
 
@@ -42,7 +43,7 @@ class ParserFacts:
     or a hash of the payload may see before they are extracted.
 
     `steering` are the fields that decide which way the parser goes, however indirectly, and `sources` those
-    that each written field may be made of.
+    that each written field may be made of. Those in `choices` steer it only there.
 
     `restored` are the fields that differ from switch to switch and steer the parser, so that every cut
     must carry them. `first_only` are those that differ and do not, with what the parser makes of them, and
@@ -55,6 +56,7 @@ class ParserFacts:
     peeked: frozenset[p4.Field]
     written: frozenset[p4.Field]
     steering: frozenset[p4.Field]
+    choices: Mapping[p4.Field, Choice]
     sources: Mapping[p4.Field, tuple[p4.Field, ...]]
     restored: tuple[p4.Field, ...]
     first_only: frozenset[p4.Field]
@@ -65,10 +67,11 @@ def parser_facts(program: p4.Program, wire: WireFormat) -> ParserFacts:
     states = wire.parser.states.values()
     flows = [(step_reads(s, program), step_writes(s, program)) for state in states for s in state.steps]
     sources = _sources(flows)
-    steering = {key for state in states for key in state.keys if isinstance(key, p4.Field)}
-    steering.update(*(reads for reads, writes in flows if not writes))
-    read = steering.union(*(reads for reads, _ in flows))
-    steering.update(*[sources.get(field, ()) for field in steering])
+    keys = {key for state in states for key in state.keys if isinstance(key, p4.Field)}
+    checked = set[p4.Field]().union(*(reads for reads, writes in flows if not writes))
+    read = keys.union(*(reads for reads, _ in flows))
+    indirect = checked.union(*(sources.get(field, ()) for field in keys | checked))
+    steering, choices = keys | indirect, choices_by_field(wire.parser, wire.looping)
 
     restored, first_only = [], set()
     for field in filter(None, [p4.INGRESS_PORT, program.intrinsic(p4.ARRIVAL_TIME)]):
@@ -86,6 +89,7 @@ def parser_facts(program: p4.Program, wire: WireFormat) -> ParserFacts:
         _peeked(wire),
         frozenset(sources),
         frozenset(steering),
+        {field: choice for field, choice in choices.items() if field not in indirect},
         {field: tuple(sorted(made_of)) for field, made_of in sources.items()},
         tuple(restored),
         frozenset(first_only),

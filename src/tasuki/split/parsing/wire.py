@@ -26,6 +26,7 @@ class WireFormat:
     `headers` are the source's, the shadows and the logs'. `edited` are the headers that the parser
     writes by other means than extracting them. `homes` gives, for a header of the source, the one in `order`
     that is on the wire exactly where it is valid. A header that has no such one is left out.
+    `looping` are the states that a packet may pass more than once.
     """
 
     parser: p4.Parser
@@ -35,6 +36,7 @@ class WireFormat:
     extracted: frozenset[str]
     edited: frozenset[str]
     homes: Mapping[str, str]
+    looping: frozenset[str]
 
 
 def wire_format(program: p4.Program) -> WireFormat:
@@ -65,7 +67,8 @@ def wire_format(program: p4.Program) -> WireFormat:
     for state, names in first_rounds.items():
         copies = (step for step in states[state].steps if isinstance(step, p4.CopyHeader))
         homes |= {copy.target: copy.source for copy in copies if copy.target in names - edited}
-    return WireFormat(p4.Parser(parser.start, states), headers, order, tuple(logs), extracted, edited, homes)
+    parser, looping = p4.Parser(parser.start, states), frozenset[str]().union(*loops)
+    return WireFormat(parser, headers, order, tuple(logs), extracted, edited, homes, looping)
 
 
 def _with_loop_heads_peeled(parser: p4.Parser) -> tuple[p4.Parser, dict[str, set[str]]]:
