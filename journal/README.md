@@ -18,6 +18,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Carrying less than whole fields](carrying-less.md)
 - [Any value in any room](any-value-in-any-room.md)
 - [The plain split, and a search that cannot get worse](the-plain-split.md)
+- [Committing edits, cut by cut](committing-edits.md)
 - [Packing stages, and proving optima](packing-stages.md)
 - [Starting an edit from the last split](edits-from-the-last-split.md)
 - [A second generator, as a guard against overfitting](a-second-generator.md)
