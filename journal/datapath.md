@@ -89,6 +89,18 @@ follows the demand routed through it"). Offered 2.4 Mpps, the fabric then delive
 balances cores by weight. The host was also taking 5 to 7% of the time in those two runs, but a third on a quiet host still shed
 7%. The next commit on `priorities.py` takes it out.
 
+## The busiest switch absorbs every shortage
+
+With trains, 3 Mpps held, but a drain of 80 switches and an edit every 3 s still lost 0.2%, as `hold_overflow` and `link_overload`.
+The kernel gives light threads all that they ask for, so a shortage falls wholly on those that want most: the switches of the largest
+tenant, which need 0.3 of a core, got 0.2. Flips wait behind their queues, and a hold has room for only 2.3 s of that tenant. Two things were changed
+together, and the same drain then lost nothing.
+
+- **Loaders go behind their switch.** A drain starts dozens, and they had shared what was left equally with the busy switches.
+- **Batches grow to 40 ms while a node is starved.** Switches took 15 cores for 125,000 wake-ups a second, and 11 for the 64,000 of a full
+  machine, at the same rate. At first any notice did this. But the burst after a flip brings one too, and the median delay doubled. It now takes
+  a queue that has stood for 250 ms.
+
 ## Registers
 
 Cells were collected and applied one by one in Python, which took 4.4 cores with a million flows. Two C functions

@@ -85,5 +85,7 @@ In the model, offered twice what it carries, of which 30% is within demand, with
 
 ## What remains
 
-The order of shedding rests on time. Excess is gone about 1.5 s after a queue begins to stand, and traffic within demand is limited
-after 2 s. A node that its demand alone nearly fills may take longer than that to drain what the excess left.
+The order of shedding rests on time. A port's burst of one second is not marked, so when all of `kestrel` stepped from next to nothing
+to 4 Mpps, the surplus of 1 Mpps passed for demand for 3 s. With a wait of 2 s, 272,000 packets within demand were shed. The wait is now 4 s. A smaller
+burst would be no cure, since a host that runs late sends just such a burst. But a machine that demand alone nearly fills can still take longer than
+that to drain what a surge left, and the busiest links' queues overflow after about a second.

@@ -57,6 +57,11 @@ def become_solver() -> None:
     os.nice(max(_SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS - os.nice(0)))
 
 
+def become_loader() -> None:
+    """Behind its switch, as solvers are. A drain starts dozens, which would starve busy switches."""
+    os.nice(_NODES_BEHIND_BY)
+
+
 def become_compiler() -> None:
     """Behind all others, since nothing waits for a segment's machine code.
 

@@ -8,6 +8,7 @@ import statistics
 import pytest
 
 from tasuki.emulator.datapath import Rate
+from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
 from tasuki.emulator.node.overload import Overload, heaviest, send_notices
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S, Limit, Policer
 from tasuki.forwarding import Phase
@@ -129,6 +130,15 @@ def test_a_limit_returns_to_just_under_what_was_carried_once_the_queue_has_gone(
         let_in_pps.append(limit.pps)
     limit.relax()
     assert 0.9 < limit.pps / statistics.mean(let_in_pps[:-1]) < 1
+
+
+def test_batches_are_at_their_longest_for_a_while_after_a_node_has_starved():
+    load = MachineLoad(0)
+    load.note_starved(STEP_S, 0)
+    assert load.batch_interval_s(1e6, 0) < LONGEST_BATCH_S
+    load.note_starved(1, 0)
+    assert load.batch_interval_s(1e6, 1) == LONGEST_BATCH_S
+    assert load.batch_interval_s(1e6, 10) < LONGEST_BATCH_S
 
 
 def test_only_the_deployments_that_load_a_node_are_told():

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection, Pipe
 from typing import Any, NamedTuple, NoReturn, TypeVar, TypeVarTuple, cast
 
+from tasuki import priorities
 from tasuki.errors import UnavailableError
 
 T = TypeVar("T")
@@ -125,6 +126,7 @@ def _serve(connection: Connection) -> NoReturn:
     """Ends with its switch, whose end of the connection then closes."""
     try:
         gc.disable()
+        priorities.become_loader()
         # A link must close when its switch closes it or dies, so no copy of one may stay open here.
         os.closerange(0, connection.fileno())
         os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))

@@ -168,6 +168,8 @@ class Hosts:
         notices = take_notices(self._directory, self._notices)
         if not notices and not self._next_step:
             return
+        if self._load and EVERY_DEPLOYMENT in notices:
+            self._load.note_starved(notices[EVERY_DEPLOYMENT], time.monotonic())
         with self._turn():
             self.collect_counts()
             for vni, policer in self._policers.items():

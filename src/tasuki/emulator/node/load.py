@@ -8,12 +8,16 @@ import os
 from pathlib import Path
 from typing import NamedTuple
 
-LONGEST_BATCH_S = 0.02
+LONGEST_BATCH_S = 0.04
 # The load from which each interval is used. Each is a multiple of the next, so that the instants at which
 # two endpoints read fall together even if they judge the load differently.
-_BATCH_INTERVALS_S = ((0.75, LONGEST_BATCH_S), (0.55, 0.01), (0.4, 0.005), (0.25, 0.0025))
+_BATCH_INTERVALS_S = ((0.75, 0.02), (0.55, 0.01), (0.4, 0.005), (0.25, 0.0025))
 # A batch of this many pays for its wake-ups, so a longer interval would only add delay.
-_AMPLE_PACKETS = 256
+_AMPLE_PACKETS, _AMPLE_FROM_S = 256, 0.02
+# How long batches stay at their longest after a node has fallen behind for want of a core.
+_STARVED_FOR_S = 2.0
+# A queue that stands for less than this is most often the burst after a flip.
+_STARVED_FROM_S = 0.25
 _WINDOW_S = 0.2
 _FULL = 0.85
 # A mean wait for a core that counts as full, for where a quota or an affinity hides the idle cores.
@@ -50,18 +54,24 @@ class MachineLoad:
 
     def __init__(self, now: float) -> None:
         self._last = _sample(now)
-        self._load = self._recent_peak = 0.0
+        self._load = self._recent_peak = self._starved_until = 0.0
 
     def is_full(self, now: float) -> bool:
         self._measure(now)
         return self._load > _FULL
 
+    def note_starved(self, stood_s: float, now: float) -> None:
+        """Some node lacks a core, and its queue has stood so long. Longer batches free cores at once."""
+        if stood_s >= _STARVED_FROM_S:
+            self._starved_until = now + _STARVED_FOR_S
+
     def batch_interval_s(self, port_pps: float, now: float) -> float:
         self._measure(now)
+        if now < self._starved_until:
+            return LONGEST_BATCH_S
         for least_load, interval_s in _BATCH_INTERVALS_S:
-            if self._recent_peak >= least_load and (
-                interval_s < LONGEST_BATCH_S or port_pps * interval_s < _AMPLE_PACKETS
-            ):
+            is_needless = interval_s >= _AMPLE_FROM_S and port_pps * interval_s >= _AMPLE_PACKETS
+            if self._recent_peak >= least_load and not is_needless:
                 return interval_s
         return 0
 

@@ -14,7 +14,7 @@ from tasuki.forwarding import NodeRoutes
 
 STEP_S = 0.1
 """A limit is lowered or raised once in this time."""
-LONG_OVERLOAD_S = 2.0
+LONG_OVERLOAD_S = 4.0
 """How long a queue must stand before traffic within its demand is first limited."""
 LASTING_OVERLOAD_S = 0.4
 """Shorter ones come from excess that tries its limit, or from a stall. They never lower the other limit."""
