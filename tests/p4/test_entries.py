@@ -92,6 +92,15 @@ def test_restricting_keeps_only_the_named_tables():
 
 def test_two_banks_cost_only_the_entries_that_differ():
     program = samples.program([replace(PROGRAM.tables()["by_prefix"], max_size=3, next=None)])
-    old = load(prefix(1, 12), prefix(2, 12), program=program)
-    assert p4.fit_together(program, old, load(prefix(1, 12), prefix(2, 12, p=1), program=program))
-    assert not p4.fit_together(program, old, load(prefix(1, 12, p=1), prefix(2, 12, p=1), program=program))
+
+    def bank(*rows):
+        return p4.dump_entries(load(*rows, program=program), program)
+
+    old = bank(prefix(1, 12), prefix(2, 12))
+    assert p4.fit_together(program, old, bank(prefix(2, 12, p=1), prefix(1, 12)))
+    assert not p4.fit_together(program, old, bank(prefix(1, 12, p=1), prefix(2, 12, p=1)))
+    assert p4.fit_together(program, old, old, {"by_prefix": 1})
+    assert not p4.fit_together(program, old, old, {"by_prefix": 2})
+
+    default = prefix(1, 12) | {"match": {}, "default_action": True}
+    assert p4.fit_together(program, old, bank(prefix(3, 12), default))

@@ -45,7 +45,9 @@ def test_flows_follow_the_demand_in_every_version_and_every_edit_shows(family):
         wanted = zip(new.packets[:-1], outcomes(new), strict=False)
         assert {(packet.port, outcome.port) for packet, outcome in wanted} == {(1, 2), (3, 1)}
         assert outcomes(old)[0] != outcomes(new)[0]
-        assert old.program is not new.program or p4.fit_together(new.program, old.entries, new.entries)
+        if old.program is new.program:
+            banks = [p4.dump_entries(each.entries, new.program) for each in (old, new)]
+            assert p4.fit_together(new.program, *banks)
 
 
 @each_family

@@ -90,7 +90,9 @@ def test_every_edit_shows_in_the_packets_and_one_of_entries_fits_beside_the_last
         old_program, old_entries, design = program, entries, edit(design)
         program, entries = loaded(design)
         assert (program == old_program) == (edit is edit_entries)
-        assert edit is edit_tables or p4.fit_together(program, old_entries, entries)
+        if edit is edit_entries:
+            banks = [p4.dump_entries(each, program) for each in (old_entries, entries)]
+            assert p4.fit_together(program, *banks)
         old = p4.Interpreter(old_program, old_entries).process(*packets[0])
         assert p4.Interpreter(program, entries).process(*packets[0]) != old
 

@@ -93,10 +93,10 @@ def compile_version(
     program, entries, result = found
     result = with_omissions(result, find_omissions(request.program, request.entries))
     banks = segment_entries(program, result, entries)
-    fits_beside = partial(_fits_beside, program, entries, blobs, written_rows or {})
+    fits_beside = partial(_fits_beside, program, blobs, written_rows or {})
     segments = tuple(
         ChainSegment(
-            _segment_id(job, segment, partial(fits_beside, segment, digest(bank))),
+            _segment_id(job, segment, partial(fits_beside, segment, bank)),
             segment.needs,
             tuple(_register(job, r, entries.presets.get(r.name)) for r in segment.registers),
         )
@@ -180,23 +180,20 @@ def _segment_id(job: CompileJob, segment: Segment, fits_beside: Callable[[str], 
 
 def _fits_beside(
     program: Program,
-    entries: Entries,
     blobs: Mapping[str, bytes],
     written_rows: Mapping[str, int],
     segment: Segment,
-    bank: str,
+    bank: bytes,
     other_bank: str,
 ) -> bool:
-    """Say whether a segment's tables hold its new bank beside an earlier one. Both are given by digest.
+    """Say whether a segment's tables hold its new bank beside an earlier one, which is given by digest.
 
     A segment's tables are the source's, so the source stands in for it, which saves loading the segment.
     """
     written_here = {table: written_rows[table] for table in written_rows.keys() & segment.tables}
-    if bank == other_bank and not written_here:
+    if bank == blobs[other_bank] and not written_here:
         return True
-    ours = entries.restrict(set(segment.tables))
-    theirs = ours if bank == other_bank else load_entries(blobs[other_bank], program)
-    return fit_together(program, ours, theirs, written_here)
+    return fit_together(program, bank, blobs[other_bank], written_here)
 
 
 def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] | None) -> Register:

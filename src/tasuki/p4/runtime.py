@@ -1,6 +1,6 @@
 """Reads and writes entries in the P4 tutorials' runtime format."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Annotated, Any
 
@@ -48,6 +48,19 @@ class _File(SettingsFile, msgspec.Struct, forbid_unknown_fields=True):
     target: Any = None
     p4info: Any = None
     bmv2_json: Any = None
+
+
+class _Bank(msgspec.Struct):
+    """A file whose rows are left as text."""
+
+    table_entries: list[msgspec.Raw] = []
+
+
+class _RowOutline(msgspec.Struct, gc=False):
+    """As much of a row as says which table's room it takes."""
+
+    table: str
+    default_action: bool = False
 
 
 def load_entries(document: Document | None, program: Program) -> Entries:
@@ -110,15 +123,22 @@ def dump_entry(entry: Entry, table: TableSignature) -> dict[str, Any]:
     return row | {"priority": entry.priority} if table.has_priorities else row
 
 
-def fit_together(program: Program, a: Entries, b: Entries, written: Mapping[str, int] | None = None) -> bool:
-    """Whether each of the program's tables can hold both as its two banks, which share equal rows.
+def fit_together(
+    program: Program, bank: bytes, other: bytes, written: Mapping[str, int] | None = None
+) -> bool:
+    """Whether each of the program's tables can hold both banks, which share equal rows.
 
-    `written` is how many more rows some tables hold.
+    `written` is how many more rows some tables hold. Rows are compared as text, which is many times quicker
+    than loading them. `dump_entries` writes equal rows alike, and any other spelling only counts a row twice.
     """
-    return all(
-        len({*a.of(name).rows, *b.of(name).rows}) + (written or {}).get(name, 0) <= table.max_size
-        for name, table in program.tables().items()
-    )
+    texts: set[bytes] = set()
+    for each in (bank, other):
+        texts.update(map(bytes, decode(each, _Bank).table_entries))
+    counts = Counter(written)
+    for row in msgspec.json.decode(b"[%b]" % b",".join(texts), type=list[_RowOutline]):
+        if not row.default_action:
+            counts[row.table] += 1
+    return all(counts[name] <= table.max_size for name, table in program.tables().items())
 
 
 def _read_table(

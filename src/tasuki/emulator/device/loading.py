@@ -13,7 +13,7 @@ from tasuki.fabric import StageUse, SwitchModel, layout_faults, needs_of, overus
 from tasuki.forwarding import Pipeline
 
 # A loader that is never idle for long must not keep all that it ever saw.
-_MOST_PROGRAMS, _MOST_BANKS = 32, 4
+_MOST_PROGRAMS = 32
 
 _program = functools.lru_cache(_MOST_PROGRAMS)(p4.load_segment)
 
@@ -21,11 +21,6 @@ _program = functools.lru_cache(_MOST_PROGRAMS)(p4.load_segment)
 @functools.lru_cache(_MOST_PROGRAMS)
 def _compiler(program: bytes) -> engine.Compiler:
     return engine.Compiler(_program(program))
-
-
-@functools.lru_cache(_MOST_BANKS)
-def _entries(program: bytes, bank: bytes) -> p4.Entries:
-    return p4.load_entries(bank, _program(program))
 
 
 def stages_used(
@@ -51,8 +46,8 @@ def segment_image(program: bytes) -> engine.SegmentImage:
 
 
 def bank_image(program: bytes, bank: bytes) -> engine.BankImage:
-    return _compiler(program).bank_image(_entries(program, bank))
+    return _compiler(program).bank_image(p4.load_entries(bank, _program(program)))
 
 
 def fit_together(program: bytes, bank: bytes, other: bytes) -> bool:
-    return p4.fit_together(_program(program), _entries(program, bank), _entries(program, other))
+    return p4.fit_together(_program(program), bank, other)
