@@ -40,6 +40,7 @@ _UNSHARED_FACTOR = 4
 """Time that the search with all passes does not share, in the same measure."""
 _LEAST_PLAIN_BYTES = 1
 _FEW_BYTES = 8
+_MISLED_BY_BYTES = 24
 _MOST_TABLES_SEARCHED_TWICE = 250
 _SHARE_WITH_PARKING = 0.55
 
@@ -158,7 +159,8 @@ def _propose_compiled(
 ) -> _Proposal | Refusal:
     """Where headers come and go, parking brings many points, among which the search can lose its way.
 
-    So a small program's spare time goes to a second search without. An edit keeps to the way that won.
+    So a small program gets a second search without, if there is time to spare or the first went badly. An
+    edit keeps to the way that won.
     """
     if memo.start and not memo.parks and "park" in passes:
         proposal = compiler_for(passes - {"park"}).propose(memo)
@@ -172,7 +174,9 @@ def _propose_compiled(
     search_s = compiler.search_s()
     unshared_s = min(search_s, _UNSHARED_FACTOR * compiler.analysis_s)
     proposal = compiler.propose(memo, max(unshared_s, _SHARE_WITH_PARKING * search_s))
-    if _bytes_of(proposal) <= _FEW_BYTES or compiler.search_s() < compiler.analysis_s:
+    has_lost_its_way = _bytes_of(proposal) > budget_bytes or compiler.was_misled
+    has_time = compiler.search_s() >= compiler.analysis_s
+    if _bytes_of(proposal) <= min(_FEW_BYTES, budget_bytes) or not (has_time or has_lost_its_way):
         return proposal
     return min(proposal, compiler_for(passes - {"park"}).propose(_Memo()), key=_bytes_of)
 
@@ -198,7 +202,7 @@ class _Compiler:
         self._parts: Callable[[_Segments], list[Part]] = cache(partial(parts_of, abstraction))
         self._solve = partial(solve, abstraction.problem, measure=self._measure, reprice=self._reprice)
         self._witnesses: list[Witness] = []
-        self._left_s, self.improves = left_s, improves
+        self._left_s, self.improves, self.was_misled = left_s, improves, False
         is_small = len(program.tables()) <= _MOST_TABLES_SEARCHED_TWICE
         self.is_worth_two_searches = is_small and bool(abstraction.flow.departure.valid)
         self.analysis_s = at_first_s - left_s()
@@ -235,7 +239,9 @@ class _Compiler:
         for layout in layouts:
             if layout.worst_packet and layout.bytes > solution.worst_bytes + 1:
                 self._witnesses.append(witness_of(layout))
-        return max(layout.bytes for layout in layouts)
+        carried_bytes = max(layout.bytes for layout in layouts)
+        self.was_misled |= carried_bytes > solution.worst_bytes + _MISLED_BY_BYTES
+        return carried_bytes
 
     def _reprice(self) -> search.Problem | None:
         witnesses, self._witnesses = self._witnesses, []

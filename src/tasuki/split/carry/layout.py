@@ -146,7 +146,10 @@ class Planner:
         if layout.matched and layout.bits % 8 == 1:
             layout = _shorter(self._measured(replace(layout, matched=None)), layout)
         if layout.excess_bits and "grow" in self._passes and self._flow.departure.growth:
-            layout = _shorter(layout, self._with_overflow(finest))
+            overflowing = self._with_overflow(finest)
+            # Even where growth is not used, the search learns most from the packet that it does not help.
+            layout = replace(layout, worst_packet=overflowing.worst_packet or layout.worst_packet)
+            layout = _shorter(layout, overflowing)
         bare = replace(layout, rooms=(), matched=None, overflow_headers=0, excess_bits=layout.string_bits)
         # No field could hold a longer string, so such a cut is given a length that no budget allows.
         return bare if layout.string_bits > MAX_FIELD_BITS else _shorter(bare, layout)
