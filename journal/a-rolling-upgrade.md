@@ -36,3 +36,7 @@ register was lost, and no flow was left without a path.
 
 But 106,497 of 13.2 million packets were lost, which is 3.3 s of what those two machines' hosts sent. All 112 racks of a machine had
 restarted together, and every deployment then needed new routes at once. So racks that are in use now go four at a time.
+
+That has been measured only on `medium`, on one machine with a load average of 300 and more. The upgrade took 83 s, and cost 1.0 s of
+what the hosts sent. Edits that were made meanwhile took 2 to 15 s, and one before it 1.4 s. I take it that they waited for the waves
+of switches, and did not look further.
