@@ -79,8 +79,19 @@ def good_edits_pass(seen: Evidence) -> Finding:
     for name in (stream["name"] for stream in seen.streams[:-2]):
         for write, live in zip(seen.versions(name)[1:], seen.live_at(name)[1:], strict=True):
             if not any(start < live and write["began"] < end for start, end in seen.holds(name)):
-                waits.append(live - write["began"])
-    return Finding(len(edits), breaches, f"the workload's {len(waits)}, submit to live: {spread(waits)}")
+                waits.append((live - write["began"], name, write["began"]))
+    summary = f"the workload's {len(waits)}, submit to live: {spread([took_s for took_s, _, _ in waits])}"
+    return Finding(len(edits), breaches, summary + (_explain_wait(seen, *max(waits)) if waits else ""))
+
+
+def _explain_wait(seen: Evidence, took_s: float, name: str, began: float) -> str:
+    """Says what the status of an edit named most often while it was not live."""
+    meanwhile = [reading for reading in seen.readings if began < reading["asked"] < began + took_s]
+    awaited = Counter(
+        reading["rows"].get(name, {}).get("waiting_for") or "an answer" for reading in meanwhile
+    )
+    most_often = awaited.most_common(1)[0][0] if awaited else "a leader"
+    return f"; the worst, of {name} at {seen.record.when(began)}, mostly waited for {most_often}"
 
 
 def describe_losses(seen: Evidence) -> list[str]:

@@ -239,14 +239,18 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         if not any(map(situation.up, holders)):
             message = f"The switches that hold the register {register} are out of reach."
             reasons += (Reason("no_path", message, subjects=holders),)
+    overloads: tuple[Reason, ...] = ()
     if not buffering.may_be_buffering(situation, current.deployment):
-        reasons += _worsened_beyond_reservation(situation, current, proposal)
+        overloads = _worsened_beyond_reservation(situation, current, proposal)
         # Reprogrammings alone can divide a small fabric, and the cells must then wait for a way across.
         # But stranded flows do not wait for cells to which no way is about to open, unless drops are allowed.
         may_open = situation.reprogramming() or situation.observed.down or situation.state.hold_downs
         if may_open or situation.state.may_drop() or not newly_stranded(new, old):
             reasons += _unrouted_hand_overs(new)
-    return reasons if reasons and not buffering.is_dropping(situation, current) else ()
+    if not (reasons or overloads) or not buffering.is_dropping(situation, current):
+        return reasons + overloads
+    # Any path is better than none after a failure. But flows that a drain had leave to cut off wait for room.
+    return overloads if current.has_leave_to_drop and not is_hit(situation, current) else ()
 
 
 def _worsened_beyond_reservation(
@@ -431,6 +435,7 @@ class Router:
             waits=waits,
             silent_waits=silent_waits,
             invited=invited,
+            has_leave_to_drop=bool(routing.stranded) and _has_leave_to_drop(state, deployment),
         )
 
     def _route(self, situation: Situation, job: RouteJob) -> Procedure[Routing]:
@@ -488,6 +493,11 @@ def _job(situation: Situation, deployment: Deployment, release: Release) -> Rout
         pickups=buffering.pickups(situation, deployment.id, release),
         is_urgent=buffering.may_be_buffering(situation, deployment.id),
     )
+
+
+def _has_leave_to_drop(state: State, deployment: Deployment) -> bool:
+    current = state.current(deployment.id)
+    return bool(state.may_drop()) or (current is not None and current.has_leave_to_drop)
 
 
 def _with_silent_ports_stranded(routing: Routing, release: Release, silent: frozenset[str]) -> Routing:

@@ -198,6 +198,8 @@ class Generation:
     silent_waits: tuple[Wait, ...] = ()
     invited: frozenset[str] = frozenset()
     unheard: frozenset[str] = frozenset()
+    has_leave_to_drop: bool = False
+    """It strands flows, and has done so since a drain allowed that."""
 
 
 @dataclass(frozen=True)
