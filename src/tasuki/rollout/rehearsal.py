@@ -11,13 +11,14 @@ planner may get through sooner. But if it does not, the fabric does come to rest
 
 from collections import defaultdict
 from collections.abc import Collection, Iterator
+from copy import copy as shallow_copy
 from dataclasses import dataclass, replace
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import TOLERANCE_MBPS, Load, Occupancy, Outage, Placement, Routing, is_overloaded
 from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.room import charge_for, largest_charge, others_of, wanted_by
+from tasuki.rollout.room import Sum, charge_for, largest_charge, others_of, wanted_by
 from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release
@@ -270,12 +271,30 @@ class _Rehearsal:
         if coming is self._state.next_release(deployment):
             held |= self._held(coming)
         if serving is not coming:
-            if obstacle := self._load(deployment.id, serving, coming, held):
+            if obstacle := self._without(deployment, coming)._load(deployment.id, serving, coming, held):
                 yield obstacle
             if obstacle := self._flip(deployment.id, serving, coming, held):
                 yield obstacle
-        if obstacle := self._load(deployment.id, coming, coming, held):
+        flipped = self if serving is coming else self._without(deployment, serving)
+        if obstacle := flipped._load(deployment.id, coming, coming, held):
             yield obstacle
+
+    def _without(self, deployment: Deployment, idle: Release | None) -> "_Rehearsal":
+        """Return this rehearsal, with the room free of a release that carries no traffic yet, or any more."""
+        if idle is None:
+            return self
+        parts: list[Release | Generation] = [r for r in self._state.releases_of(deployment) if r is not idle]
+        newest = self._newest.get(deployment.id)
+        if newest and newest.release != idle.serial and self._is_at_rest(newest):
+            parts.append(newest)
+        full, left = self._charges[deployment.id], charge_for(*parts)
+        if deployment.id in self._detours and self._running[deployment.id] is not idle:
+            left = largest_charge([left, self._detours[deployment.id]], left.route_entries)
+        freed = {link: left.load.get(link, 0.0) - mbps for link, mbps in full.load.items()}
+        other = shallow_copy(self)
+        other._charges = self._charges | {deployment.id: left}
+        other._total = replace(self._total, load=Sum([self._total.load, freed]))
+        return other
 
     def has_only_the_flip_left(self, deployment: Deployment, coming: Release) -> bool:
         """Say whether nothing can stop a rollout any more: its copies are ordered, and its routes whole."""

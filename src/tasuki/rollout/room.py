@@ -114,13 +114,20 @@ def _hosts(state: State) -> frozenset[str]:
 # Links and route entries
 
 
-def charges_of(state: State) -> dict[str, Occupancy]:
-    """Charge each deployment, on each link, the largest of its reserved and its running loads."""
+def charges_of(state: State, lenders: Collection[int] = ()) -> dict[str, Occupancy]:
+    """Charge each deployment, on each link, the largest of its reserved and its running loads.
+
+    The reservations of the releases in `lenders` are left out.
+    """
     running: dict[str, list[Generation]] = defaultdict(list)
     for generation in state.generations.values():
         if generation.stage is not Stage.CLOSED:
             running[generation.deployment].append(generation)
-    return {d.id: charge_for(*state.releases_of(d), *running[d.id]) for d in state.deployments.values()}
+    charges = {}
+    for deployment in state.deployments.values():
+        releases = [release for release in state.releases_of(deployment) if release.serial not in lenders]
+        charges[deployment.id] = charge_for(*releases, *running[deployment.id])
+    return charges
 
 
 @cached_while_alive

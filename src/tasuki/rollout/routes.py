@@ -101,7 +101,7 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
     back = rest.what_is_back(situation, current)
     if not back:
         return False
-    if _is_flawed(current.routing, release) or situation.memory.awaiting_rest:
+    if _is_flawed(current.routing, release) or current.borrows_from or situation.memory.awaiting_rest:
         return True
     for endpoint in situation.endpoints_of(current):
         uplinks = situation.fabric.endpoints[endpoint].switches
@@ -130,6 +130,7 @@ def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
         and _has_a_free_bank(situation.state, deployment)
         and not _awaits_a_copy(situation, deployment, coming)
         and not would_abandon_packets(situation, deployment, coming)
+        and not _has_lent_its_room(situation, deployment, coming)
     )
     return coming.serial if is_ready else deployment.serving
 
@@ -166,6 +167,16 @@ def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release
             )
             if not (is_unobtainable and deployment.is_stuck_on(coming)):
                 return True
+    return False
+
+
+def _has_lent_its_room(situation: Situation, deployment: Deployment, coming: Release) -> bool:
+    """Say whether another's detour has borrowed from a release, and has not been found unable to end."""
+    for generation in situation.state.generations.values():
+        borrower = generation.deployment
+        is_borrowing = coming.serial in generation.borrows_from and generation.stage is not Stage.CLOSED
+        if is_borrowing and borrower != deployment.id and borrower not in situation.memory.routes:
+            return True
     return False
 
 
@@ -310,7 +321,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         obstacles = reasons
     elif need is not Need.FLIP or not obstacles:
         if current and need is Need.REPAIR:
-            _keep_room_of_detour(situation.state, current)
+            keep_room_of_detour(situation.state, current)
         install(situation.state, proposal)
     if current and not situation.state.pending(deployment.id):
         # The routes that were to free these switches were never committed, and there are no others now.
@@ -325,8 +336,8 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         setbacks[deployment.id] = situation.setback(earlier, _facts(situation, deployment), obstacles)
 
 
-def _keep_room_of_detour(state: State, current: Generation) -> None:
-    """Reserve a way round drained switches that a repair is about to leave. It may be the only one."""
+def keep_room_of_detour(state: State, current: Generation) -> None:
+    """Reserve a way round drained switches that is to be left for a while. It may be the only one."""
     release, drained = state.release(current.release), state.under_maintenance()
     is_lasting = bool(current.missing) and current.missing <= drained and not harm(NO_ROUTES, current.routing)
     if release and is_lasting and not release.detour_routes and not drained.isdisjoint(release.carrying):
@@ -369,22 +380,25 @@ def install(state: State, generation: Generation) -> None:
 class Router:
     """Proposes generations. Workers make the routes: side by side at first, and again if they do not fit."""
 
-    def __init__(self, batch: RouteBatch, answers: Mapping[str, Routing]) -> None:
+    def __init__(self, batch: RouteBatch, answers: Mapping[str, Routing], lenders: frozenset[int]) -> None:
+        self._lenders = lenders
         self._batch = batch
         self._answers = answers
 
     @staticmethod
-    def prepared(situation: Situation, deployments: Sequence[Deployment]) -> Procedure["Router"]:
-        """Have these deployments routed side by side."""
+    def prepared(
+        situation: Situation, deployments: Sequence[Deployment], lenders: frozenset[int] = frozenset()
+    ) -> Procedure["Router"]:
+        """Have these deployments routed side by side. They may borrow the room of the `lenders`."""
         jobs = []
         for deployment in deployments:
             with situation.containing_faults(deployment.id):
                 if release := situation.state.release(release_to_run(situation, deployment)):
                     jobs.append(_job(situation, deployment, release))
         if not jobs:
-            return Router(RouteBatch({}, ()), {})
-        batch = RouteBatch(charges_of(situation.state), tuple(jobs))
-        return Router(batch, (yield ForJob(batch)))
+            return Router(RouteBatch({}, ()), {}, lenders)
+        batch = RouteBatch(charges_of(situation.state, lenders), tuple(jobs))
+        return Router(batch, (yield ForJob(batch)), lenders)
 
     def propose(
         self, situation: Situation, deployment: Deployment
@@ -436,10 +450,11 @@ class Router:
             silent_waits=silent_waits,
             invited=invited,
             has_leave_to_drop=bool(routing.stranded) and _has_leave_to_drop(state, deployment),
+            borrows_from=self._lenders | _still_borrowed(state, deployment, routing),
         )
 
     def _route(self, situation: Situation, job: RouteJob) -> Procedure[Routing]:
-        charges, ahead = charges_of(situation.state), self._answers.get(job.deployment)
+        charges, ahead = charges_of(situation.state, self._lenders), self._answers.get(job.deployment)
         if ahead and job in self._batch.jobs:
             capacity_mbps = situation.fabric.capacity_mbps
             if still_fits(ahead, job.deployment, capacity_mbps, before=self._batch.charges, now=charges):
@@ -493,6 +508,12 @@ def _job(situation: Situation, deployment: Deployment, release: Release) -> Rout
         pickups=buffering.pickups(situation, deployment.id, release),
         is_urgent=buffering.may_be_buffering(situation, deployment.id),
     )
+
+
+def _still_borrowed(state: State, deployment: Deployment, routing: Routing) -> frozenset[int]:
+    """Routes that keep the paths of a borrowed detour seem to overload links, and borrow as that did."""
+    earlier = state.generations_of(deployment.id)
+    return earlier[-1].borrows_from if earlier and is_overloaded(routing) else frozenset()
 
 
 def _has_leave_to_drop(state: State, deployment: Deployment) -> bool:

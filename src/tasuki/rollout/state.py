@@ -200,6 +200,8 @@ class Generation:
     unheard: frozenset[str] = frozenset()
     has_leave_to_drop: bool = False
     """It strands flows, and has done so since a drain allowed that."""
+    borrows_from: frozenset[int] = frozenset()
+    """It is a detour through room that these releases have reserved, and do not use before their flip."""
 
 
 @dataclass(frozen=True)

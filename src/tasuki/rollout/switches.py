@@ -18,7 +18,7 @@ from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_detour, note_moments
 from tasuki.rollout.room import Wanted, stale_switches, wanted_by, wanted_segments, wanted_when_empty
-from tasuki.rollout.routes import Router, harm, install, needless_harm
+from tasuki.rollout.routes import Router, harm, install, keep_room_of_detour, needless_harm
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import Deployment, Release, Stage, State
 
@@ -371,10 +371,14 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
     """Claim all these switches at once, or else each half of them, down to single ones that are blocked."""
     if not switches:
         return situation
-    trial, reasons, harmed = yield from _try_claiming(situation, switches, None, allow_drops=allow_drops)
-    if len(switches) == 1 and harmed and reasons[0].code == "link_capacity":
-        # Another's detour may have taken the only room that this one could use.
-        trial, reasons, _ = yield from _try_claiming(situation, switches, harmed, allow_drops=allow_drops)
+    attempt = partial(_try_claiming, situation, switches, allow_drops=allow_drops)
+    trial, reasons, harmed = yield from attempt()
+    if len(switches) == 1 and reasons and reasons[0].code == "link_capacity":
+        if lenders := _waiting_for(situation, switches[0]):
+            trial, reasons, harmed = yield from attempt(lenders=lenders)
+        if harmed:
+            # Another's detour may have taken the only room that this one could use.
+            trial, reasons, _ = yield from attempt(lenders=lenders, first=harmed)
     may_pass = bool(reasons)
     if not reasons and switches[0] in situation.state.under_maintenance():
         reasons = yield from _lasting_harm(trial, switches, allow_drops=allow_drops)
@@ -390,6 +394,18 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
     middle = len(switches) // 2
     situation = yield from _claim_or_halve(situation, switches[:middle], allow_drops=allow_drops)
     return (yield from _claim_or_halve(situation, switches[middle:], allow_drops=allow_drops))
+
+
+def _waiting_for(situation: Situation, switch: str) -> frozenset[int]:
+    """Return the releases that do not flip before a switch is loaded, and can lend its detours their room."""
+    state, serials = situation.state, set()
+    for deployment in state.deployments.values() if switch not in state.under_maintenance() else ():
+        coming = state.next_release(deployment)
+        if coming and coming.serial != deployment.serving:
+            for segment, copy in coming.copies():
+                if copy.switch == switch and not copy.late and segment.id not in situation.loaded(switch):
+                    serials.add(coming.serial)
+    return frozenset(serials)
 
 
 def _lasting_harm(
@@ -411,7 +427,12 @@ def _reserve(situation: Situation, verdict: Refusal | Mapping[int, Routing]) -> 
 
 
 def _try_claiming(
-    situation: Situation, switches: list[str], first: str | None, *, allow_drops: bool
+    situation: Situation,
+    switches: list[str],
+    *,
+    allow_drops: bool,
+    lenders: frozenset[int] = frozenset(),
+    first: str | None = None,
 ) -> Procedure[tuple[Situation, tuple[Reason, ...], str | None]]:
     """Claim switches in a new draft, with routes around them for all that cross them, `first` before others.
 
@@ -427,7 +448,9 @@ def _try_claiming(
         if state.current(newest.deployment) and not newest.routing.lasting.isdisjoint(switches):
             crossing.append(state.deployments[newest.deployment])
     crossing.sort(key=lambda deployment: (deployment.id != first, deployment.id))
-    router = yield from Router.prepared(trial, crossing)
+    for deployment in crossing if lenders else ():
+        keep_room_of_detour(state, state.generations_of(deployment.id)[-1])
+    router = yield from Router.prepared(trial, crossing, lenders)
     for deployment in crossing:
         message = f"{deployment.name} cannot be routed, by a fault of the leader's. Its log has the details."
         reasons: tuple[Reason, ...] = (Reason("internal", message, subjects=(deployment.name,)),)
