@@ -1,9 +1,12 @@
 """What lacks room only while others roll out is neither refused nor starved, and keeps what it was given."""
 
+from dataclasses import replace
+
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
+from tasuki.place import Occupancy
 from tasuki.rollout import AdminState, Receipt, intent, maintenance_progress, reconciler
-from tasuki.rollout.admission import Caller, Proposal, Submission
+from tasuki.rollout.admission import Caller, Proposal, Submission, place_job
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
@@ -121,3 +124,26 @@ def test_the_room_of_a_way_round_a_drained_switch_is_kept_while_a_failure_strand
     cluster.change(intent.end_maintenance, "m", "operator")
     cluster.settle()
     assert not cluster.leader.state.target(cluster.deployment("a")).detour_load
+
+
+def test_an_edit_waits_only_briefly_behind_one_whose_room_is_slow_to_come():
+    cluster = three_hosts()
+    spare = min({*"fgh"} - cluster.leader.state.target(cluster.deployment("a")).switches)
+    cluster.fail_node(spare, "kill", 7)
+    cluster.wait(1)
+    waiting = cluster.send_version("b", cluster.build("b", "x", blocks=9))
+    cluster.wait(0.5)
+    assert cluster.submit("a", "x", entries="new", blocks=9, copies=1) is None
+    assert waiting not in cluster.leader.answers
+
+
+def test_a_detour_borrows_the_room_of_the_version_that_it_is_made_for():
+    """Only the link from h to t can take the traffic of `a` round m, and `b` reserves that."""
+    cluster = Scenario(fabric("hm3 me9 ht3 te9 tm9", "hm", a_rack="h", b_rack="h", to_rack="e"))
+    first = cluster.build("a", "x", blocks=9, copies=1, racks=(0, 2))
+    job = place_job(cluster.situation, "a", first.chain, None)
+    on_h = replace(job, occupancy=Occupancy(pinned=frozenset("m")), avoid=frozenset("t"))
+    cluster.acknowledge("a", first, on_h.run(cluster.network))
+    cluster.settle()
+    cluster.deploy("b", "x", blocks=9, copies=1, racks=(1, 2))
+    cluster.expect_nothing_lost()

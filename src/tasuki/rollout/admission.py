@@ -365,9 +365,31 @@ class Admission:
         outcome = yield from self._place_in_turn(replace(placing, dry=True, at_rest=True))
         if dry or isinstance(outcome, Refusal):
             return outcome
-        outcome = yield from self._right_of_way.take(deployment, self._place_in_turn(placing))
-        if isinstance(outcome, Refusal) and move is None and not rest.is_at_rest(self._now()):
-            raise UnavailableError(f"Other rollouts still hold the room for {chain.name}. Try again shortly.")
+        deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
+        owner = outcome.deployments[deployment]
+        planned = max(outcome.releases_of(owner), key=lambda release: release.serial).placement
+        return (
+            yield from self._right_of_way.take(deployment, self._await_room(placing, planned, deadline_s))
+        )
+
+    def _await_room(
+        self, placing: _Placing, planned: Placement, deadline_s: float
+    ) -> Procedure[State | Refusal]:
+        """Take the placement that fits at rest as soon as its room is free. Failing that, place at rest."""
+        deciding = partial(_decide_on, placing.decide, planned)
+
+        def is_free() -> bool:
+            return all(map(self._now().up, planned.hosts())) and isinstance(deciding(self._now()), State)
+
+        yield from rest.until_free(self._now, deadline_s, is_free)
+        if is_free():
+            outcome = yield from self.candidates.accept(placing.deployment, deciding)
+            if isinstance(outcome, State):
+                return outcome
+        yield from rest.until_free(self._now, deadline_s)
+        outcome = yield from self._place_in_turn(placing)
+        if isinstance(outcome, Refusal) and placing.move is None and not rest.is_at_rest(self._now()):
+            raise UnavailableError(f"The room for {placing.chain.name} is not free yet. Try again shortly.")
         return outcome
 
     def _place_in_turn(self, placing: _Placing) -> Procedure[State | Refusal]:

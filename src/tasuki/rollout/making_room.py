@@ -110,12 +110,20 @@ class RoomMaker:
         for move in plan.moves:
             if move.compiled.blobs:
                 yield ForBlobs(move.compiled.blobs)
-            begun = yield from self._candidates.accept(move.deployment, partial(self._begin, move))
+            begun = yield from self._accept(move.deployment, partial(self._begin, move))
             if isinstance(begun, Refusal):
                 return None
             yield from self._wait_until_moved(move.deployment)
-        outcome = yield from self._candidates.accept(self._deployment, partial(self._finish, build, plan))
+        outcome = yield from self._accept(self._deployment, partial(self._finish, build, plan))
         return outcome if isinstance(outcome, State) else None
+
+    def _accept(
+        self, deployment: str, step: Callable[[Situation], State | Refusal]
+    ) -> Procedure[State | Refusal]:
+        """Store a step of a plan. That was made for the fabric at rest, so its room may not be free yet."""
+        deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
+        yield from rest.until_free(self._now, deadline_s, lambda: isinstance(step(self._now()), State))
+        return (yield from self._candidates.accept(deployment, step))
 
     def _job(self, situation: Situation, chain: Chain, movable: _Movable) -> RoomJob:
         fixed = occupancy_without(situation, {deployment.id for deployment, _ in movable.values()})
@@ -184,7 +192,7 @@ class RoomMaker:
         return self._decide(build, situation, plan.placement)
 
     def _wait_until_moved(self, moving: str) -> Procedure[None]:
-        """Wait until a deployment has let go of its old room, and the others of their detours for it."""
+        """Wait until a deployment has let go of its old room."""
         deadline_s = self._now().now_s + self._now().policy.wait_for_a_move_s
 
         def has_moved() -> bool:
@@ -193,9 +201,7 @@ class RoomMaker:
             has_flipped = deployment is None or deployment.serving == deployment.target
             return has_flipped and len(state.generations_of(moving)) <= 1
 
-        yield from until(
-            lambda: (has_moved() and rest.is_at_rest(self._now())) or self._now().now_s > deadline_s
-        )
+        yield from until(lambda: has_moved() or self._now().now_s > deadline_s)
         if not has_moved():
             raise UnavailableError("Another deployment is still moving to make room. Try again shortly.")
 

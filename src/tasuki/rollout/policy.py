@@ -66,6 +66,8 @@ class Policy:
     """A blocked drain is tried again only once the facts have changed, and no sooner than this."""
     wait_for_rest_s: float = 10.0
     """A drain or an edit that lacks room has the right of way until all is at rest, or for this long."""
+    give_way_s: float = 2.0
+    """A later edit stands back for such an edit this long at most, which is about one rollout."""
     move_after_s: float = 1.0
     """A rollout that has been obstructed for this long is placed again."""
     retry_move_s: float = 5.0

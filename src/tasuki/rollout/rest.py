@@ -67,6 +67,13 @@ def at_rest(given: Situation) -> Situation:
     return situation
 
 
+def until_free(
+    now: Callable[[], Situation], deadline_s: float, is_free: Callable[[], bool] = lambda: False
+) -> Procedure[None]:
+    """Wait until some room is free, or else until it is no use: the fabric is at rest, or the time is up."""
+    yield from until(lambda: now().now_s >= deadline_s or is_at_rest(now()) or is_free())
+
+
 class RightOfWay:
     """The line of edits and moves that are known to fit at rest. That of switches is in `switches.py`."""
 
@@ -75,13 +82,12 @@ class RightOfWay:
         self._line: list[object] = []
 
     def take(self, deployment: str, work: Procedure[Outcome]) -> Procedure[Outcome]:
-        """Do the work once those ahead of it have done theirs, and the fabric is at rest."""
+        """Do some work once those ahead of it have done theirs. Meanwhile, passing detours end at once."""
         awaiting_rest = self._now().memory.awaiting_rest
         self._line.append(work)
         try:
             yield from until(lambda: self._line[0] is work)
             awaiting_rest[deployment] = self._now().now_s
-            yield from self._for_a_while(lambda: is_at_rest(self._now()))
             return (yield from work)
         finally:
             if self._line[0] is work:
@@ -89,12 +95,9 @@ class RightOfWay:
             self._line.remove(work)
 
     def give_way(self) -> Procedure[None]:
-        """Wait until nobody is in line."""
-        yield from self._for_a_while(lambda: not self._line)
-
-    def _for_a_while(self, has_ended: Callable[[], bool]) -> Procedure[None]:
-        deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
-        yield from until(lambda: has_ended() or self._now().now_s >= deadline_s)
+        """Wait until nobody is in line. That is bounded, so that one tenant cannot stall the others."""
+        deadline_s = self._now().now_s + self._now().policy.give_way_s
+        yield from until(lambda: not self._line or self._now().now_s >= deadline_s)
 
 
 def _just_failed(situation: Situation) -> set[str]:
