@@ -1,17 +1,28 @@
-"""Every decision of the leader, with no I/O. Start at `reconciler.py`.
+"""Every decision of the leader, with no I/O. Read it in this order. Files in brackets can wait.
 
-```
-reconciler ─┬─ admission   an edit, up to its acknowledgement ── intent ── candidates ── rehearsal
-            ├─ fairness    tenants' quotas, and their turns to reprogram
-            ├─ upkeep      moves, better splits, shorter routes
-            ├─ stopping    a planned stop of the whole cluster ── restoring
-            ├─ hardware/   another fabric, a drained link, a new version of Tasuki
-            └─ planner ─┬─ switches      draining and reprogramming ── lifecycle
-                        ├─ routes        who needs new routes, and which ── buffering
-                        └─ generations   pending, committed, closed ── losses, accounts
-```
+What a decision is made on
+ 1. `state`        all that is stored: deployments, releases, generations and nodes  [indexed, retention]
+ 2. `lifecycle`    a switch's admin states, as one table
+ 3. `situation`    that state, the nodes' reports, and what has been tried  [policy, room]
 
-They all read a `situation`: the stored `state`, the nodes' reports and the `policy`.
+What runs the decisions
+ 4. `jobs`         procedures, which yield what they wait for
+ 5. `reconciler`   the state machine: an event goes in, and what to save, send, solve and answer comes out
+
+From a request to its acknowledgement
+ 6. `admission`    check, split and place an edit  [tenancy, fairness, making_room]
+ 7. `intent`       the gate, and every other change of what is wanted
+ 8. `rehearsal`    can its rollout finish?  [candidates, rest]
+
+From there until it is live
+ 9. `planner`      one step, which calls the next three
+10. `switches`     drain and reprogram
+11. `routes`       who needs new routes, and which  [buffering]
+12. `generations`  install, commit and close them  [configs, losses, accounts]
+
+The others build on those twelve. `upkeep` moves copies unasked, and `hardware/` changes the fabric or the
+software. `stopping` and `restoring` take a cluster down and up. `status`, `forecast`, `phases` and
+`freshness` only report.
 """
 
 from tasuki.rollout import forecast, intent, reconciler, restoring, stopping, tenancy

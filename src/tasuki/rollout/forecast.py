@@ -5,15 +5,13 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.forwarding import Pipeline
 from tasuki.place import Chain, Placement
-from tasuki.rollout import intent, switches, tenancy
+from tasuki.rollout import intent, rest, switches, tenancy
 from tasuki.rollout.admission import place_move
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.room import wanted_by
 from tasuki.rollout.situation import Memory, Situation
-from tasuki.rollout.state import Deployment, Release
+from tasuki.rollout.state import Deployment
 from tasuki.rollout.upkeep import wanted_moves
 
 STEP_S = 0.15
@@ -94,7 +92,7 @@ def forecast_drain(
             draft.update_deployment(deployment, stuck=placement.reasons, stuck_release=move.old.serial)
         else:
             moved.append(deployment.name)
-            _suppose_moved(draft, deployment, move.old, placement)
+            rest.suppose_moved(draft, deployment, move.old, replace(move.old, placement=placement))
 
     state = (yield from switches.claim(draft)).state
     drained = tuple(s for s in names if state.node(s).admin_state is not AdminState.IN_SERVICE)
@@ -110,19 +108,3 @@ def forecast_drain(
         stuck=stuck,
         stranded=stranded,
     )
-
-
-def _suppose_moved(draft: Situation, deployment: Deployment, old: Release, placement: Placement) -> None:
-    """Edit the draft as if the deployment's copies had been rebuilt, and served, where `placement` says."""
-    state = draft.state
-    release = replace(old, serial=state.next_serial(), placement=placement, created_s=draft.now_s)
-    state.releases[release.serial] = release
-    is_to_serve = old is state.next_release(deployment)
-    if old.serial == deployment.target:
-        draft.update_deployment(deployment, target=release.serial)
-    if not is_to_serve:
-        return
-    draft.update_deployment(deployment, interim=None, serving=release.serial)
-    for switch, segment in wanted_by(None, release):
-        pipeline = state.node(switch).pipeline
-        draft.update_node(switch, pipeline=Pipeline(pipeline.number, (*pipeline.segments, segment)))

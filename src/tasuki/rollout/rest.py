@@ -11,9 +11,9 @@ from dataclasses import replace
 from tasuki.rollout.indexed import Stamp
 from tasuki.rollout.jobs import Outcome, Procedure, until
 from tasuki.rollout.lifecycle import AdminState, Cause
-from tasuki.rollout.room import wanted_segments
+from tasuki.rollout.room import wanted_by, wanted_segments
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Generation, Stage
+from tasuki.rollout.state import Deployment, Generation, Release, Stage
 
 
 def what_is_back(situation: Situation, generation: Generation) -> set[str]:
@@ -65,6 +65,20 @@ def at_rest(given: Situation) -> Situation:
         if not node.blocked and not node.segments.issuperset(segments):
             situation.update_node(switch, pipeline=replace(node.pipeline, segments=tuple(segments.values())))
     return situation
+
+
+def suppose_moved(draft: Situation, deployment: Deployment, old: Release, placed: Release) -> None:
+    """Edit a draft as if a release that was `placed` again had been loaded, and had taken over from `old`."""
+    state = draft.state
+    new = replace(placed, serial=state.next_serial(), created_s=draft.now_s, detour_load={}, detour_routes=())
+    state.releases[new.serial] = new
+    if old.serial == deployment.target:
+        draft.update_deployment(deployment, target=new.serial)
+    if old is state.next_release(deployment):
+        draft.update_deployment(deployment, interim=None, serving=new.serial, stuck=(), stuck_release=None)
+        for switch, segment in wanted_by(None, new):
+            pipeline = state.node(switch).pipeline
+            draft.update_node(switch, pipeline=replace(pipeline, segments=(*pipeline.segments, segment)))
 
 
 def until_free(

@@ -11,17 +11,16 @@ from functools import partial
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Fabric, Reason, Refusal
-from tasuki.forwarding import Pipeline
 from tasuki.place import Network, Outage, Placement, Routing, first_limits, lacks_room
 from tasuki.place.network import View
-from tasuki.rollout import intent
+from tasuki.rollout import intent, rest
 from tasuki.rollout.admission import Admission, Move
 from tasuki.rollout.hardware import changes
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.indexed import IndexedTable
 from tasuki.rollout.jobs import CallJob, Compiled, ForJob, Procedure, RouteJob, commit, run_here, until
 from tasuki.rollout.policy import Policy
-from tasuki.rollout.room import charges_of, wanted_by
+from tasuki.rollout.room import charges_of
 from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Build, Deployment, Release, Stage, State
@@ -208,19 +207,10 @@ def _place(draft: Situation, deployment: Deployment, move: Move, build: Build | 
 
 def _suppose_moved(draft: Situation, deployment: Deployment, old: Release, new: Release) -> None:
     """Edit the draft as if the rollout of a new release had ended, and left the old one's room."""
-    state = draft.state
-    release = replace(new, serial=state.next_serial(), detour_load={}, detour_routes=())
-    state.releases[release.serial] = release
-    if old.serial == deployment.target:
-        draft.update_deployment(deployment, target=release.serial)
-    if old is not state.next_release(deployment):
-        return
-    draft.update_deployment(deployment, interim=None, serving=release.serial, stuck=(), stuck_release=None)
-    for generation in state.generations_of(deployment.id):
-        del state.generations[generation.number]
-    for switch, segment in wanted_by(None, release):
-        pipeline = state.node(switch).pipeline
-        draft.update_node(switch, pipeline=Pipeline(pipeline.number, (*pipeline.segments, segment)))
+    is_to_serve = old is draft.state.next_release(deployment)
+    rest.suppose_moved(draft, deployment, old, new)
+    for generation in draft.state.generations_of(deployment.id) if is_to_serve else ():
+        del draft.state.generations[generation.number]
 
 
 def _needed_for_ever(draft: Situation) -> Iterator[Reason]:
