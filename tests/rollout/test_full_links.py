@@ -153,3 +153,15 @@ def test_an_edit_is_refused_if_a_drain_leaves_its_registers_no_way_to_their_new_
     assert drain(cluster, ["m"]).state == "ready"
     [reason] = cluster.submit("a", "Y", blocks=8, copies=1).reasons
     assert "not handed over" in reason.message
+
+
+def test_a_detour_goes_without_the_backups_that_a_switch_has_no_entries_for():
+    """With m drained, the traffic of `a` crosses p, and could have a bypass only through the tiny t."""
+    made = fabric("hm9 me9 hp9 pe9 ht9 te9", "h", from_rack="h", to_rack="e")
+    tiny = replace(made.switches["t"], model=replace(FORWARDS_ONLY, name="tiny", route_entries=1))
+    cluster = Scenario(replace(made, switches={**made.switches, "t": tiny}))
+    cluster.deploy("a", "x", copies=1)
+    [crossed] = cluster.leader.state.target(cluster.deployment("a")).carrying & {*"mp"}
+    assert drain(cluster, [crossed]).state == "ready"
+    assert "t" not in cluster.leader.state.current("a").routing.entries
+    cluster.expect_nothing_lost()

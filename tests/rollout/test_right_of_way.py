@@ -146,4 +146,5 @@ def test_a_detour_borrows_the_room_of_the_version_that_it_is_made_for():
     cluster.acknowledge("a", first, on_h.run(cluster.network))
     cluster.settle()
     cluster.deploy("b", "x", blocks=9, copies=1, racks=(1, 2))
+    assert not any(generation.borrows_from for generation in cluster.leader.state.generations.values())
     cluster.expect_nothing_lost()

@@ -138,6 +138,7 @@ class RouteJob:
     pickups: tuple[PickUp, ...] = ()
     is_urgent: bool = False
     with_backups: bool = True
+    without_bypasses: frozenset[str] = frozenset()
 
     def run(self, network: Network, charges: Charges) -> Routing:
         others = others_of(charges, self.deployment)
@@ -153,6 +154,7 @@ class RouteJob:
                 holders=self.holders,
                 pickups=self.pickups,
                 with_backups=self.with_backups,
+                without_bypasses=self.without_bypasses,
             )
 
         routing = route_along(self.primary)

@@ -171,12 +171,15 @@ def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release
 
 
 def _has_lent_its_room(situation: Situation, deployment: Deployment, coming: Release) -> bool:
-    """Say whether another's detour has borrowed from a release, and has not been found unable to end."""
+    """Say whether another's detour has borrowed from a release, and is about to end."""
     for generation in situation.state.generations.values():
-        borrower = generation.deployment
-        is_borrowing = coming.serial in generation.borrows_from and generation.stage is not Stage.CLOSED
-        if is_borrowing and borrower != deployment.id and borrower not in situation.memory.routes:
-            return True
+        is_running = generation.stage is not Stage.CLOSED and generation.deployment != deployment.id
+        if is_running and coming.serial in generation.borrows_from:
+            is_passing = generation.missing & situation.reprogramming() or rest.what_is_back(
+                situation, generation
+            )
+            if is_passing and generation.deployment not in situation.memory.routes:
+                return True
     return False
 
 
@@ -389,9 +392,14 @@ class Router:
     def prepared(
         situation: Situation, deployments: Sequence[Deployment], lenders: frozenset[int] = frozenset()
     ) -> Procedure["Router"]:
-        """Have these deployments routed side by side. They may borrow the room of the `lenders`."""
+        """Have these deployments routed side by side. They may borrow the room of the `lenders`.
+
+        What one of them has borrowed stays lent meanwhile, or each would seem to be in the others' way.
+        """
         jobs = []
         for deployment in deployments:
+            for newest in situation.state.generations_of(deployment.id)[-1:]:
+                lenders |= newest.borrows_from
             with situation.containing_faults(deployment.id):
                 if release := situation.state.release(release_to_run(situation, deployment)):
                     jobs.append(_job(situation, deployment, release))
@@ -431,11 +439,22 @@ class Router:
             return Generation(state.next_serial(), deployment.id, None, NO_ROUTES, {}, (), frozenset(), now_s)
         job = _job(situation, deployment, release)
         routing = yield from self._route(situation, job)
-        invited = situation.silent_endpoints().intersection(routing.entries)
-        routing = _with_silent_ports_stranded(routing, release, invited)
         first_tags = _allocate_tags(situation, deployment, routing)
+        # A detour with fewer backups is better than none. It lasts only until something returns.
+        while isinstance(first_tags, Refusal) and (
+            job.outage.nodes or job.outage.draining or job.outage.links
+        ):
+            full = job.without_bypasses.union(reason.subjects[0] for reason in first_tags.reasons)
+            if full == job.without_bypasses:
+                break
+            job = replace(job, without_bypasses=full)
+            routing = yield from self._route(situation, job)
+            first_tags = _allocate_tags(situation, deployment, routing)
         if isinstance(first_tags, Refusal):
             return first_tags
+        invited = situation.silent_endpoints().intersection(routing.entries)
+        routing = _with_silent_ports_stranded(routing, release, invited)
+        borrows_from = _borrowed_from(state, release, routing, self._lenders)
         waits, silent_waits = buffering.find_waits(situation, release, routing, job.pickups)
         return Generation(
             number=state.next_serial(),
@@ -444,13 +463,15 @@ class Router:
             routing=routing,
             first_tags=first_tags,
             hosts=job.hosts,
-            missing=_missing(situation, release, routing),
+            missing=_missing(
+                situation, release, routing, is_makeshift=bool(borrows_from or job.without_bypasses)
+            ),
             created_s=now_s,
             waits=waits,
             silent_waits=silent_waits,
             invited=invited,
             has_leave_to_drop=bool(routing.stranded) and _has_leave_to_drop(state, deployment),
-            borrows_from=self._lenders | _still_borrowed(state, deployment, routing),
+            borrows_from=borrows_from,
         )
 
     def _route(self, situation: Situation, job: RouteJob) -> Procedure[Routing]:
@@ -510,10 +531,14 @@ def _job(situation: Situation, deployment: Deployment, release: Release) -> Rout
     )
 
 
-def _still_borrowed(state: State, deployment: Deployment, routing: Routing) -> frozenset[int]:
-    """Routes that keep the paths of a borrowed detour seem to overload links, and borrow as that did."""
-    earlier = state.generations_of(deployment.id)
-    return earlier[-1].borrows_from if earlier and is_overloaded(routing) else frozenset()
+def _borrowed_from(
+    state: State, release: Release, routing: Routing, lenders: frozenset[int]
+) -> frozenset[int]:
+    """Return those lenders on whose links the routes take more than their own release has reserved."""
+    reserved = charge_for(release).load if lenders else routing.load
+    beyond = {link for link, mbps in routing.load.items() if mbps > reserved.get(link, 0.0) + TOLERANCE_MBPS}
+    present = lenders & state.releases.keys()
+    return frozenset(each for each in present if not beyond.isdisjoint(charge_for(state.releases[each]).load))
 
 
 def _has_leave_to_drop(state: State, deployment: Deployment) -> bool:
@@ -545,7 +570,9 @@ def holders_of(situation: Situation, generation: Generation | None) -> dict[str,
     return holders
 
 
-def _missing(situation: Situation, release: Release, routing: Routing) -> frozenset[str]:
+def _missing(
+    situation: Situation, release: Release, routing: Routing, *, is_makeshift: bool
+) -> frozenset[str]:
     """Return the nodes and links that the routes would have used, had they been there."""
     outage, hold_downs = situation.outage(), situation.state.hold_downs
     away = outage.nodes | outage.draining
@@ -554,9 +581,9 @@ def _missing(situation: Situation, release: Release, routing: Routing) -> frozen
     lacks_only_endpoints = ports_up < len(ports) and len(routing.stranded) == len(ports) ** 2 - ports_up**2
     # Flawed routes might gain from anything that returns. But no switch can make up for an endpoint, and in
     # a large outage every wave would have them all routed anew.
-    if _is_flawed(routing, release) and not lacks_only_endpoints:
+    if is_makeshift or (_is_flawed(routing, release) and not lacks_only_endpoints):
         return away.union(hold_downs)
-    usual: set[str] = set()
+    usual = set(release.carrying)
     for route in release.placement.routes:
         usual.update(route.path)
     for port in ports:

@@ -64,11 +64,21 @@ class _Course:
 
 
 class Protector:
-    """Adds ECMP paths to a graph. `ledger` must already hold all their loads."""
+    """Adds ECMP paths to a graph. `ledger` must already hold all their loads.
+
+    No bypass passes through the `closed` switches.
+    """
 
     def __init__(
-        self, graph: Graph, finder: Pathfinder, ledger: Ledger, traffic: Traffic, hosts: Sequence[Hosts]
+        self,
+        graph: Graph,
+        finder: Pathfinder,
+        ledger: Ledger,
+        traffic: Traffic,
+        hosts: Sequence[Hosts],
+        closed: frozenset[str],
     ) -> None:
+        self._closed = closed
         self._graph = graph
         self._finder = finder
         self._ledger = ledger
@@ -232,6 +242,8 @@ class Protector:
         """
         link: Link = (failure.node, failure.neighbour)
         obstacles = Obstacles(frozenset(link[1:])) if round_node else Obstacles.of_links(link)
+        if self._closed:
+            obstacles = Obstacles(obstacles.nodes | (self._closed - {goal}), obstacles.links)
         path = self._closest_path(start, goal, obstacles)
         if path and any(self._is_full(switch) for switch in path[1:-1]):
             path, obstacles = self._round_full_switches(path, obstacles)

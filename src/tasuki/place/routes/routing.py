@@ -34,12 +34,14 @@ def route(
     holders: Holders,
     pickups: Sequence[PickUp] = (),
     with_backups: bool = True,
+    without_bypasses: frozenset[str] = frozenset(),
 ) -> Routing:
     """Keeps each primary path that is usable, and detours the rest. Its flaws are listed, never raised.
 
     `hosts` are each segment's usable copies, preferred first, and `holders` the live nodes that have
     each register's cells, the present owner first. Backups take most of the time. Without them the result
-    cannot be installed, but has the same `load`, and the same flaws in all else.
+    cannot be installed, but has the same `load`, and the same flaws in all else. No bypass crosses the
+    switches `without_bypasses`, which have no entries to spare, even if a hop then has no backup.
     """
     traffic = Traffic(chain)
     primary_paths = ecmp_paths_of(primary, traffic)
@@ -50,7 +52,7 @@ def route(
     if draft.is_overloaded and draft.ecmp_paths != primary_paths:
         draft = _Draft(view, chain, hosts, occupancy, holders)
         draft.lay(primary_paths, known=primary_paths, before={})
-    return draft.finish(outage, pickups, with_backups=with_backups)
+    return draft.finish(outage, pickups, with_backups=with_backups, without_bypasses=without_bypasses)
 
 
 def lay_primary(
@@ -159,14 +161,23 @@ class _Draft:
             if link in self._capacity_mbps:
                 self._load[link] = self._load.get(link, 0.0) + mbps
 
-    def finish(self, outage: Outage, pickups: Sequence[PickUp], *, with_backups: bool = True) -> Routing:
+    def finish(
+        self,
+        outage: Outage,
+        pickups: Sequence[PickUp],
+        *,
+        with_backups: bool = True,
+        without_bypasses: frozenset[str] = frozenset(),
+    ) -> Routing:
         """Turns what has been laid into entries, and lists its flaws."""
         graph = Graph()
         ecmp_paths = {
             port: [ecmp_path for ecmp_path in self.ecmp_paths if ecmp_path.port == port]
             for port in self._traffic.endpoints
         }
-        failures = self._protect(graph, ecmp_paths) if with_backups else Failures({}, {}, (), frozenset())
+        failures = Failures({}, {}, (), frozenset())
+        if with_backups:
+            failures = self._protect(graph, ecmp_paths, without_bypasses)
         for stream in self._streams:
             stream.add_to(graph)
         registers.keep_cells(graph, self._chain, self._hosts)
@@ -208,10 +219,12 @@ class _Draft:
                 message = f"{self._chain.name} has no path from {last} back to {first}, for a further pass."
                 yield Reason("no_path", message, subjects=(f"port {ecmp_path.port} to its next pass",))
 
-    def _protect(self, graph: Graph, ecmp_paths: Mapping[int, Sequence[EcmpPath]]) -> Failures:
+    def _protect(
+        self, graph: Graph, ecmp_paths: Mapping[int, Sequence[EcmpPath]], closed: frozenset[str]
+    ) -> Failures:
         ledger = Ledger(self._capacity_mbps, self._occupancy)
         ledger.add(self._load)
-        protector = Protector(graph, self._finder, ledger, self._traffic, self._hosts)
+        protector = Protector(graph, self._finder, ledger, self._traffic, self._hosts, closed)
         entrances: list[tuple[EcmpPath, NextHops]] = []
         for port, own in ecmp_paths.items():
             pairs = zip(self.ecmp_paths, self._ways_back, strict=True)
