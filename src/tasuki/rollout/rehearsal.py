@@ -18,7 +18,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.place import TOLERANCE_MBPS, Load, Occupancy, Outage, Placement, Routing, is_overloaded
 from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.room import Sum, charge_for, largest_charge, others_of, wanted_by
+from tasuki.rollout.room import Sum, charge_for, charges_of, largest_charge, others_of, wanted_by
 from tasuki.rollout.routes import NO_ROUTES, harm
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Generation, Release
@@ -128,6 +128,40 @@ def rehearse_drain(
         if reasons := harm(old, new, allow_drops=allow_drops):
             return Refusal(reasons)
     return detours
+
+
+def sift(switches: list[str], jobs: list[RouteJob], situation: Situation) -> dict[str, tuple[Reason, ...]]:
+    """Drain one switch after another from the present routes, and return those that would do harm.
+
+    Only the traffic that crosses each is routed, and with no backups. So a large wave is found at a small
+    part of the cost of trying real ones.
+    """
+    charges, newest = charges_of(situation.state), situation.state.newest_generations()
+    routes = {job.deployment: newest[job.deployment].routing for job in jobs}
+    gone: frozenset[str] = frozenset()
+    rejected = {}
+    for switch in switches:
+        trial_charges, detours = dict(charges), {}
+        for job in [job for job in jobs if _carries_through(routes[job.deployment], switch)]:
+            name = job.deployment
+            with situation.containing_faults(name):
+                detours[name] = _draining(job, gone | {switch}).run(situation.network, trial_charges)
+                if reasons := harm(routes[name], detours[name]):
+                    rejected[switch] = reasons
+                    break
+                trial_charges[name] = largest_charge(
+                    [charges[name], detours[name]], charges[name].route_entries
+                )
+        else:
+            gone, charges, routes = gone | {switch}, trial_charges, routes | detours
+    return rejected
+
+
+def _draining(job: RouteJob, switches: frozenset[str]) -> RouteJob:
+    """Return a job that also keeps off these switches. Judging harm needs no backups, which take longest."""
+    hosts = tuple(tuple(host for host in row if host not in switches) for row in job.hosts)
+    outage = replace(job.outage, draining=job.outage.draining | switches)
+    return replace(job, hosts=hosts, outage=outage, pickups=(), with_backups=False)
 
 
 def is_anything_at_stake(situation: Situation) -> bool:
@@ -488,26 +522,18 @@ class _Rehearsal:
         draining: str | None = None,
         beside: Load = NO_ROUTES.load,
     ) -> Routing:
-        """Route a release `beside` others' detours. Judging harm needs no backups, which take longest.
+        """Route a release `beside` others' detours.
 
         Every edit rehearses all unfinished rollouts again. So routes are kept while they fit.
         """
-        outage = Outage(self._absent, draining=frozenset([draining] if draining else []))
         remembered = self._situation.memory.detours
-        key = release, hosts, outage, tuple(after.holders.items())
+        key = release, hosts, self._absent, draining, tuple(after.holders.items())
         routing = remembered.get(key)
         if routing and self._fits(deployment, routing.load, beside):
             return routing
-        left = tuple(tuple(host for host in row if host != draining) for row in hosts)
-        job = RouteJob(
-            deployment,
-            release.chain,
-            left,
-            release.routes_without(self._absent),
-            outage,
-            after.holders,
-            with_backups=False,
-        )
+        paths = release.routes_without(self._absent)
+        job = RouteJob(deployment, release.chain, hosts, paths, Outage(self._absent), after.holders)
+        job = _draining(job, frozenset([draining] if draining else []))
         # One that cannot be routed at all stands in nobody's way here.
         routing = NO_ROUTES
         with self._situation.containing_faults(deployment):

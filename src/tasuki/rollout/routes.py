@@ -402,7 +402,7 @@ class Router:
                 lenders |= newest.borrows_from
             with situation.containing_faults(deployment.id):
                 if release := situation.state.release(release_to_run(situation, deployment)):
-                    jobs.append(_job(situation, deployment, release))
+                    jobs.append(route_job(situation, deployment, release))
         if not jobs:
             return Router(RouteBatch({}, ()), {}, lenders)
         batch = RouteBatch(charges_of(situation.state, lenders), tuple(jobs))
@@ -437,7 +437,7 @@ class Router:
         release = state.release(serial)
         if release is None:
             return Generation(state.next_serial(), deployment.id, None, NO_ROUTES, {}, (), frozenset(), now_s)
-        job = _job(situation, deployment, release)
+        job = route_job(situation, deployment, release)
         routing = yield from self._route(situation, job)
         first_tags = _allocate_tags(situation, deployment, routing)
         # A detour with fewer backups is better than none. It lasts only until something returns.
@@ -516,7 +516,7 @@ def still_fits(
     return True
 
 
-def _job(situation: Situation, deployment: Deployment, release: Release) -> RouteJob:
+def route_job(situation: Situation, deployment: Deployment, release: Release) -> RouteJob:
     """Silent endpoints are routed as if they were there, so that they need no new routes on their return."""
     outage = situation.outage()
     return RouteJob(

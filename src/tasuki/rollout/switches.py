@@ -18,9 +18,13 @@ from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_detour, note_moments
 from tasuki.rollout.room import Wanted, stale_switches, wanted_by, wanted_segments, wanted_when_empty
-from tasuki.rollout.routes import Router, harm, install, keep_room_of_detour, needless_harm
+from tasuki.rollout.routes import Router, harm, install, keep_room_of_detour, needless_harm, route_job
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import Deployment, Release, Stage, State
+
+DROPS = ("no_path", "copies")
+"""The reasons against a drain that a leave to drop packets overrides."""
+
 
 # Switches that are out of service, or on their way
 
@@ -193,8 +197,9 @@ def claim(situation: Situation) -> Procedure[Situation]:
         to_drain = [switch for switch in to_drain if switch not in needing_drops]
     situation = yield from _claim_harmless(situation, to_drain)
     if not situation.reprogramming():
-        refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]
-        to_force = [switch for switch in refused if switch in state.may_drop()]
+        to_force = [
+            switch for switch in ready if _is_to_be_forced(situation, switch, was_tried=switch in to_drain)
+        ]
         situation = yield from _claim_or_halve(situation, to_force, allow_drops=True)
     elif any(situation.in_service(switch) for switch in state.may_drop().intersection(ready)):
         # Drops are allowed only once all that are away for a moment are back, so no more may leave.
@@ -209,6 +214,14 @@ def claim(situation: Situation) -> Procedure[Situation]:
     elif not to_load:
         to_load = _due(situation, restarts.to_claim(situation) or _to_collect(situation))
     return (yield from _claim_harmless(situation, to_load))
+
+
+def _is_to_be_forced(situation: Situation, switch: str, *, was_tried: bool) -> bool:
+    """Say whether a switch could not go without drops, now or at its last try, and may with them."""
+    node = situation.state.node(switch)
+    if node.admin_state is not AdminState.IN_SERVICE or switch not in situation.state.may_drop():
+        return False
+    return was_tried or (bool(node.blocked) and all(reason.code in DROPS for reason in node.blocked))
 
 
 def _awaiting_rest(situation: Situation) -> list[str]:
@@ -281,18 +294,18 @@ def _awaiting_moves(state: State) -> set[str]:
 def _due(situation: Situation, switches: list[str]) -> list[str]:
     """Keep the switches that are in service, and have not been tried in vain against the present facts.
 
-    Those with the right of way go first, and at once if the rest that they await has come.
+    Those with the right of way go first, once the rest that they await has come.
     """
     in_service = [switch for switch in switches if situation.admin_state(switch) is AdminState.IN_SERVICE]
     setbacks, after_s = situation.memory.drains, situation.policy.retry_drain_s
     if setbacks.keys().isdisjoint(in_service):
         return in_service
-    facts = situation.facts()
-    due = [s for s in in_service if situation.may_retry(setbacks.get(s), facts, after_s=after_s)]
-    first = [
-        s for s in _awaiting_rest(situation) if s in due or (s in in_service and _has_waited(situation, s))
-    ]
-    return first + [switch for switch in due if switch not in first]
+    facts, awaiting = situation.facts(), _awaiting_rest(situation)
+    due = [switch for switch in awaiting if switch in in_service and _has_waited(situation, switch)]
+    for switch in in_service:
+        if switch not in awaiting and situation.may_retry(setbacks.get(switch), facts, after_s=after_s):
+            due.append(switch)
+    return due
 
 
 def _has_waited(situation: Situation, switch: str) -> bool:
@@ -319,7 +332,33 @@ def _claim_harmless(situation: Situation, switches: list[str]) -> Procedure[Situ
                 returning.add(switch)
         elif any(returning.isdisjoint(need.one_of) for need in unmet):
             _block(situation, switch, tuple(need.reason for need in unmet))
-    return (yield from _claim_or_halve(situation, chosen, allow_drops=False))
+    if len(chosen) > 1 and situation.memory.drains.keys().isdisjoint(chosen):
+        trial, reasons, _ = yield from _try_claiming(situation, chosen, allow_drops=False)
+        if not reasons and not (yield from _lasting_harm(trial, chosen, allow_drops=False)):
+            return _begin_draining(trial, chosen)
+    return (yield from _claim_sifted(situation, chosen))
+
+
+def _claim_sifted(given: Situation, switches: list[str]) -> Procedure[Situation]:
+    """Claim those that a rough routing lets go together. If none can, the others are tried one by one."""
+    rejected: dict[str, tuple[Reason, ...]] = {}
+    if len(switches) > 1:
+        jobs = []
+        for deployment in _crossing(given.state, switches):
+            with given.containing_faults(deployment.id):
+                if release := given.state.release(given.state.generations_of(deployment.id)[-1].release):
+                    jobs.append(route_job(given, deployment, release))
+        rejected = yield from in_worker(given, partial(rehearsal.sift, switches, jobs), is_the_planners=True)
+    together = [switch for switch in switches if switch not in rejected]
+    if any(switch in rejected and switch in given.memory.awaiting_rest for switch in switches[:1]):
+        together = []  # It has the right of way, and may yet go by itself, on borrowed room.
+    situation = yield from _claim_or_halve(given, together, allow_drops=False)
+    for switch, reasons in rejected.items():
+        if situation is given:
+            situation = yield from _claim_or_halve(given, [switch], allow_drops=False)
+        else:
+            _block(situation, switch, reasons, may_pass=True)
+    return situation
 
 
 class Necessity(NamedTuple):
@@ -380,20 +419,31 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
             # Another's detour may have taken the only room that this one could use.
             trial, reasons, _ = yield from attempt(lenders=lenders, first=harmed)
     may_pass = bool(reasons)
-    if not reasons and switches[0] in situation.state.under_maintenance():
-        reasons = yield from _lasting_harm(trial, switches, allow_drops=allow_drops)
-    if not reasons:
-        trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
-        for switch in switches:
-            situation.memory.drains.pop(switch, None)
-            situation.memory.awaiting_rest.pop(switch, None)
-        return trial
+    if not (reasons := reasons or (yield from _lasting_harm(trial, switches, allow_drops=allow_drops))):
+        return _begin_draining(trial, switches)
     if len(switches) == 1:
         _block(situation, switches[0], reasons, may_pass=may_pass)
         return situation
     middle = len(switches) // 2
     situation = yield from _claim_or_halve(situation, switches[:middle], allow_drops=allow_drops)
     return (yield from _claim_or_halve(situation, switches[middle:], allow_drops=allow_drops))
+
+
+def _begin_draining(trial: Situation, switches: list[str]) -> Situation:
+    trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
+    for switch in switches:
+        trial.memory.drains.pop(switch, None)
+        trial.memory.awaiting_rest.pop(switch, None)
+    return trial
+
+
+def _crossing(state: State, switches: list[str]) -> list[Deployment]:
+    """List the deployments that need new routes if these switches go, in the order in which they get them."""
+    crossing = []
+    for name, newest in sorted(state.newest_generations().items()):
+        if state.current(name) and not newest.routing.lasting.isdisjoint(switches):
+            crossing.append(state.deployments[name])
+    return crossing
 
 
 def _waiting_for(situation: Situation, switch: str) -> frozenset[int]:
@@ -411,7 +461,7 @@ def _waiting_for(situation: Situation, switch: str) -> frozenset[int]:
 def _lasting_harm(
     trial: Situation, switches: list[str], *, allow_drops: bool
 ) -> Procedure[tuple[Reason, ...]]:
-    if not rehearsal.is_anything_at_stake(trial):
+    if switches[0] not in trial.state.under_maintenance() or not rehearsal.is_anything_at_stake(trial):
         return ()
     rehearsing = partial(rehearsal.rehearse_drain, switches=switches, allow_drops=allow_drops)
     return _reserve(trial, (yield from in_worker(trial, rehearsing, is_the_planners=True)))
@@ -443,11 +493,7 @@ def _try_claiming(
         trial.transition(switch, Cause.CLAIMED)
         trial.update_node(switch, blocked=())
     state = trial.state
-    crossing = []
-    for newest in state.newest_generations().values():
-        if state.current(newest.deployment) and not newest.routing.lasting.isdisjoint(switches):
-            crossing.append(state.deployments[newest.deployment])
-    crossing.sort(key=lambda deployment: (deployment.id != first, deployment.id))
+    crossing = sorted(_crossing(state, switches), key=lambda deployment: deployment.id != first)
     for deployment in crossing if lenders else ():
         keep_room_of_detour(state, state.generations_of(deployment.id)[-1])
     router = yield from Router.prepared(trial, crossing, lenders)
