@@ -50,7 +50,7 @@ def rehearse(
     `before` and `draft` are without the release and with it.
     """
     # The reservation is rehearsed too: it may take the room that a drain on the way needs.
-    detour = _reserve_detour(draft, deployment, release, _granted(draft))
+    detour = _reserve_detour(draft, deployment, release, granted_switches(draft))
     release = draft.state.releases[release.serial]
     # A failure may delay an edit, and must not refuse it. A move must serve whether or not it heals.
     dead = frozenset(() if is_edit else draft.observed.down.keys() & draft.fabric.switches.keys())
@@ -60,7 +60,7 @@ def rehearse(
 def grants(situation: Situation) -> frozenset[str | int]:
     """Name what is granted only if it spoils no rollout: drains by their switches, and reserved detours."""
     detours = (serial for serial, release in situation.state.releases.items() if release.detour_load)
-    return frozenset((*_granted(situation), *detours))
+    return frozenset((*granted_switches(situation), *detours))
 
 
 def _find_obstacle(
@@ -70,22 +70,20 @@ def _find_obstacle(
 
     `before` and `after` are without the release and with it. The `dead` switches are not expected back.
     """
-    absent = dead | _granted(after)
+    absent = dead | granted_switches(after)
     rehearsals = _rehearsals(after, absent)
     tried = _distinct(rehearsals, deployment)
     if cutting_off := absent & after.state.may_drop():
         # While flows are cut off they hinder no drain, but they may return at any moment.
         tried = [*tried, *_distinct(_rehearsals(after, absent - cutting_off), deployment)]
+    if dead:
+        # They may yet return, and with them the flows that they strand now.
+        absent = granted_switches(after)
+        rehearsals = _rehearsals(after, absent)
+        tried = [*tried, *_distinct(rehearsals, deployment)]
     for rehearsal in tried:
         if obstacle := next(rehearsal.roll_out(after.state.deployments[deployment.id], release), None):
             return obstacle
-    if dead:
-        # They may yet return. Flows that they strand now must then have a path, and no edit be spoiled.
-        absent = _granted(after)
-        rehearsals = _rehearsals(after, absent)
-        for obstacle in rehearsals[0].roll_out(after.state.deployments[deployment.id], release):
-            if obstacle.is_at_flip:
-                return obstacle
     if _spoiled_rollout(before, absent, after, rehearsals, besides=deployment.id):
         message = "Another deployment's rollout, which is not finished, needs the same switches or links."
         return Obstacle((Reason("rollout", message, remedy="Try again once that has finished."),))
@@ -110,10 +108,10 @@ def rehearse_drain(
 ) -> Refusal | dict[int, Routing]:
     """Say what granting these switches for maintenance would cost later, though it costs nothing now.
 
-    A rollout may need them, and so may flows that a failure has stranded, once that has healed. If it costs
+    A rollout may need them, and so may flows that a failure has hit, once that has healed. If it costs
     nothing, give by the serials of their releases the detours that must be reserved for that to stay so.
     """
-    granted, draft = _granted(situation).union(switches), situation.draft()
+    granted, draft = granted_switches(situation).union(switches), situation.draft()
     detours = {}
     for deployment, release in _at_stake(situation):
         detour = _reserve_detour(draft, deployment, draft.state.releases[release.serial], granted)
@@ -123,7 +121,7 @@ def rehearse_drain(
     if spoiled := _spoiled_rollout(situation, granted_before, draft, rehearsals, besides=None):
         return Refusal((_needed_by(situation, spoiled),))
     before = _Rehearsal(situation, granted_before, others_flipped=False)
-    for deployment, serving in _stranded(draft):
+    for deployment, serving in _damaged(draft):
         old, new = (each.healed_routes(deployment.id, serving) for each in (before, rehearsals[0]))
         if reasons := harm(old, new, allow_drops=allow_drops):
             return Refusal(reasons)
@@ -171,7 +169,7 @@ def is_anything_at_stake(situation: Situation) -> bool:
 
 def _at_stake(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
     """Yield the releases whose present routes do not show what a drain will cost them."""
-    yield from _stranded(situation)
+    yield from _damaged(situation)
     yield from _unfinished(situation)
     for deployment in situation.state.deployments.values():
         serving = situation.state.release(deployment.serving)
@@ -179,10 +177,11 @@ def _at_stake(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
             yield deployment, serving
 
 
-def _stranded(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
+def _damaged(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
+    """Yield the releases whose routes strand flows or overload links, so that a drain seems no worse."""
     state = situation.state
     for name, newest in state.newest_generations().items():
-        if newest.routing.stranded and (release := state.release(newest.release)):
+        if harm(NO_ROUTES, newest.routing) and (release := state.release(newest.release)):
             yield state.deployments[name], release
 
 
@@ -223,14 +222,18 @@ def _unfinished(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
         if state.is_held(deployment):
             yield deployment, state.target(deployment)
         coming = state.next_release(deployment)
-        if coming is None or (deployment.is_stuck_on(coming) and not state.awaits_flip(deployment)):
+        if coming is None:
+            continue
+        # One that cannot leave the switches under maintenance does not hold those up.
+        is_in_the_way = deployment.is_stuck_on(coming) and not coming.switches.isdisjoint(state.requested())
+        if is_in_the_way and not state.awaits_flip(deployment):
             continue
         has_late_copies = any(copy.late for _, copy in coming.copies())
         if coming.serial != deployment.serving or has_late_copies:
             yield deployment, coming
 
 
-def _granted(situation: Situation) -> frozenset[str]:
+def granted_switches(situation: Situation) -> frozenset[str]:
     """Return the switches that are drained for maintenance, or about to be."""
     leaving = situation.switches_in(AdminState.DRAINING, AdminState.DRAINED)
     return situation.state.under_maintenance().intersection(leaving)
@@ -305,7 +308,8 @@ class _Rehearsal:
         if coming is self._state.next_release(deployment):
             held |= self._held(coming)
         if serving is not coming:
-            if obstacle := self._without(deployment, coming)._load(deployment.id, serving, coming, held):
+            lending = self if self._absent else self._without(deployment, coming)
+            if obstacle := lending._load(deployment.id, serving, coming, held):
                 yield obstacle
             if obstacle := self._flip(deployment.id, serving, coming, held):
                 yield obstacle

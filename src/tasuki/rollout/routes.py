@@ -130,7 +130,7 @@ def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
         and _has_a_free_bank(situation.state, deployment)
         and not _awaits_a_copy(situation, deployment, coming)
         and not would_abandon_packets(situation, deployment, coming)
-        and not _has_lent_its_room(situation, deployment, coming)
+        and coming.serial not in lent_releases(situation, besides=deployment.id)
     )
     return coming.serial if is_ready else deployment.serving
 
@@ -170,17 +170,18 @@ def _awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release
     return False
 
 
-def _has_lent_its_room(situation: Situation, deployment: Deployment, coming: Release) -> bool:
-    """Say whether another's detour has borrowed from a release, and is about to end."""
+def lent_releases(situation: Situation, *, besides: str | None = None) -> set[int]:
+    """Return the releases whose room a detour has borrowed, and is about to give back."""
+    lent: set[int] = set()
     for generation in situation.state.generations.values():
-        is_running = generation.stage is not Stage.CLOSED and generation.deployment != deployment.id
-        if is_running and coming.serial in generation.borrows_from:
+        borrower = generation.deployment
+        if generation.borrows_from and generation.stage is not Stage.CLOSED and borrower != besides:
             is_passing = generation.missing & situation.reprogramming() or rest.what_is_back(
                 situation, generation
             )
-            if is_passing and generation.deployment not in situation.memory.routes:
-                return True
-    return False
+            if is_passing and borrower not in situation.memory.routes:
+                lent |= generation.borrows_from
+    return lent
 
 
 def _has_a_free_bank(state: State, deployment: Deployment) -> bool:
@@ -324,7 +325,7 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         obstacles = reasons
     elif need is not Need.FLIP or not obstacles:
         if current and need is Need.REPAIR:
-            keep_room_of_detour(situation.state, current)
+            _keep_room_of_detour(situation.state, current)
         install(situation.state, proposal)
     if current and not situation.state.pending(deployment.id):
         # The routes that were to free these switches were never committed, and there are no others now.
@@ -339,8 +340,8 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         setbacks[deployment.id] = situation.setback(earlier, _facts(situation, deployment), obstacles)
 
 
-def keep_room_of_detour(state: State, current: Generation) -> None:
-    """Reserve a way round drained switches that is to be left for a while. It may be the only one."""
+def _keep_room_of_detour(state: State, current: Generation) -> None:
+    """Reserve a way round drained switches that a repair is about to leave. It may be the only one."""
     release, drained = state.release(current.release), state.under_maintenance()
     is_lasting = bool(current.missing) and current.missing <= drained and not harm(NO_ROUTES, current.routing)
     if release and is_lasting and not release.detour_routes and not drained.isdisjoint(release.carrying):

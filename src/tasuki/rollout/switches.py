@@ -18,7 +18,7 @@ from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
 from tasuki.rollout.phases import note_detour, note_moments
 from tasuki.rollout.room import Wanted, stale_switches, wanted_by, wanted_segments, wanted_when_empty
-from tasuki.rollout.routes import Router, harm, install, keep_room_of_detour, needless_harm, route_job
+from tasuki.rollout.routes import Router, harm, install, lent_releases, needless_harm, route_job
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import Deployment, Release, Stage, State
 
@@ -195,6 +195,9 @@ def claim(situation: Situation) -> Procedure[Situation]:
         # One that needs its leave to drop must be due at the moment when none is away, however short that is.
         needing_drops = state.may_drop().intersection(situation.memory.drains)
         to_drain = [switch for switch in to_drain if switch not in needing_drops]
+    if (to_drain or state.may_drop().intersection(ready)) and lent_releases(situation):
+        # Detours for maintenance last, so none may start from borrowed room. That is soon given back.
+        return situation
     situation = yield from _claim_harmless(situation, to_drain)
     if not situation.reprogramming():
         to_force = [
@@ -447,9 +450,14 @@ def _crossing(state: State, switches: list[str]) -> list[Deployment]:
 
 
 def _waiting_for(situation: Situation, switch: str) -> frozenset[int]:
-    """Return the releases that do not flip before a switch is loaded, and can lend its detours their room."""
+    """Return the releases that do not flip before a switch is loaded, and can lend its detours their room.
+
+    Nothing is lent while switches are drained for maintenance, since detours round those do not end.
+    """
     state, serials = situation.state, set()
-    for deployment in state.deployments.values() if switch not in state.under_maintenance() else ():
+    if switch in state.under_maintenance() or rehearsal.granted_switches(situation):
+        return frozenset()
+    for deployment in state.deployments.values():
         coming = state.next_release(deployment)
         if coming and coming.serial != deployment.serving:
             for segment, copy in coming.copies():
@@ -494,8 +502,6 @@ def _try_claiming(
         trial.update_node(switch, blocked=())
     state = trial.state
     crossing = sorted(_crossing(state, switches), key=lambda deployment: deployment.id != first)
-    for deployment in crossing if lenders else ():
-        keep_room_of_detour(state, state.generations_of(deployment.id)[-1])
     router = yield from Router.prepared(trial, crossing, lenders)
     for deployment in crossing:
         message = f"{deployment.name} cannot be routed, by a fault of the leader's. Its log has the details."

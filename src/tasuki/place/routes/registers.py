@@ -53,7 +53,9 @@ def assign_hosts(
     The owner is the preferred copy if that is usable, and else the present holder of the cells.
     """
     alive = [[host for host in copies if host not in view.absent] for copies in hosts]
-    island = _best_island(view, traffic, alive) if any(s.registers for s in chain.segments) else None
+    owners = [nodes[0] for nodes in holders.values() if nodes]
+    has_registers = any(segment.registers for segment in chain.segments)
+    island = _best_island(view, traffic, alive, owners) if has_registers else None
     assigned = []
     for segment, given, copies in zip(chain.segments, hosts, alive, strict=True):
         if not segment.registers or not copies:
@@ -67,12 +69,18 @@ def assign_hosts(
     return assigned
 
 
-def _best_island(view: View, traffic: Traffic, hosts: Sequence[Sequence[str]]) -> int | None:
-    """Picks the part of a divided fabric that serves the most demand. All owners must be in one part."""
+def _best_island(
+    view: View, traffic: Traffic, hosts: Sequence[Sequence[str]], owners: Sequence[str]
+) -> int | None:
+    """Picks the part of a divided fabric that serves the most demand. All owners must be in one part.
 
-    def served(island: int) -> tuple[float, int]:
+    Among equals it is that of the present `owners`, whose cells have no way into any other.
+    """
+
+    def served(island: int) -> tuple[float, int, int]:
         ports = {p for p, name in traffic.endpoints.items() if island in map(view.island, view.beside(name))}
-        return sum(traffic.mbps[a][b] for a, b in traffic.pairs() if a in ports and b in ports), len(ports)
+        mbps = sum(traffic.mbps[a][b] for a, b in traffic.pairs() if a in ports and b in ports)
+        return mbps, len(ports), sum(view.island(owner) == island for owner in owners)
 
     islands = [[view.island(host) for host in copies] for copies in hosts]
     with_every_segment = [island for island in islands[0] if all(island in row for row in islands)]
