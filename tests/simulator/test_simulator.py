@@ -40,10 +40,18 @@ def test_every_promise_holds_on_a_seed_that_once_broke_one(seed):
         pytest.param(1994, id="drops are allowed while the owner of a register is out of reach"),
         pytest.param(2073, id="two rollouts count on the same detour round a drained switch"),
         pytest.param(3946, id="an edit's own reserved detour leaves no room to drain its switches"),
+        pytest.param(4341, id="a flip during a failure leaves a spare copy that can never be loaded"),
         pytest.param(4808, id="late copies can be loaded in one order only"),
         pytest.param(5625, id="a drain ends, an edit counts on that, and the drain is asked for again"),
         pytest.param(5693, id="a paused edit's segments are loaded, and then reprogrammed away"),
         pytest.param(13407, id="a failure drives two deployments onto each other's links"),
+        pytest.param(201449, id="a drain spoils the late copies of a release that could not move"),
+        pytest.param(207894, id="a drain spoils a rollout that was obstructed only for the moment"),
+        pytest.param(208708, id="a detour for maintenance keeps the room that it has borrowed"),
+        pytest.param(209481, id="a failure leaves a register in another part of a divided fabric"),
+        pytest.param(213307, id="one's backups have room only until another's detour takes it"),
+        pytest.param(214295, id="a move needs a switch that is free only while another is dead"),
+        pytest.param(214987, id="a drain is granted because a failure overloads the same links"),
     ],
 )
 def test_everything_comes_to_rest_on_a_seed_where_it_once_did_not(seed):

@@ -16,6 +16,7 @@ from dataclasses import dataclass, replace
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import TOLERANCE_MBPS, Load, Occupancy, Outage, Placement, Routing, is_overloaded
+from tasuki.rollout import rest
 from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import Sum, charge_for, charges_of, largest_charge, others_of, wanted_by
@@ -208,11 +209,26 @@ def _spoiled_rollout(
             continue
         failing = set[str]().union(*_failing_steps(rehearsals, deployment, coming))
         if failing:
-            as_it_was = before.state.releases[coming.serial]
-            earlier = _failing_steps(_rehearsals(before, absent_before), deployment, as_it_was)
-            if not all(failing <= steps for steps in earlier):
-                return deployment
+            # That it fails anyway is no excuse if it does so only until other rollouts have ended.
+            for earlier in (before, _with_others_finished(before, deployment)):
+                as_it_was = earlier.state.releases[coming.serial]
+                steps = _failing_steps(_rehearsals(earlier, absent_before), deployment, as_it_was)
+                if not all(failing <= each for each in steps):
+                    return deployment
     return None
+
+
+def _with_others_finished(given: Situation, deployment: Deployment) -> Situation:
+    """Return a draft in which the others' rollouts that can end have, and have let go of their old room."""
+    draft = given.draft()
+    for other in given.state.deployments.values():
+        is_rolling_out = other.serving != other.target and not (other.stuck or given.state.is_held(other))
+        if other.id != deployment.id and is_rolling_out:
+            draft.update_deployment(other, serving=other.target, interim=None)
+        for generation in given.state.generations_of(other.id):
+            if other.id != deployment.id and (is_rolling_out or rest.is_between_routes(given, other)):
+                del draft.state.generations[generation.number]
+    return draft
 
 
 def _unfinished(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
@@ -407,28 +423,27 @@ class _Rehearsal:
         """Route everyone around a switch, in the planner's order, and say what harm that does."""
         crossing = {}
         for name, release in self.others(subject).items():
-            if (
-                name in self._detours
-                or switch in release.placement.route_entries
-                or switch in release.switches
-            ):
+            is_on_it = switch in release.placement.route_entries or switch in release.switches
+            if is_on_it or name in self._detours:
                 crossing[name] = release, self._hosts_at_rest(name, release)
         if serving:
             crossing[subject] = serving, self._hosts(serving, held)
         routes = {name: self._known_routes(name, *crossing[name]) for name in crossing}
         moving = {name: each for name, each in routes.items() if _carries_through(each, switch)}
 
+        # The backups of some prove nothing, if the detours of others may take their room.
+        backups_suffice = all(
+            _has_backups(crossing[name][0], each) and self._has_room(each, moving.values())
+            for name, each in moving.items()
+        )
         added: dict[tuple[str, str], float] = defaultdict(float)
         for name, (release, hosts) in sorted(crossing.items()):
             if self._is_indispensable(switch, release, hosts):
                 return (Reason("no_path", "It has a segment's last copy, or is a rack's last switch."),)
-            if name in moving:
-                is_sure = _has_backups(release, routes[name]) and self._has_room(
-                    routes[name], moving.values()
-                )
-            else:
-                is_sure = _has_backups(release, routes[name]) or not self._divides(switch)
-            if is_sure:
+            is_unaffected = name not in moving and (
+                _has_backups(release, routes[name]) or not self._divides(switch)
+            )
+            if is_unaffected or (name in moving and backups_suffice):
                 continue
             old = self._routes_at_rest(name, release, hosts)
             new = self._route(name, release, hosts, after=old, draining=switch, beside=added)

@@ -29,7 +29,7 @@ def what_is_back(situation: Situation, generation: Generation) -> set[str]:
 def are_routes_at_rest(situation: Situation) -> bool:
     """Say whether no switch is away for a moment, and no deployment's routes are about to change."""
     deployments = situation.state.deployments.values()
-    return not situation.reprogramming() and not any(_is_between_routes(situation, d) for d in deployments)
+    return not situation.reprogramming() and not any(is_between_routes(situation, d) for d in deployments)
 
 
 def is_at_rest(situation: Situation) -> bool:
@@ -49,7 +49,7 @@ def at_rest(given: Situation) -> Situation:
     state = situation.state
     for deployment in given.state.deployments.values():
         is_rolling_out = _is_rolling_out(situation, deployment)
-        if is_rolling_out or _is_between_routes(situation, deployment):
+        if is_rolling_out or is_between_routes(situation, deployment):
             for generation in state.generations_of(deployment.id):
                 del state.generations[generation.number]
         if deployment.target is None:
@@ -120,7 +120,7 @@ def _just_failed(situation: Situation) -> set[str]:
     return (down & situation.observed.reports.keys()) - situation.switches_to_avoid()
 
 
-def _is_between_routes(situation: Situation, deployment: Deployment) -> bool:
+def is_between_routes(situation: Situation, deployment: Deployment) -> bool:
     """Say whether a deployment is changing its routes, or is on a detour that it can now leave."""
     generations = situation.state.generations_of(deployment.id)
     running = [generation for generation in generations if generation.stage is not Stage.CLOSED]
