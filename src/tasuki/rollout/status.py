@@ -9,7 +9,6 @@ from tasuki.rollout.hardware import changes
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Maintenance, Release
-from tasuki.rollout.switches import DROPS
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,7 +53,7 @@ def _progress_of_switches(situation: Situation, request: Maintenance) -> Mainten
 
 def _is_lasting(reasons: tuple[Reason, ...], request: Maintenance) -> bool:
     """Say whether any of these is more than a rollout to wait for, or a drop that is allowed."""
-    passing = ("rollout", *DROPS) if request.allow_drops else ("rollout",)
+    passing = ("rollout", "no_path", "copies") if request.allow_drops else ("rollout",)
     return any(reason.code not in passing for reason in reasons)
 
 

@@ -22,10 +22,6 @@ from tasuki.rollout.routes import Router, harm, install, lent_releases, needless
 from tasuki.rollout.situation import Situation, in_words
 from tasuki.rollout.state import Deployment, Release, Stage, State
 
-DROPS = ("no_path", "copies")
-"""The reasons against a drain that a leave to drop packets overrides."""
-
-
 # Switches that are out of service, or on their way
 
 
@@ -195,14 +191,13 @@ def claim(situation: Situation) -> Procedure[Situation]:
         # One that needs its leave to drop must be due at the moment when none is away, however short that is.
         needing_drops = state.may_drop().intersection(situation.memory.drains)
         to_drain = [switch for switch in to_drain if switch not in needing_drops]
-    if (to_drain or state.may_drop().intersection(ready)) and lent_releases(situation):
+    if to_drain and lent_releases(situation):
         # Detours for maintenance last, so none may start from borrowed room. That is soon given back.
         return situation
     situation = yield from _claim_harmless(situation, to_drain)
     if not situation.reprogramming():
-        to_force = [
-            switch for switch in ready if _is_to_be_forced(situation, switch, was_tried=switch in to_drain)
-        ]
+        refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]
+        to_force = [switch for switch in refused if switch in state.may_drop()]
         situation = yield from _claim_or_halve(situation, to_force, allow_drops=True)
     elif any(situation.in_service(switch) for switch in state.may_drop().intersection(ready)):
         # Drops are allowed only once all that are away for a moment are back, so no more may leave.
@@ -217,14 +212,6 @@ def claim(situation: Situation) -> Procedure[Situation]:
     elif not to_load:
         to_load = _due(situation, restarts.to_claim(situation) or _to_collect(situation))
     return (yield from _claim_harmless(situation, to_load))
-
-
-def _is_to_be_forced(situation: Situation, switch: str, *, was_tried: bool) -> bool:
-    """Say whether a switch could not go without drops, now or at its last try, and may with them."""
-    node = situation.state.node(switch)
-    if node.admin_state is not AdminState.IN_SERVICE or switch not in situation.state.may_drop():
-        return False
-    return was_tried or (bool(node.blocked) and all(reason.code in DROPS for reason in node.blocked))
 
 
 def _awaiting_rest(situation: Situation) -> list[str]:
