@@ -99,3 +99,4 @@ while the machine was shared, and rank options rather than measure the system. F
 - [A family nobody had seen](a-family-nobody-had-seen.md)
 - [An endpoint that comes back](a-returning-endpoint.md)
 - [Rotating secrets without an outage](rotating-secrets.md)
+- [A busy leader on tight links](busy-and-tight.md)

@@ -87,3 +87,6 @@ drains are needless at most. Nearly all are a switch that could be drained only 
 routed afresh too, or a register changed its owner. The leader does neither for a detour.
 
 Route entries are the weak spot. They are known only once the backups are built, so no search can see them coming.
+
+**Later.** In negotiation, past fights were *added* to a switch's price, and after twenty turns they drowned the sign of who was in the way. They now multiply it, as in
+PathFinder. Seed 12 of the three above is found with five of six search seeds, where it was with three. Seeds 219 and 258 are still mostly missed.

@@ -77,6 +77,8 @@ The rehearsal is evidence, and no proof. The detours for a reprogramming are cho
 full to a few percent the planner can still choose worse than the rehearsal did. The edit is then placed again, and if that fails it is
 reported as stuck, with the link at fault. Reserving each rehearsed detour would close the gap, and would hold room that others could use.
 
+*The two gaps below have since been narrowed: see [a busy leader on tight links](busy-and-tight.md).*
+
 Only an edit reserves its way round drained switches. A release that is placed again (`intent.rearrange`) is rehearsed, and reserves
 none. No seed is known to fail for that.
 
