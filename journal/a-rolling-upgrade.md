@@ -15,6 +15,10 @@ same thing, and so, later, was a new certificate. An order names a boot, which m
 The command is run by the new version, on each machine. An API call that named a program to run would have made the operator's
 token a login to every machine.
 
+An upgrade and a change of the fabric once waited for each other for good. The change retired one switch of a rack, so the upgrade
+could not drain the other, and put it under maintenance. Placements then kept off both, and so stayed on the one that was to go.
+The change now goes first.
+
 ## Racks
 
 A rack cannot be drained. At first it was just killed, and everything sent *to* it in that half second was lost too.

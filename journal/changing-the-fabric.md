@@ -60,3 +60,9 @@ live tests found these:
 | slow the 8 fullest links to half their load, and raise the MTU | 4.2 s | 2 | 22 s | 5.7 s |
 | a larger model for 64 switches | 4.7 s | 0 | 40 s | 5.5 s |
 | drain the 8 fullest links | | | 15 s | 3.8 s |
+
+## What is left
+
+Of the last 600 simulated runs (seeds 3000 to 3599), two did not come to rest in time, and none broke another promise. In 3444 a change
+is blocked, and so is its undo, since a deployment has moved onto a link that the change made faster. A first version waits behind it.
+In 3047 a blocked change was undone only shortly before the time ran out. To allow a third fabric during a change would end the first.

@@ -9,7 +9,7 @@ from tasuki.errors import ConflictError
 from tasuki.fabric import Endpoint, Fabric
 from tasuki.rollout import AdminState, intent
 from tasuki.rollout.hardware import changes, trial
-from tasuki.rollout.hardware.records import Step, unpack
+from tasuki.rollout.hardware.records import RESTART, Step, unpack
 from tasuki.rollout.hardware.trial import Verdict
 from tasuki.rollout.jobs import run_here
 from tests.rollout.scenario import Scenario, small_clos
@@ -170,3 +170,15 @@ def test_a_failure_that_has_just_cut_a_deployment_off_gets_no_change_refused(clu
     decide = partial(changes.begin, wanted=wanted, author="operator", homes=homes)
     trying = trial.try_and_commit(lambda: cluster.situation, None, decide, dry=True)
     assert not run_here(trying, cluster.network).reasons
+
+
+def test_an_upgrade_that_waits_for_a_racks_last_switch_does_not_hold_up_the_retirement_of_its_twin(cluster):
+    staying, leaving = cluster.fabric.endpoints["pod0-rack0"].switches
+    wanted = without(cluster.fabric, leaving)
+    cluster.change(intent.request_maintenance, "m", (leaving,), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.situation.admin_state(leaving) is AdminState.DRAINED)
+    cluster.inherited = {cluster.wiring.processes[staying].boot}
+    cluster.until(lambda: RESTART in cluster.leader.state.maintenance)
+    assert cluster.submit("a", "Ab", pps=2000) is None
+    cluster.wait(2)
+    cluster.change_to(wanted)

@@ -237,7 +237,10 @@ def waiting_for_traffic(situation: Situation) -> Wait | None:
         for release in state.releases_of(deployment):
             if reason := in_the_way.of(release):
                 moving.append(deployment.name)
-                reasons += (reason, *deployment.stuck) if deployment.stuck else ()
+                if deployment.stuck or (
+                    release.serial == deployment.target and _cannot_leave(situation, release)
+                ):
+                    reasons += (reason, *deployment.stuck)
     if moving:
         return Wait(f"{_few(moving)} to move", tuple(reasons))
     for generation in state.generations.values():
@@ -249,6 +252,14 @@ def waiting_for_traffic(situation: Situation) -> Wait | None:
         is_at_rest = len(state.generations) <= len(state.deployments) and not situation.reprogramming()
         return Wait("detours to leave the slowed links", full if is_at_rest else ())
     return None
+
+
+def _cannot_leave(situation: Situation, release: Release) -> bool:
+    """Say whether a release was placed long after a retirement began, and still had to use such a switch."""
+    request = situation.state.maintenance.get(RETIREMENT)
+    if request is None or release.created_s < request.created_s + situation.policy.blocked_after_s:
+        return False
+    return not release.placement.route_entries.keys().isdisjoint(request.switches)
 
 
 def _waiting_for_retired_nodes(situation: Situation, changes: Difference) -> Wait | None:

@@ -68,24 +68,35 @@ def to_claim(situation: Situation) -> list[str]:
 
 
 def follow_hard_cases(situation: Situation) -> None:
-    """Put one blocked switch at a time under maintenance, once no other can go, and end that afterwards."""
+    """Put one blocked switch at a time under maintenance, once no other can go, and end that afterwards.
+
+    Placements keep off such a switch. So a change of the fabric goes first: its moves may need that one.
+    """
     state, switches = situation.state, due(situation)
     request = state.maintenance.get(RESTART)
     if request is None and not switches:
         return
     before = replace(state, maintenance=dict(state.maintenance))
+    change = state.topology.change if state.topology else None
+    gives_way = change is not None and change.step is not Step.RESTARTING
     if request is None:
-        free = [name for name in switches if name not in state.requested()]
+        free = [] if gives_way else [name for name in switches if name not in state.requested()]
         if free and not situation.reprogramming() and all(state.node(name).blocked for name in free):
             switch = min(free, key=lambda name: state.node(name).blocked_s)
             if situation.now_s > state.node(switch).blocked_s + situation.policy.move_after_s:
                 state.maintenance[RESTART] = Maintenance((switch,), False, situation.now_s)
-    elif not any(name in switches or state.node(name).is_restarting for name in request.switches):
+    elif _is_over(situation, request, switches) or (gives_way and situation.in_service(request.switches[0])):
         del state.maintenance[RESTART]
     elif all(_is_needed_only_by_its_own_racks(situation, name) for name in request.switches):
         state.maintenance[RESTART] = replace(request, allow_drops=True)
     if state.maintenance != before.maintenance:
         intent.follow_maintenance(before, situation)
+
+
+def _is_over(situation: Situation, request: Maintenance, due_switches: list[str]) -> bool:
+    return not any(
+        name in due_switches or situation.state.node(name).is_restarting for name in request.switches
+    )
 
 
 def _is_needed_only_by_its_own_racks(situation: Situation, switch: str) -> bool:

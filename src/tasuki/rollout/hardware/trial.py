@@ -15,7 +15,7 @@ from tasuki.place import Network, Outage, Placement, Routing, first_limits, lack
 from tasuki.place.network import View
 from tasuki.rollout import intent, rest
 from tasuki.rollout.admission import Admission, Move
-from tasuki.rollout.hardware import changes
+from tasuki.rollout.hardware import changes, restarts
 from tasuki.rollout.hardware.misfits import misfits
 from tasuki.rollout.indexed import IndexedTable
 from tasuki.rollout.jobs import CallJob, Compiled, ForJob, Procedure, RouteJob, commit, run_here, until
@@ -151,6 +151,8 @@ def _under_way(state: State, observed: Observed, now_s: float, policy: Policy) -
         raise RuntimeError("There is no change to try.")
     draft = Situation(Network(topology.installed()), state.draft(), observed, now_s, policy)
     changes.follow_drained_links(draft)
+    if topology.change:
+        restarts.follow_hard_cases(draft)
     if topology.change and not topology.is_under_way:
         changes.start_moving(draft, topology.change)
     return replace(draft, network=Network(changes.topology_of(draft).planned()))
