@@ -22,7 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("workload", type=Path, nargs="?", help="a workload folder; without it, RECORD is only judged again")
     add("record", type=Path, help="a new folder, for the record and the cluster's state and logs")
-    add("--minutes", type=float, default=5.4, help="of faults and edits; a soak is just a long run")
+    add("--minutes", type=float, default=9.45, help="of faults and edits; a soak is just a long run")
     add("--seed", type=int, default=random.randrange(10**6), help="fresh unless given")
     add("--phases", nargs="+", choices=PHASES, default=DEFAULT_PHASES, help="in turn")
     add("--pps", type=int, default=2000, help="packets a second, in all")

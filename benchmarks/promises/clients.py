@@ -6,7 +6,10 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
+from benchmarks.writes import probe
+
 from .cluster import Answer, Api
+from .probes import WRITTEN
 from .record import Note, Recorder
 from .workload import TENANT, TENANT_VNIS, Stream, Version
 
@@ -108,6 +111,22 @@ class Writer:
             answer=answer.document,
             **answer.times | times,
         )
+
+
+def write_entries(api: Api, recorder: Recorder, depth: int, stop: threading.Event) -> None:
+    """Write n makes every step of the written program give n. The entries are read back in the end."""
+    path, value = f"/v1/deployments/{WRITTEN}/entries", 1
+    while not stop.wait(0.05):
+        first, *rest = probe.steps(depth, value + 1)
+        body = {"modify": [first], "insert": rest, "delete": probe.steps(depth, value)[1:]}
+        answer = api.call("POST", path, body, key=f"{WRITTEN}-{value}")
+        recorder.note("entry_write", status=answer.status, answer=answer.document, **answer.times)
+        if answer.status != 200:
+            return
+        value += 1
+    held, expected = api.get(path), probe.steps(depth, value)
+    are_same = len(held["table_entries"]) == depth and all(row in held["table_entries"] for row in expected)
+    recorder.note("entries", revision=held["revision"], are_the_last_written=are_same)
 
 
 def admit_tenant(api: Api) -> str:

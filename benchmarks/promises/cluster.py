@@ -54,15 +54,17 @@ class Api:
 
     def call(self, method: str, path: str, body: Any = None, *, key: str = "", token: str = "") -> Answer:
         """Repeats a request until its outcome is known, or patience ends with NO_ANSWER."""
-        headers = {"Authorization": f"Bearer {token or self._token}", "Content-Type": "application/json"}
-        headers |= {"Idempotency-Key": key} if key else {}
+        headers = {"Content-Type": "application/json"} | ({"Idempotency-Key": key} if key else {})
         payload = None if body is None else json.dumps(body).encode()
         began, doubts = time.time(), 0
         while (asked := time.time()) < began + PATIENCE_S:
+            headers["Authorization"] = f"Bearer {token or self._token}"
             status, document = self._attempt(method, path, payload, headers)
             if status == NO_ANSWER or status >= 500:
                 doubts += 1
                 self._leader = random.choice(self._addresses)
+            elif status == 401 and not token:  # The secrets have been replaced.
+                self._token = read_json(self.cluster_file)["token"]
             elif status not in (307, 408, 429):
                 return Answer(status, document, began, asked, time.time(), doubts)
             time.sleep(0.02 if status == 307 else 0.15)

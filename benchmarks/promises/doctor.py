@@ -12,6 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
+from .probes import MIRROR, WRITTEN
 from .record import Note, Record, read_record
 from .verdicts import PROMISES, TARGETS
 from .verdicts.evidence import Evidence
@@ -280,6 +281,45 @@ def _leak(kind: str, measure: str) -> Lie:
     return lie
 
 
+def _arrivals_of(record: Record, name: str) -> np.ndarray:
+    """Rows of `received`."""
+    index = [stream["name"] for stream in record.setup["streams"]].index(name)
+    return np.flatnonzero(record.sent["stream"][record.received["serial"]] == index)
+
+
+def _show_write(value: int) -> Lie:
+    def lie(record: Record) -> None:
+        record.received["count"][_arrivals_of(record, WRITTEN)[-1]] = value
+
+    return lie
+
+
+def _lose_a_copy(record: Record) -> Record:
+    record.notes["fault"], record.notes["rack_restart"] = [], []
+    serial = record.received["serial"][_arrivals_of(record, MIRROR)[-1]]
+    doctored = _lose("switch", 0)(record)
+    received = np.append(doctored.received, record.received[_pulse_arrivals(record)[-1]])
+    return replace(doctored, received=received[received["serial"] != serial])
+
+
+def _lose_while_other_racks_restart(record: Record) -> Record:
+    doctored = _lose("switch", 0)(record)
+    at, stream, flow = record.sent[record.received["serial"][_pulse_arrivals(record)[-1]]]
+    racks = {rack["name"] for rack in record.setup["fabric"]["endpoints"]}
+    others = racks - {Evidence(record).excuses.entrance(stream, flow)}
+    record.notes["rack_restart"] = [{"names": sorted(others), "at": at, "until": at}]
+    return doctored
+
+
+def _restart_a_rack_slowly(record: Record) -> Record:
+    rows = _pulse_arrivals(record)
+    packets = record.sent[record.received["serial"][rows]]
+    at, stream, flow = packets[-1]
+    rack = Evidence(record).excuses.entrance(stream, flow)
+    record.notes["rack_restart"] = [{"names": [rack], "at": at - 5, "until": at}]
+    return replace(record, received=np.delete(record.received, rows[packets["at"] > at - 5]))
+
+
 LIES: dict[str, Lie] = {
     "acknowledgements_last": lambda r: _pulse(r).update(version=_pulse(r)["version"] - 1),
     "keys_apply_once": lambda r: _first(r, "write", action="repeat")["answer"].update(version=-1),
@@ -288,6 +328,7 @@ LIES: dict[str, Lie] = {
     "rollouts_end": _stall_a_rollout,
     "requests_are_answered": lambda r: _first(r, "write", action="delete").update(status=409),
     "drains_end": lambda r: _first(r, "drain").update(state="draining"),
+    "operations_end": lambda r: _first(r, "operation").update(flaws=["it never ended"]),
     "maintenance_lasts": lambda r: _first(r, "drain").update(statuses=[202, 404]),
     "limits_hold": lambda r: _first(r, "switches")["least_room"].update(sram_blocks=[-1, "a switch"]),
     "tenants_are_apart": lambda r: _first(r, "trespass", method="DELETE").update(status=204),
@@ -307,6 +348,10 @@ LIES: dict[str, Lie] = {
     "endpoint_gaps_are_reported": _silence_events,
     "registers_keep_count": _repeat_count(0),
     "lost_writes_are_reported": _repeat_count(1),
+    "writes_are_whole": _show_write(0),
+    "writes_are_live": _show_write(1),
+    "writes_last": lambda r: _first(r, "entries").update(revision=0),
+    "racks_restart_briefly": _restart_a_rack_slowly,
     "edits_resume": _slow_fail_over,
     "traffic_returns": _lose("switch", 1, 0.3),
     "copies_return": _never_rebuild,
@@ -334,7 +379,8 @@ MORE_LIES: dict[str, list[Lie]] = {
         _lose_after_a_pause("endpoint"),
     ],
     "one_failure_costs_a_second": [_lose_while_reprogramming],
-    "changes_lose_nothing": [_lose_before_a_deletion],
+    "changes_lose_nothing": [_lose_before_a_deletion, _lose_a_copy, _lose_while_other_racks_restart],
+    "writes_are_live": [_show_write(10**9)],
     "registers_keep_count": [_miscount_before_a_deletion],
     "one_version_each": [_serve_a_held_version],
     "keys_apply_once": [lambda r: _first(r, "write", action="edit")["answer"].update(version=0)],

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+from . import operations
 from .cluster import Api, Processes
 from .record import Recorder
 
@@ -20,9 +21,12 @@ PHASES = {
     "switches": ("switches",),
     "together": ("control", "nodes", "drains"),
     "leaderless": ("leaderless",),
+    "returning": ("returning",),
+    "operations": ("operations", "drains"),
+    "refits": ("refits", "control", "nodes"),
     "mass": ("mass",),
 }
-DEFAULT_PHASES = ["control", "switches", "together", "leaderless"]
+DEFAULT_PHASES = ["control", "switches", "together", "leaderless", "returning", "refits", "operations"]
 DRAIN_WITHIN_S = 60
 MOST_AT_ONCE = 80
 
@@ -44,7 +48,7 @@ class Saboteur:
             if stop.wait(self.rng.uniform(1, 4)):
                 return
             fault()
-            if lane == "mass":
+            if lane in ("mass", "operations"):
                 return
 
     def _lanes(self) -> dict[str, list[Callable[[], None]]]:
@@ -73,6 +77,12 @@ class Saboteur:
                 lambda: self._endpoint("pause"),
             ],
             "leaderless": [lambda: self._pauses_with_no_leader(8), lambda: self._pauses_with_no_leader(25)],
+            "returning": [
+                lambda: self._return_to_no_leader("endpoint"),
+                lambda: self._return_to_no_leader("switch"),
+            ],
+            "operations": [self._operate],
+            "refits": [self._refit],
             "drains": [self._drain],
             "mass": [self._mass],
         }
@@ -123,6 +133,28 @@ class Saboteur:
             time.sleep(2)
             self._fail("endpoint", "pause", [endpoint], self.rng.uniform(1.2, 2))
             outage.result()
+
+    def _return_to_no_leader(self, role: str) -> None:
+        """A rack, or all its switches, is paused while routes are laid, and wakes with no leader."""
+        endpoint = self.rng.choice(self._routes()["ports"])["endpoint"]
+        names = [endpoint] if role == "endpoint" else self.api.get(f"/v1/endpoints/{endpoint}")["switches"]
+        led_s = self.rng.uniform(1, 8)
+        with ThreadPoolExecutor(1) as pool:
+            pause = pool.submit(self._fail, role, "pause", names, led_s + 1)
+            time.sleep(led_s)
+            self._fail("control", "kill", self.processes.named("orchestrator", "controller"), 8)
+            pause.result()
+        time.sleep(8)
+
+    def _refit(self) -> None:
+        """One host is retired and added again, and three others restart twice with another model."""
+        with self._claim(sorted(self._hosts()), 4) as names:
+            operations.refit(self.api, self.recorder, names[:1], names[1:])
+
+    def _operate(self) -> None:
+        operations.rotate(self.api, self.recorder, self.processes.state)
+        self._refit()
+        operations.upgrade(self.processes, self.recorder)
 
     def _switches(self, how: str, count: int, hold_s: float) -> None:
         busy = sorted(

@@ -9,16 +9,17 @@ import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 
 from . import traffic
-from .clients import Writer, admit_tenant, trespass
+from .clients import Writer, admit_tenant, trespass, write_entries
 from .cluster import PATIENCE_S, Api, Processes
 from .faults import PHASES, Saboteur
 from .observer import Observer
 from .poller import Poller, polling
-from .record import Recorder
+from .probes import depth_of, probe_streams
+from .record import Note, Recorder
 from .workload import TENANT, Stream, read_json, read_streams
 
 Job = Callable[[threading.Event], None]
@@ -45,8 +46,13 @@ class Run:
     recorder: Recorder
     processes: Processes | None  # None when the faults come from elsewhere.
 
+    @cached_property
+    def _fabric(self) -> Note:
+        return read_json(self.settings.workload / "fabric.json")
+
     def play(self) -> None:
-        streams, folder = read_streams(self.settings.workload), self.recorder.folder
+        streams = read_streams(self.settings.workload, probe_streams(self._fabric))
+        folder = self.recorder.folder
         self._note_setup(streams)
         names = [stream.name for stream in streams]
         observer = Observer(self.api, self.recorder, names, self._rng("observer"))
@@ -81,7 +87,7 @@ class Run:
             "setup",
             at=time.time(),
             settings=vars(self.settings) | {"workload": self.settings.workload.name},
-            fabric=read_json(self.settings.workload / "fabric.json"),
+            fabric=self._fabric,
             streams=[stream.describe() for stream in streams],
         )
 
@@ -104,6 +110,7 @@ class Run:
             pulse.pulse,
             partial(scratch.work, 4),
             partial(trespass, scratch, others[0].stream),
+            partial(write_entries, self.api, self.recorder, depth_of(self._fabric)),
         ]
 
     def _watches(self, observer: Observer) -> list[Job]:

@@ -19,7 +19,7 @@ STRANGER = 2**63  # The serial of a datagram that bears no mark.
 VXLAN_BYTES = 8
 SO_RCVBUFFORCE = 33
 
-Flow = tuple[int, int, bytes, tuple[str, int]]  # stream, flow, datagram less its mark, address
+Flow = tuple[int, int, int, bytes, tuple[str, int]]  # stream, flow, fan-out, datagram less its mark, address
 
 
 def open_receiver(host: str) -> socket.socket:
@@ -45,7 +45,7 @@ def flows_of(streams: list[Stream], vxlan: dict[str, str]) -> list[Flow]:
             host, _, port = vxlan[endpoint].rpartition(":")
             frame = bytes.fromhex(stream.versions[0].vectors["packets"][flow]["in"])
             header = b"\x08\0\0\0" + vni.to_bytes(3) + b"\0"
-            flows.append((index, flow, header + frame[:-MARK_BYTES], (host, int(port))))
+            flows.append((index, flow, stream.fan_out, header + frame[:-MARK_BYTES], (host, int(port))))
     return flows
 
 
@@ -53,18 +53,22 @@ def _send(flows: list[Flow], pps: int, seed: int, file: Path, stop: Event) -> No
     """A tenth of the flows are busy, since only packets close together can overtake each other."""
     rng = random.Random(seed)
     weights = list(itertools.accumulate(20 if rng.random() < 0.1 else 1 for _ in flows))
-    serials, due = itertools.count(), time.time()
+    serial, due = 0, time.time()
     with socket.socket(type=socket.SOCK_DGRAM) as sender, file.open("wb") as log:
         while not stop.is_set():
             # After a stall, carry on at the same rate: a burst would overload links by our own fault.
             due = max(due + 5 / pps, time.time() - 0.02)
             time.sleep(max(0, due - time.time()))
-            for stream, flow, datagram, address in rng.choices(flows, cum_weights=weights, k=5):
-                log.write(struct.pack("<dHH", time.time(), stream, flow))
-                sender.sendto(datagram + MARK.pack(MAGIC, stream, flow, next(serials)), address)
+            for stream, flow, fan_out, datagram, address in rng.choices(flows, cum_weights=weights, k=5):
+                for copy in range(fan_out):
+                    log.write(struct.pack("<dHH", time.time(), stream, flow + copy))
+                sender.sendto(datagram + MARK.pack(MAGIC, stream, flow, serial), address)
+                serial += fan_out
 
 
-def _receive(receiver: socket.socket, counters_at: list[int | None], file: Path, stop: Event) -> None:
+def _receive(
+    receiver: socket.socket, counters_at: list[int | None], second_vnis: set[int], file: Path, stop: Event
+) -> None:
     receiver.settimeout(0.2)
     with file.open("wb") as log:
         while True:
@@ -74,13 +78,15 @@ def _receive(receiver: socket.socket, counters_at: list[int | None], file: Path,
                 if stop.is_set():
                     return
                 continue
-            frame = datagram[VXLAN_BYTES:]
+            vni, frame = int.from_bytes(datagram[4:7]), datagram[VXLAN_BYTES:]
             magic, stream, _, serial = MARK.unpack(frame[-MARK_BYTES:].rjust(MARK_BYTES))
             if magic != MAGIC or stream >= len(counters_at):
                 stream, serial = 0, STRANGER
+            elif vni in second_vnis:
+                serial += 1
             at = counters_at[stream]
             count = 0 if at is None else int.from_bytes(frame[at : at + 4])
-            outcome = outcome_of(int.from_bytes(datagram[4:7]), frame, at)
+            outcome = outcome_of(vni, frame, at)
             log.write(struct.pack("<dQQI", time.time(), serial, outcome, count))
 
 
@@ -106,4 +112,6 @@ def sending(flows: list[Flow], pps: int, seed: int, folder: Path) -> contextlib.
 def receiving(
     receiver: socket.socket, streams: list[Stream], folder: Path
 ) -> contextlib.AbstractContextManager[None]:
-    return beside(_receive, receiver, [stream.counter_at for stream in streams], folder / "received.bin")
+    counters_at = [stream.counter_at for stream in streams]
+    second_vnis = {vni for stream in streams for vni in stream.second_vnis}
+    return beside(_receive, receiver, counters_at, second_vnis, folder / "received.bin")

@@ -57,7 +57,7 @@ class Version:
                     if frame and way_out
                     else DROPPED,
                     "ends": [self.entrance(flow)[0], way_out.get("endpoint")],
-                    "bytes": max(len(packet["in"]) // 2, len(frame)),
+                    "bytes": max(len(packet["in"]) // 2, len(frame), packet.get("longest_bytes", 0)),
                 }
             )
         return flows
@@ -68,6 +68,20 @@ class Stream:
     name: str
     versions: tuple[Version, ...]
     transient: bool = False  # It is deleted now and then, and is judged only while it is live.
+    is_written: bool = False  # Its packets bear the number of a write, where others bear a count.
+    second_ports: tuple[int, ...] = ()
+    """If it has any, each packet leaves twice: by one of these, and by another port.
+
+    The record has two packets for each one sent: of an even flow, and of the next for the second copy.
+    """
+
+    @property
+    def fan_out(self) -> int:
+        return 2 if self.second_ports else 1
+
+    @property
+    def second_vnis(self) -> set[int]:
+        return {self.versions[0].port(number)["vni"] for number in self.second_ports}
 
     @property
     def counter_at(self) -> int | None:
@@ -75,14 +89,17 @@ class Stream:
 
     def steady_flows(self) -> list[int]:
         """A flow whose port moves has no one right place to enter, so it is left out."""
-        flows = range(len(self.versions[0].vectors["packets"]))
+        flows = range(0, len(self.versions[0].vectors["packets"]), self.fan_out)
         return [flow for flow in flows if len({v.entrance(flow) for v in self.versions if v.fits}) == 1]
 
     def describe(self) -> Note:
+        has_counter = all(v.vectors.get("counter_at") is not None for v in self.versions)
         return {
             "name": self.name,
             "transient": self.transient,
-            "counted": all(v.vectors.get("counter_at") is not None for v in self.versions),
+            "is_written": self.is_written,
+            "fan_out": self.fan_out,
+            "counted": has_counter and not self.is_written,
             "copies": min(v.document.get("copies", 2) for v in self.versions),
             "versions": {v.file.stem: v.describe(self.counter_at) for v in self.versions},
         }
@@ -98,8 +115,8 @@ class Stream:
         return Stream(f"{TENANT}.{name}", tuple(versions), transient)
 
 
-def read_streams(folder: Path) -> list[Stream]:
-    """The workload's deployments, and last the probing tenant's two: `pulse` and `scratch`."""
+def read_streams(folder: Path, probes: list[Stream]) -> list[Stream]:
+    """The workload's deployments, the probes, and last the probing tenant's two: `pulse` and `scratch`."""
     expect = read_json(folder / "expect.json") if (folder / "expect.json").exists() else {}
     misfits = {*expect.get("refused", ()), *expect.get("refused_edits", ())}
     versions: dict[str, list[Version]] = {}
@@ -112,6 +129,7 @@ def read_streams(folder: Path) -> list[Stream]:
     pulse = replace(smallest, versions=smallest.versions[:1])
     return [
         *streams,
+        *probes,
         pulse.lent_to_tenant("pulse", TENANT_VNIS[0], transient=False),
         smallest.lent_to_tenant("scratch", TENANT_VNIS[500], transient=True),
     ]

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from ..record import Record
-from . import levels, packets, requests, timing
+from . import entries, levels, packets, requests, timing
 from .evidence import Evidence, Finding
 
 Check = Callable[[Evidence], Finding]
@@ -18,6 +18,7 @@ PROMISES: tuple[Check, ...] = (
     requests.requests_are_answered,
     requests.maintenance_lasts,
     requests.drains_end,
+    requests.operations_end,
     requests.limits_hold,
     requests.tenants_are_apart,
     packets.one_version_each,
@@ -36,11 +37,15 @@ PROMISES: tuple[Check, ...] = (
     packets.endpoint_gaps_are_reported,
     packets.registers_keep_count,
     packets.lost_writes_are_reported,
+    entries.writes_are_whole,
+    entries.writes_are_live,
+    entries.writes_last,
 )
 TARGETS: tuple[Check, ...] = (
     timing.edits_resume,
     timing.traffic_returns,
     timing.copies_return,
+    packets.racks_restart_briefly,
     timing.good_edits_pass,
     levels.memory_levels_off,
     levels.tags_level_off,

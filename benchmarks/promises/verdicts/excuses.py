@@ -27,6 +27,7 @@ ROLLOUT_EVENTS = ("acknowledged", "rearranged", "flipped")
 AT_CRASH = "within 1 s of a failure"
 NO_PATH = "with no path left"
 NO_ENTRANCE = "sent to a failed endpoint"
+RACK_RESTARTED = "sent to a rack that an upgrade restarted"
 CALM = "with no node failed"
 POWERED_OFF = "while drained switches were off"
 AFTER_ONE = "over 1 s after one failure, with a path left"
@@ -72,6 +73,9 @@ class Excuses:
             for fault in record.notes["fault"]
             if fault["role"] in ("switch", "endpoint", "machine")
         ]
+        self.rack_restarts = [
+            note | {"back": note["until"] + RETURN_S} for note in record.notes["rack_restart"]
+        ]
         self._uplinks = {endpoint["name"]: endpoint["switches"] for endpoint in fabric["endpoints"]}
         self._neighbours = {switch["name"]: set() for switch in fabric["switches"]}
         for link in fabric["links"]:
@@ -98,6 +102,12 @@ class Excuses:
 
     def circumstance(self, at: float, stream: int, flow: int, files: list[str]) -> str:
         """`files` are the versions that the packet may have met. It had no path if one of them had none."""
+        for restart in self.rack_restarts:
+            if (
+                restart["at"] - CRASH_S < at < restart["back"]
+                and self.entrance(stream, flow) in restart["names"]
+            ):
+                return RACK_RESTARTED
         if not (failures := self.failures_around(at, at)):
             off = [f for f in self._record.notes["fault"] if f["role"] == "drained"]
             return POWERED_OFF if any(f["at"] - CRASH_S < at < f["until"] for f in off) else CALM
@@ -214,7 +224,7 @@ class Excuses:
 
     def _in_maintenance(self, at: float) -> set[str]:
         """They matter only beside a failure."""
-        drains = self._record.notes["drain"]
+        drains = self._record.notes["drain"] + self._record.notes["operation"]
         return {name for d in drains if d["at"] < at < d["until"] + RETURN_S for name in d["names"]}
 
     def _loading(self, at: float) -> set[str]:

@@ -6,7 +6,7 @@ from itertools import pairwise
 import numpy as np
 
 from . import excuses
-from .evidence import Evidence, Finding, Life
+from .evidence import Evidence, Finding, Life, spread
 
 COUNTS_LAG_S = 5
 CATCH_UP_S = 15  # A new leader may hold counts back for so long.
@@ -82,6 +82,21 @@ def several_failures_cost_a_second(seen: Evidence) -> Finding:
     return _none_lost(seen, excuses.AFTER_SEVERAL, len(several))
 
 
+def racks_restart_briefly(seen: Evidence) -> Finding:
+    """A target: an upgrade costs a rack's hosts less than a second of what they send."""
+    lost, spans_s, breaches = seen.record.sent[seen.losses[excuses.RACK_RESTARTED]], [], []
+    entrances = np.array([seen.excuses.entrance(stream, flow) for _, stream, flow in lost.tolist()], str)
+    for restart in seen.excuses.rack_restarts:
+        during = (restart["at"] - excuses.CRASH_S < lost["at"]) & (lost["at"] < restart["back"])
+        times = lost["at"][during & np.isin(entrances, restart["names"])]
+        spans_s.append(np.ptp(times) if len(times) else 0)
+        if spans_s[-1] > excuses.CRASH_S:
+            breaches.append(
+                f"{restart['names'][0]}: {spans_s[-1]:.1f} s at {seen.record.when(restart['at'])}"
+            )
+    return Finding(len(spans_s), breaches, spread(spans_s))
+
+
 def buffering_ends(seen: Evidence) -> Finding:
     """The cases are the packets that waited over a second, and still arrived."""
     delays = np.where(seen.fates.copies > 0, seen.fates.arrived - seen.record.sent["at"], 0)
@@ -96,10 +111,16 @@ def _may_be_counted(seen: Evidence, life: Life) -> np.ndarray:
 
 
 def _must_be_counted(seen: Evidence, life: Life) -> np.ndarray:
-    """The missing packets' serials, less those that a failed endpoint may never have seen."""
+    """The missing packets' serials, less those that a failed endpoint may never have seen.
+
+    A packet that is lost before it is copied counts once.
+    """
     index, serials = life.stream, seen.sent_between(life.stream, life.live, life.end)
     serials = serials[seen.fates.copies[serials] == 0]
-    for failure in seen.excuses.failures:
+    if seen.streams[index]["fan_out"] > 1:
+        is_second = seen.record.sent["flow"][serials] % 2 == 1
+        serials = serials[~(is_second & np.isin(serials - 1, serials))]
+    for failure in seen.excuses.failures + seen.excuses.rack_restarts:
         missing = seen.record.sent[serials]
         flows = [f for f in np.unique(missing["flow"]) if seen.excuses.entrance(index, f) in failure["names"]]
         during = (missing["at"] > failure["at"] - excuses.CRASH_S) & (missing["at"] < failure["back"])

@@ -156,6 +156,16 @@ def maintenance_lasts(seen: Evidence) -> Finding:
     )
 
 
+def operations_end(seen: Evidence) -> Finding:
+    """A change of the fabric, an upgrade and a rotation are each accepted, end, and do what they say."""
+    breaches, took = [], []
+    for operation in seen.record.notes["operation"]:
+        which = f"{operation['what']} at {seen.record.when(operation['at'])}"
+        breaches += [f"{which}: {flaw}" for flaw in operation["flaws"]]
+        took.append(f"{operation['what']} {operation['until'] - operation['at']:.0f} s")
+    return Finding(len(took), breaches, ", ".join(took))
+
+
 def drains_end(seen: Evidence) -> Finding:
     """Each is ready or blocked by the time that the operator stops waiting, which is after a minute."""
     drains, breaches = seen.record.notes["drain"], []

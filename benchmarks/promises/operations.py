@@ -1,0 +1,100 @@
+"""What an operator does to a running cluster: change its fabric, upgrade it, and replace its secrets.
+
+None of them is a fault, so they excuse no loss, but for what a rack's own hosts send while it restarts.
+"""
+
+import copy
+import subprocess
+import time
+from pathlib import Path
+
+from .cluster import PATIENCE_S, Api, Processes, command
+from .record import Note, Recorder
+from .workload import read_json
+
+UPGRADE_WITHIN_S = 600
+_POLL_S = 0.05
+
+
+def refit(api: Api, recorder: Recorder, retired: list[str], remodelled: list[str]) -> None:
+    """Retires some switches and gives others a new model. Then applies the fabric from before."""
+    before, at = api.get("/v1/fabric"), time.time()
+    flaws = [
+        flaw for fabric in (_changed(before, retired, remodelled), before) if (flaw := _apply(api, fabric))
+    ]
+    recorder.note(
+        "operation", what="fabric", names=retired + remodelled, flaws=flaws, at=at, until=time.time()
+    )
+
+
+def _changed(fabric: Note, retired: list[str], remodelled: list[str]) -> Note:
+    fabric = copy.deepcopy(fabric)
+    fabric["switches"] = [switch for switch in fabric["switches"] if switch["name"] not in retired]
+    fabric["links"] = [link for link in fabric["links"] if {link["a"], link["b"]}.isdisjoint(retired)]
+    for endpoint in fabric["endpoints"]:
+        endpoint["switches"] = [switch for switch in endpoint["switches"] if switch not in retired]
+    for switch in fabric["switches"]:
+        if switch["name"] in remodelled:
+            model = fabric["models"][switch["model"]]
+            switch["model"] += "-larger"
+            fabric["models"][switch["model"]] = model | {"stages": model["stages"] + 1}
+    fabric["mtu_bytes"] += 100
+    return fabric
+
+
+def _apply(api: Api, fabric: Note) -> str:
+    """Returns what went wrong, if anything did."""
+    put = api.call("PUT", "/v1/fabric", fabric)
+    if put.status >= 300 and not put.doubts:
+        return f"it got {put.status} {put.document}"
+    while (change := api.get("/v1/fabric/change"))["state"] != "done":
+        if time.time() > put.ended + PATIENCE_S:
+            return f"after {PATIENCE_S} s it was {change}"
+        time.sleep(0.5)
+    if _models_of(api.get("/v1/fabric")) != _models_of(fabric):
+        return f"it got {put.status} and was done, but the fabric is another"
+    return ""
+
+
+def _models_of(fabric: Note) -> dict[str, Note]:
+    return {switch["name"]: fabric["models"][switch["model"]] for switch in fabric["switches"]}
+
+
+def upgrade(processes: Processes, recorder: Recorder) -> None:
+    """Upgrades this machine to the version that it has, and notes the restarts of racks and leaders."""
+    at, old = time.time(), {p["name"]: p for p in processes.listed() if p.get("running", True)}
+    last_seen = dict.fromkeys(old, at)
+    arguments = ["upgrade", "--state", processes.state, "--timeout", str(UPGRADE_WITHIN_S)]
+    with subprocess.Popen([command(), *arguments]) as upgrading:
+        is_running = True
+        while is_running:
+            time.sleep(_POLL_S)
+            is_running, asked = upgrading.poll() is None, time.time()
+            for process in processes.listed():
+                name = process["name"]
+                if name not in last_seen or not process["running"]:
+                    continue
+                if process["pid"] == old[name]["pid"]:
+                    last_seen[name] = asked
+                else:
+                    _note_restart(recorder, process, last_seen.pop(name))
+    flaws = [f"it exited with {upgrading.returncode}"] * bool(upgrading.returncode)
+    survivors = [p["name"] for p in processes.listed() if p["name"] in last_seen and p["running"]]
+    flaws += [f"these were not replaced: {survivors}"] * bool(survivors)
+    recorder.note("operation", what="upgrade", names=[], flaws=flaws, at=at, until=time.time())
+
+
+def _note_restart(recorder: Recorder, process: Note, at: float) -> None:
+    span = {"names": [process["name"]], "at": at, "until": time.time()}
+    if process["role"] == "endpoint":
+        recorder.note("rack_restart", **span)
+    elif process["role"] in ("orchestrator", "store"):
+        recorder.note("fault", role="control", how="upgrade", struck=at, **span)
+
+
+def rotate(api: Api, recorder: Recorder, state: Path) -> None:
+    at, old_token = time.time(), read_json(api.cluster_file)["token"]
+    code = subprocess.call([command(), "cluster", "rotate", "--state", state])
+    status = api.call("GET", "/v1/deployments", token=old_token).status
+    flaws = [f"it exited with {code}"] * bool(code) + [f"the old token got {status}"] * (status != 401)
+    recorder.note("operation", what="rotation", names=[], flaws=flaws, at=at, until=time.time())
