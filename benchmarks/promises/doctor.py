@@ -16,6 +16,7 @@ from .probes import MIRROR, WRITTEN
 from .record import Note, Record, read_record
 from .verdicts import PROMISES, TARGETS
 from .verdicts.evidence import Evidence
+from .verdicts.excuses import LEADERLESS_ROLES
 
 Lie = Callable[[Record], Record | None]
 
@@ -261,7 +262,22 @@ def _never_rebuild(record: Record) -> None:
 
 
 def _delay(record: Record) -> None:
+    """No node has failed, so not even time with no leader excuses it."""
+    record.notes["fault"] = [f for f in record.notes["fault"] if f["role"] in LEADERLESS_ROLES]
     record.received["at"][0] += 30
+
+
+def _delay_under_a_leader(record: Record) -> None:
+    _fail(record, "switch", [record.setup["fabric"]["switches"][0]["name"]], 0)
+    record.received["at"][_pulse_arrivals(record)[-1]] += 30
+
+
+def _freeze_counts_while_racks_deliver(record: Record) -> None:
+    """Every switch is said to be paused all along, but no packet waits for one."""
+    _freeze_counts(record)
+    names, at = [s["name"] for s in record.setup["fabric"]["switches"]], record.sent["at"][0]
+    fault = {"role": "switch", "how": "pause", "names": names, "at": at, "struck": at, "until": np.inf}
+    record.notes["fault"] = [fault]
 
 
 def _withhold_counts(record: Record) -> None:
@@ -386,7 +402,8 @@ MORE_LIES: dict[str, list[Lie]] = {
     "keys_apply_once": [lambda r: _first(r, "write", action="edit")["answer"].update(version=0)],
     "budget_holds": [lambda r: _pulse(r).update(metadata_bytes=999)],
     "drops_are_counted": [_blame_a_failure_that_never_was],
-    "counts_keep_up": [_delay_and_freeze_counts],
+    "counts_keep_up": [_delay_and_freeze_counts, _freeze_counts_while_racks_deliver],
+    "buffering_ends": [_delay_under_a_leader],
 }
 
 

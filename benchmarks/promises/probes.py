@@ -13,7 +13,7 @@ from .workload import MARK_BYTES, Stream, Version, read_json
 
 WRITTEN, MIRROR = "check-written", "check-mirror"
 FIRST_VNI = 15_000_000
-FLOWS = 16
+FLOWS = 64
 STEPS_AT = 22  # Where the written program puts the number of the write that a packet met.
 TABLE_SIZES = (1024, 2048, 4096)  # An edit changes the size of one table.
 

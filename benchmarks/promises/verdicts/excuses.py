@@ -67,9 +67,9 @@ def _with_its_return(fault: Note, silences: list[tuple[float, float]]) -> Note:
 class Excuses:
     def __init__(self, record: Record) -> None:
         self._record, fabric = record, record.setup["fabric"]
-        silences = _forced_silences(record)
+        self._silences = _forced_silences(record)
         self.failures = [
-            _with_its_return(fault, silences)
+            _with_its_return(fault, self._silences)
             for fault in record.notes["fault"]
             if fault["role"] in ("switch", "endpoint", "machine")
         ]
@@ -96,6 +96,15 @@ class Excuses:
 
     def failures_around(self, start: float, end: float) -> list[Note]:
         return [f for f in self.failures if f["at"] - CRASH_S < end and start < f["back"]]
+
+    def leaderless_s(self, start: float, end: float) -> float:
+        """For how long in this span an injected fault left no leader."""
+        return sum(max(0, min(end, until) - max(start, since)) for since, until in self._silences)
+
+    def has_no_uplink(self, endpoint: str, at: float) -> bool:
+        """Whether all its switches had failed, and might not be in the routes again yet."""
+        failed = {name for failure in self.failures_around(at, at) for name in failure["names"]}
+        return failed.issuperset(self._uplinks[endpoint])
 
     def entrance(self, stream: int, flow: int) -> str:
         return next(iter(self._record.setup["streams"][stream]["versions"].values()))[flow]["ends"][0]

@@ -98,9 +98,15 @@ def racks_restart_briefly(seen: Evidence) -> Finding:
 
 
 def buffering_ends(seen: Evidence) -> Finding:
-    """The cases are the packets that waited over a second, and still arrived."""
+    """After a node's failure, only time under a leader counts. The cases are those that waited a second."""
     delays = np.where(seen.fates.copies > 0, seen.fates.arrived - seen.record.sent["at"], 0)
-    breaches = seen.bunches(np.flatnonzero(delays > BUFFERING_S), f"arrived over {BUFFERING_S} s late")
+    late = []
+    for serial in np.flatnonzero(delays > BUFFERING_S):
+        sent, arrived = seen.record.sent["at"][serial], seen.fates.arrived[serial]
+        leaderless_s = seen.excuses.leaderless_s(sent, arrived)
+        if not seen.excuses.failures_around(sent, arrived) or delays[serial] - leaderless_s > BUFFERING_S:
+            late.append(serial)
+    breaches = seen.bunches(late, f"arrived over {BUFFERING_S} s late")
     return Finding(int((delays > excuses.CRASH_S).sum()), breaches, f"at most {delays.max():.1f} s")
 
 
@@ -132,6 +138,7 @@ def _set_out(seen: Evidence, index: int, serials: np.ndarray) -> np.ndarray:
     """When they were sent, in order. But a program cannot drop a packet that is buffered before it.
 
     If a host had failed, and all the packets around it were held up, it set out a second before one arrived.
+    So it did if its rack had lost every switch, and the packets around it from that rack were held up.
     """
     sent_at, fates = seen.record.sent["at"], seen.fates
     delivered = np.flatnonzero((seen.record.sent["stream"] == index) & (fates.copies > 0))
@@ -144,7 +151,23 @@ def _set_out(seen: Evidence, index: int, serials: np.ndarray) -> np.ndarray:
         if np.ptp(sent_at[beside]) < excuses.CRASH_S and _has_a_failed_host(seen, index, at):
             following = delivered[(delivered_sent_at >= at) & (delivered_sent_at < at + COUNTS_LAG_S)]
             times[row] = max(at, fates.arrived[np.union1d(beside, following)].min() - excuses.CRASH_S)
+    for row in np.flatnonzero(fates.droppable[serials]):
+        times[row] = max(times[row], _left_its_rack(seen, index, serials[row]))
     return np.sort(times)
+
+
+def _left_its_rack(seen: Evidence, index: int, serial: int) -> float:
+    """A second before the first arrival of those sent there next, if the rack had been cut off."""
+    at, _, flow = seen.record.sent[serial].tolist()
+    rack = seen.excuses.entrance(index, flow)
+    failures = seen.excuses.failures_around(at - excuses.WAIT_S, at)
+    if not any(seen.excuses.has_no_uplink(rack, failure["struck"]) for failure in failures):
+        return at
+    around = seen.sent_between(index, at, at + excuses.CRASH_S)
+    flows = seen.record.sent["flow"][around].tolist()
+    around = around[np.array([seen.excuses.entrance(index, flow) == rack for flow in flows])]
+    following = around[seen.fates.copies[around] > 0]
+    return seen.fates.arrived[following].min() - excuses.CRASH_S if len(following) else at
 
 
 def _has_a_failed_host(seen: Evidence, index: int, at: float) -> bool:
