@@ -111,7 +111,10 @@ class Processes:
     def start(self, names: Sequence[str], *, wipe: bool) -> None:
         def start_one(name: str) -> None:
             arguments = ["node", "start", name, "--state", self.state, *(["--wipe"] if wipe else [])]
-            subprocess.run([command(), *arguments], check=True, stdout=subprocess.DEVNULL)
+            if subprocess.call([command(), *arguments], stdout=subprocess.DEVNULL):
+                # An upgrade may have replaced it just as it was killed.
+                subprocess.check_call([command(), "node", "stop", name, "--state", self.state])
+                subprocess.check_call([command(), *arguments], stdout=subprocess.DEVNULL)
 
         with ThreadPoolExecutor(12) as pool:
             list(pool.map(start_one, names))

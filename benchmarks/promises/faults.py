@@ -22,6 +22,7 @@ PHASES = {
     "together": ("control", "nodes", "drains"),
     "leaderless": ("leaderless",),
     "returning": ("returning",),
+    "nodes": ("nodes", "drains"),
     "operations": ("operations", "drains"),
     "refits": ("refits", "control", "nodes"),
     "mass": ("mass",),

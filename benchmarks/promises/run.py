@@ -125,6 +125,8 @@ class Run:
         rounds = max(1, round(total_s / len(phases) / LONGEST_PHASE_S))
         claimed, claiming = set(), threading.Lock()
         for turn, phase in enumerate(phases * rounds):
+            if (self.recorder.folder / "stop").exists():
+                return
             print(f"{time.strftime('%X')} {phase}, at a load of {os.getloadavg()[0]:.0f}", flush=True)
             self.recorder.note("phase", name=phase, at=time.time(), load=os.getloadavg()[0])
             lanes = []
