@@ -48,6 +48,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [One revision for each packet: writes to entries](one-revision-for-each-packet.md)
 - [Where an edit's time goes](where-an-edits-time-goes.md)
 - [An edit in two seconds](an-edit-in-two-seconds.md)
+- [A leader that only decides](a-leader-that-only-decides.md)
 
 ## Failures
 
