@@ -86,4 +86,18 @@ the same number of new segments.
 
 ## What it came to
 
-RESULTS
+[results.md](../docs/results.md#the-main-job) has the table. The burst went from 14 s to 8, and the first deployments from 16 to 20 s to 11 to 16.
+Most targets of time are still missed.
+
+- One run had a host that withheld 700 s of its cores' time. There the first deployments took 25.5 s, the drains 10.0 and 14.0 s with edits of up to 11.4 s, and the
+  slowest edits beside a flood, dry runs, ports and ranges 7.5, 3.5, 7.1 and 3.4 s.
+- The two runs of 300 edits shared one machine, which was 20 cores busy on average, and the tangled cluster's first deployments fell on the other's
+  first edits. Its two slowest were among those. So their p99 is an upper bound. Only 58% and 44% were live within 2 s.
+- The leader used 0.5 to 0.6 of a core through those runs. Better splits from the background search each reprogram 12 to 28 switches, and
+  come every few seconds for minutes after the first deployments.
+- A flood of small programs detours others at every wave. Its segments fit beside other tenants' copies, and the placer likes to share a switch.
+
+On the half-full Clos, the outside check of racing tenants and drains was run on the old and the new code side by side, at a load of 400 to 580 on
+32 cores. Neither had a fault. No routing or rehearsal is left in the new leader's profile, and it acknowledged 94 versions against 81. But
+its longest answer took 69 s against 53, and its longest rollout 47 s against 20. At that load the workers starve, so **this does not show that
+tight fabrics are now quick.** What is shown, by `tests/rollout/test_slow_workers.py`, is that a repair waits for no rehearsal, and for no edit's routes.
