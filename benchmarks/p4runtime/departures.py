@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from itertools import takewhile
 from typing import Any, NamedTuple
 
 from finsy.proto import p4r
@@ -22,6 +21,8 @@ class Difference:
     ours: Outcome
     stock: Outcome
     batch: Sequence[Part] = ()
+    refused: Sequence[Part] = ()
+    """The earlier updates of the batch that both have refused."""
 
     @property
     def verb(self) -> str:
@@ -93,14 +94,15 @@ def _has_two_faults(d: Difference) -> bool:
 
 
 def _finds_a_half_made_group(d: Difference) -> bool:
-    """The group is missing here, so an insert of it earlier in the batch failed. There it left one."""
+    """An insert of this group has failed earlier in the batch, and there it left one."""
     if d.part.subject != "group" or d.statuses not in (("NOT_FOUND", "OK"), ("OK", "ALREADY_EXISTS")):
         return False
-    group = d.part.message
-    for part in takewhile(lambda part: part is not d.part, d.batch):
-        if part.subject == "group" and part.verb == INSERT and part.message.group_id == group.group_id:
-            return True
-    return False
+    failed = (part.message for part in d.refused if part.subject == "group" and part.verb == INSERT)
+    wanted = d.part.message
+    return any(
+        (each.action_profile_id, each.group_id) == (wanted.action_profile_id, wanted.group_id)
+        for each in failed
+    )
 
 
 def _echoes_a_key(d: Difference) -> bool:

@@ -41,11 +41,18 @@ class Tally:
     unexplained: list[Difference] = field(default_factory=list)
     resets: int = 0
 
-    def note(self, part: Part, ours: Outcome, stock: Outcome, batch: Sequence[Part] = ()) -> bool:
+    def note(
+        self,
+        part: Part,
+        ours: Outcome,
+        stock: Outcome,
+        batch: Sequence[Part] = (),
+        refused: Sequence[Part] = (),
+    ) -> bool:
         """Return whether the two agree."""
         if ours == stock:
             self.agreed[ours.status] += 1
-        elif departure := departure_for(Difference(part, ours, stock, batch)):
+        elif departure := departure_for(Difference(part, ours, stock, batch, refused)):
             self.departures[departure] += 1
         else:
             self.unexplained.append(Difference(part, ours, stock))
@@ -62,13 +69,16 @@ def compare(ours: Controller, stock: Controller, operations: int, random: Random
         if parts[0].verb is None:
             tally.note(parts[0], _read(ours, parts[0]), _read(stock, parts[0]))
             continue
+        refused: list[Part] = []
         # Once two updates have ended differently, those after them meet different states.
         for part, our_outcome, stock_outcome in zip(
             parts, _write(ours, parts), _write(stock, parts), strict=True
         ):
-            if not tally.note(part, our_outcome, stock_outcome, parts):
+            if not tally.note(part, our_outcome, stock_outcome, parts, refused):
                 _realign(ours, stock, tally)
                 break
+            if our_outcome.status not in ("OK", "ALREADY_EXISTS"):
+                refused.append(part)
             if part.subject == "group" and our_outcome.status != "OK" and _realign(ours, stock, tally):
                 tally.departures[HALF_DONE_GROUP] += 1
                 break
