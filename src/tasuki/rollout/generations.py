@@ -97,12 +97,34 @@ def _without_a_standby(state: State, generation: Generation) -> set[str]:
 
 
 def _has_all_traffic(situation: Situation, current: Generation, older: list[Generation]) -> bool:
-    """Say whether no packet can enter an older generation any more."""
+    """Say whether no packet can enter an older generation any more, or find its new port unknown."""
+    if any(
+        not _can_learn_of(situation, current, endpoint)
+        for endpoint in _new_endpoints(situation, current, older)
+    ):
+        return False
     for endpoint in situation.endpoints_of(current):
         is_awake = situation.reached(endpoint, current, Phase.AWAKE)
         if situation.up(endpoint) and (not is_awake or endpoint in situation.yet_to_join(current)):
             return False
     return not any(admits_packets(situation, old) for old in older)
+
+
+def _new_endpoints(situation: Situation, current: Generation, older: list[Generation]) -> set[str]:
+    """Return the endpoints that have a port in a generation, and were in none before it."""
+    release = situation.state.release(current.release)
+    endpoints = {port.endpoint for port in release.chain.service.ports} if release else set()
+    return endpoints.difference(*(old.routing.entries for old in older))
+
+
+def _can_learn_of(situation: Situation, current: Generation, endpoint: str) -> bool:
+    """Say whether an endpoint has a generation, would get it with no leader, or needs a leader anyway."""
+    if situation.up(endpoint) or endpoint in situation.observed.dead:
+        return True
+    uplinks = current.routing.entries.keys() & situation.fabric.endpoints[endpoint].switches
+    return endpoint in current.invited and any(
+        situation.reached(each, current, Phase.AWAKE) for each in uplinks
+    )
 
 
 def admits_packets(situation: Situation, old: Generation) -> bool:

@@ -258,9 +258,8 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
     if not buffering.may_be_buffering(situation, current.deployment):
         overloads = _worsened_beyond_reservation(situation, current, proposal)
         # Reprogrammings alone can divide a small fabric, and the cells must then wait for a way across.
-        # But stranded flows do not wait for cells to which no way is about to open, unless drops are allowed.
-        may_open = situation.reprogramming() or situation.observed.down or situation.state.hold_downs
-        if may_open or situation.state.may_drop() or not newly_stranded(new, old):
+        # But stranded flows do not wait for a failed node to open that way, unless drops are allowed.
+        if situation.reprogramming() or situation.state.may_drop() or not newly_stranded(new, old):
             reasons += _unrouted_hand_overs(new)
     if not (reasons or overloads) or not buffering.is_dropping(situation, current):
         return reasons + overloads
