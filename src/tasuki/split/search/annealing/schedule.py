@@ -14,7 +14,9 @@ from tasuki.split.search.orders import cut_source_order, fill_in_order
 from tasuki.split.search.problem import Solution, Start
 
 _FEW_CHANGES = 2
-_WIDENINGS_WHATEVER_THE_TIME = 3
+_GRACE_S = 0.6
+"""How long past its deadline an edit goes on to win back bytes. One that has lost many always tries twice."""
+_MANY_TIMES_THE_USUAL = 1.15
 _MOST_WIDENINGS = 6
 
 
@@ -60,10 +62,14 @@ def _with_few_changes(graph: Graph, limits: Limits, effort: Effort, start: Start
             is_usual = solution.carried_bytes <= start.usual_bytes
             if is_usual and (widenings or len(changed) <= _FEW_CHANGES):
                 return solution
-            if widenings >= _WIDENINGS_WHATEVER_THE_TIME and effort.clock() >= effort.deadline_s:
+            has_tried_enough = (
+                widenings or solution.carried_bytes <= _MANY_TIMES_THE_USUAL * start.usual_bytes
+            )
+            if has_tried_enough and effort.clock() >= effort.deadline_s + _GRACE_S:
                 return solution
         open_slots |= changed - open_slots or _nearest_to_the_worst_cut(graph, search.best, open_slots)
-    return search.run_until_stale(mended.kept) if within(limits, solution) else solution
+    has_time = effort.clock() < effort.deadline_s
+    return search.run_until_stale(mended.kept) if has_time and within(limits, solution) else solution
 
 
 def _closed_but(open_slots: Collection[int], kept: Slots) -> Slots:
