@@ -93,9 +93,8 @@ def test_orchestrators_leave_no_files_whether_killed_or_stopped(tmp_path, monkey
         with running_cluster(FABRIC, tmp_path, orchestrators=2) as cluster:
             pids = [cluster.processes()[f"orchestrator-{number}"].pid for number in (0, 1)]
             eventually(lambda: len(list(Path(temporary).glob("*/pymp-*"))) == 2)
+            eventually(lambda: all(map(semaphores_of, pids)))  # Workers start in the background.
             killed, stopped = map(semaphores_of, pids)
-            assert killed
-            assert stopped
             cluster.stop("orchestrator-0")
             eventually(lambda: not any(map(Path.exists, killed)))
             fork_server = int(Path(f"/proc/{pids[1]}/stat").read_text().rpartition(") ")[2].split()[1])
