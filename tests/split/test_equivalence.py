@@ -21,7 +21,13 @@ from tasuki.split.dataflow import lower
 from tasuki.split.emit import segment_program
 from tasuki.split.search.graph import Graph
 from tasuki.workload import RMT
-from tests.support.chains import differences, on_simple_switch, random_cuts, split_at_random
+from tests.support.chains import (
+    compile_at_random,
+    differences,
+    on_simple_switch,
+    random_cuts,
+    split_at_random,
+)
 from tests.support.programs.drawing import draw
 from tests.support.programs.ordinary import ordinary_program
 from tests.support.programs.reshaping import reshaping_program
@@ -86,6 +92,13 @@ def test_a_segment_needs_no_more_than_the_search_allowed_for(draw_program, seed,
         depth = dict(zip((t.name for t in allowed.tables), chain_stages(allowed, RMT), strict=True))
         for table, stages in zip(written.tables, chain_stages(written, RMT), strict=True):
             assert stages <= depth.get(table.name, stages)
+
+
+@pytest.mark.parametrize("seed", [11, 28, 36, 40, 52, 57])
+def test_the_same_cuts_give_the_same_segments_to_the_byte(seed):
+    program = reshaping_program(Random(seed))
+    first, *others = (compile_at_random(program, Random(seed), ALL_PASSES) for _ in range(4))
+    assert all(other.segments == first.segments for other in others)
 
 
 @needs_simple_switch

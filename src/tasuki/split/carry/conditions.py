@@ -47,12 +47,16 @@ def _asking(term: Term, values: frozenset[int], *, among: bool) -> _Question:
 
 
 def gates_of(conditions: Iterable[Condition]) -> list[Condition]:
-    """All that they are made of, operands first."""
-    found: set[Condition] = set()
+    """All that they are made of, operands first.
+
+    Gates of two makers can have the same number. They keep the order in which they are found, so that a
+    segment comes out the same each time.
+    """
+    found: dict[Condition, None] = {}
     pending = list(conditions)
     while pending:
         if (gate := pending.pop()) not in found:
-            found.add(gate)
+            found[gate] = None
             pending += gate.operands
     return sorted(found, key=lambda gate: gate.number)
 
