@@ -55,6 +55,7 @@ def test_a_drain_that_would_overload_a_link_is_blocked_and_is_not_tried_again_un
     cluster = with_a_thin_detour()
     progress = drain(cluster, ["m"])
     assert {reason.code for reason in progress.blocked["m"]} == {"link_capacity"}
+    assert progress.blocked["m"][0].message.startswith("The detour of a does not fit. The link from ")
     cluster.wait(3)
 
     routed, run = [], RouteJob.run

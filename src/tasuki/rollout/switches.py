@@ -6,6 +6,7 @@ It is touched only once it has reported that every entry on it is closed. `lifec
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
@@ -498,8 +499,20 @@ def _try_claiming(
                 trial, router, deployment, frozenset(switches), allow_drops=allow_drops
             )
         if reasons:
+            reasons = tuple(_naming(deployment, reason) for reason in reasons)
             return trial, reasons, None if deployment is crossing[0] else deployment.id
     return trial, (), None
+
+
+def _naming(deployment: Deployment, reason: Reason) -> Reason:
+    """Say whose detour a full link has no room for, since the operator cannot tell that from the link."""
+    if reason.code != "link_capacity":
+        return reason
+    return replace(
+        reason,
+        message=f"The detour of {deployment.name} does not fit. {reason.message}",
+        remedy="Add capacity beside this link, or lower the demand of a deployment that crosses it.",
+    )
 
 
 def _detour(
