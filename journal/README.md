@@ -98,6 +98,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Showing a tenant the packets that were really dropped](samples-of-real-drops.md)
 - [A live map of 1,200 switches](a-map-of-1200-switches.md)
 - [A family nobody had seen](a-family-nobody-had-seen.md)
+- [Fabrics nobody had seen](fabrics-nobody-had-seen.md)
 - [An endpoint that comes back](a-returning-endpoint.md)
 - [Rotating secrets without an outage](rotating-secrets.md)
 - [A busy leader on tight links](busy-and-tight.md)
