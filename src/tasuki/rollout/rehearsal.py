@@ -55,7 +55,26 @@ def rehearse(
     release = draft.state.releases[release.serial]
     # A failure may delay an edit, and must not refuse it. A move must serve whether or not it heals.
     dead = frozenset(() if is_edit else draft.observed.down.keys() & draft.fabric.switches.keys())
-    return _find_obstacle(before, draft, deployment, release, dead=dead) or detour
+    obstacle = _find_obstacle(before, draft, deployment, release, dead=dead)
+    if obstacle is None and release.serial == deployment.interim:
+        obstacle = _obstacle_to_paused(before, draft, deployment, release)
+    return obstacle or detour
+
+
+def _obstacle_to_paused(
+    before: Situation, after: Situation, deployment: Deployment, interim: Release
+) -> Obstacle | None:
+    """Find what would keep a paused version from taking over, only because the serving one has moved."""
+
+    def first_obstacle(situation: Situation) -> Obstacle | None:
+        rehearsal = _Rehearsal(situation, granted_switches(situation), others_flipped=False)
+        paused = situation.state.deployments[deployment.id]
+        return next(rehearsal.roll_out(paused, situation.state.target(paused)), None)
+
+    moved = after.draft()
+    rest.suppose_moved(moved, deployment, interim, interim)
+    obstacle = first_obstacle(moved)
+    return obstacle if obstacle and not first_obstacle(before) else None
 
 
 def grants(situation: Situation) -> frozenset[str | int]:
@@ -225,6 +244,8 @@ def _with_others_finished(given: Situation, deployment: Deployment) -> Situation
         is_rolling_out = other.serving != other.target and not (other.stuck or given.state.is_held(other))
         if other.id != deployment.id and is_rolling_out:
             draft.update_deployment(other, serving=other.target, interim=None)
+        if other.id != deployment.id and other.stuck:
+            draft.update_deployment(other, stuck=())  # A drain that waits has its missing copies loaded.
         for generation in given.state.generations_of(other.id):
             if other.id != deployment.id and (is_rolling_out or rest.is_between_routes(given, other)):
                 del draft.state.generations[generation.number]
@@ -447,7 +468,8 @@ class _Rehearsal:
                 continue
             old = self._routes_at_rest(name, release, hosts)
             new = self._route(name, release, hosts, after=old, draining=switch, beside=added)
-            if reasons := harm(old, new):
+            # Its old routes may be on links that it has not reserved, and that a detour has just taken.
+            if reasons := harm(old if is_overloaded(old) else replace(old, load={}), new):
                 return reasons
             for link, mbps in new.load.items():
                 added[link] += max(0.0, mbps - self._charges[name].load.get(link, 0.0))

@@ -138,12 +138,16 @@ class EcmpRouter:
     def _path(self, port: int, share: float, margin: Margin, laid: Load) -> EcmpPath | None:
         """Routes through the nearest copies, and chooses again if full links lengthen a leg."""
         lengths: dict[Link, int] = {}
+        most_tails = 0
 
         def hops(start: str, goal: str) -> int:
             return lengths.get((start, goal)) or self._view.hops(start, goal)
 
         while stops := self._nearest_stops(port, hops):
             tails = self._tails(port, stops[-1])
+            if len(tails) < most_tails:
+                return None  # Full links are no reason to turn to a copy that is cut off from some ports.
+            most_tails = len(tails)
             wanted = [(ends, self._traffic.leg_mbps(port, leg)) for leg, ends in enumerate(pairwise(stops))]
             wanted += [(ends, self._traffic.mbps[port][to_port]) for to_port, ends in tails.items()]
             pending = dict(laid)

@@ -40,6 +40,9 @@ _HOPELESS = 1e5
 _FIRST_GUESS = 8.0
 """Before there are prices, a link with no room counts as this many more hops."""
 
+_SOLVER_PARAMETERS = "use_preprocessing: false max_number_of_iterations: 20000 max_deterministic_time: 1"
+"""The simplex method can cycle for ever on these costs. Both limits count work, and neither reads a clock."""
+
 _ROUNDS_OF_POLISH = 2
 _LEAST_GAIN = 1e-6
 _LEAST_SHARE = 1e-9
@@ -91,7 +94,7 @@ class Flows:
         self._traffic = Traffic(site.chain)
         self._total_mbps = sum(self._traffic.sent_mbps.values()) or 1.0
         self._solver = pywraplp.Solver.CreateSolver("GLOP")
-        self._solver.SetSolverSpecificParametersAsString("use_preprocessing: false")
+        self._solver.SetSolverSpecificParametersAsString(_SOLVER_PARAMETERS)
         self._links = _LinkLimits(site, view, self._solver, self._total_mbps, visit_prices)
         self._demands: dict[_Sender, _Row] = {}
         self._columns: dict[tuple[_Sender, object], _Column] = {}
