@@ -60,9 +60,9 @@ Some lack 0.1 Mbit/s for register writes, which the judge does not charge. Three
 Lending went wrong twice. A detour that ends only with a maintenance kept what it had borrowed, so nothing is lent while switches are drained.
 And borrowers that returned one at a time each seemed to be in the others' way, so they return with the room still lent.
 
-## What 16,000 seeds found
+## What the seeds found
 
-Every one that did not come to rest had a drain that stayed in force.
+Three runs of 16,000, 20,000 and 20,000 fresh seeds had ten, nine and six failures. Most had a drain that stayed in force.
 
 | what happened | the rule now |
 |---|---|
@@ -73,6 +73,9 @@ Every one that did not come to rest had a drain that stayed in force.
 | A drain did no harm only because a failure overloaded the same links. | Overloaded routes are judged on the healed fabric, as stranded ones were. |
 | One deployment's backups had room, until another's detour took it. | Backups prove a detour only if all who must move have them. |
 | Flows that a drain had leave to cut off returned over full links. | With no failure, they wait for room. |
+| The linear programme cycled for ever, in about one seed of 10,000. | Its iterations are bounded. |
+| For want of room, a port's traffic went to a copy that was cut off from its destination. | A path must reach as many ports as it would on empty links. |
+| A move was rehearsed beside another's candidate, which was then turned back, and spoiled the release that it had hidden. | It is rehearsed again. The first such rule let two moves turn each other back for ever, so the second try waits for its turn. |
 
 ## The edit that took 112 s
 
@@ -81,6 +84,8 @@ had not been answered for most of that time. A leader needs about as long as tho
 
 ## What is still open
 
+- Seeds 414500 and 419452 do not come to rest. In the first a late copy's switch cannot be drained, and in the second an acknowledged edit's, while a drain lasts.
+  Both report the link at fault. Detours round a reprogramming are still rehearsed and not reserved, and each run of fresh seeds has found new orders of events.
 - A planted fabric promises room for the traffic, and none for a detour. Where one tenant's demand exceeds a typical link, as on the drawn rings and WANs with links half
   full, most switches cannot be drained. Edits are pushed to distant ones, their routes fill the links, and later edits are refused, after as much as a minute.
   With links 15% full, 3,100 edits on fifteen shapes had five refusals, all on one fabric of 14 switches.

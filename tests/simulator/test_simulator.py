@@ -52,6 +52,12 @@ def test_every_promise_holds_on_a_seed_that_once_broke_one(seed):
         pytest.param(213307, id="one's backups have room only until another's detour takes it"),
         pytest.param(214295, id="a move needs a switch that is free only while another is dead"),
         pytest.param(214987, id="a drain is granted because a failure overloads the same links"),
+        pytest.param(302430, id="a version moves to where the paused one cannot take over from it"),
+        pytest.param(304990, id="a drain takes a late copy that another's edit has counted on"),
+        pytest.param(307614, id="a move is rehearsed beside a candidate that is then turned back"),
+        pytest.param(316425, id="a full link sends traffic to a copy that is cut off"),
+        pytest.param(319993, id="two detours take a link that one of them was on already"),
+        pytest.param(402801, id="moves that are rehearsed side by side turn each other back"),
     ],
 )
 def test_everything_comes_to_rest_on_a_seed_where_it_once_did_not(seed):

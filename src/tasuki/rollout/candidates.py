@@ -7,7 +7,8 @@ state in which a release is stored is not the one on which it was rehearsed. Thr
    which every candidate is accepted already. Of two releases, the later is thus rehearsed beside the earlier.
 2. The gate runs again on the state that is stored. The rehearsal is repeated if its deployment has changed,
    or if something has been granted that would have had to respect the release.
-3. What fails beside a candidate that is then turned back itself is tried again.
+3. What fails beside a candidate that is then turned back itself is tried again. So is what passed
+   beside one that hid an unfinished rollout.
 """
 
 import itertools
@@ -40,6 +41,11 @@ class Candidate:
     after: Deployment
     release: Release
     is_accepted: bool | None = None
+
+    @property
+    def hides_a_rollout(self) -> bool:
+        """Whether it replaces an unfinished release, which later rehearsals then do not see."""
+        return self.before is not None and self.before.serving != self.before.target
 
     def put_into(self, draft: State) -> None:
         draft.deployments[self.after.id] = self.after
@@ -78,7 +84,7 @@ class Candidates:
             yield from until(lambda: deployment not in self._by_deployment)
             outlook, rivals = self.outlook()
             try:
-                outcome = yield from self._rehearse_and_store(outlook, decide)
+                outcome = yield from self._rehearse_and_store(outlook, rivals, decide)
             except TasukiError:
                 if (yield from were_all_accepted(rivals)):
                     raise
@@ -88,8 +94,13 @@ class Candidates:
                 second_chances -= 1
             elif outcome is not _OUT_OF_DATE:
                 return outcome
+            else:
+                # Two that each began again beside the other would turn each other back for ever.
+                yield from until(lambda: not any(c.hides_a_rollout for c in self._by_deployment.values()))
 
-    def _rehearse_and_store(self, outlook: Situation, decide: Decide) -> Procedure[State | Refusal]:
+    def _rehearse_and_store(
+        self, outlook: Situation, rivals: Sequence[Candidate], decide: Decide
+    ) -> Procedure[State | Refusal]:
         decided = decide(outlook)
         if isinstance(decided, Refusal):
             return decided
@@ -110,8 +121,9 @@ class Candidates:
         try:
             verdict = yield from in_worker(outlook, partial(_rehearse, candidate))
             if isinstance(verdict, Obstacle):
-                return verdict
-            outcome = yield from commit(partial(store, verdict))
+                outcome = verdict
+            elif (yield from were_all_accepted([rival for rival in rivals if rival.hides_a_rollout])):
+                outcome = yield from commit(partial(store, verdict))
             return outcome
         finally:
             candidate.is_accepted = isinstance(outcome, State)
