@@ -46,7 +46,7 @@ def _cpu_s(pid: int, action: Callable[[], object]) -> float:
 
 
 def _poll(url: str, token: str, name: str) -> None:
-    """As check_live.py does while it waits for an edit: a new connection each time."""
+    """Poll as a simple script does while it waits for an edit: with a new connection each time."""
     for _ in range(_POLLS):
         with closing(HTTPConnection(url)) as connection:
             connection.request("GET", f"/v1/deployments/{name}", headers={"Authorization": f"Bearer {token}"})

@@ -18,7 +18,7 @@ PANEL = "Run a cluster"
 
 app = typer.Typer()
 node_app = typer.Typer(no_args_is_help=True, help="Start and stop single processes on this machine.")
-cluster_app = typer.Typer(no_args_is_help=True, help="Prepare, stop and start a cluster of several machines.")
+cluster_app = typer.Typer(no_args_is_help=True, help="Prepare, stop and start a cluster; rotate its secrets.")
 
 State = Annotated[
     Path, typer.Option("--state", envvar="TASUKI_STATE", metavar="DIR", help="The cluster's state folder.")
@@ -215,7 +215,7 @@ def rotate(
         Path | None, typer.Option(help="The cluster file to write. It holds every secret.")
     ] = None,
     state: Annotated[
-        Path | None, typer.Option(envvar="TASUKI_STATE", metavar="DIR", help="Or a cluster on one machine.")
+        Path | None, typer.Option(envvar="TASUKI_STATE", metavar="DIR", help="Alone, for one machine.")
     ] = None,
 ) -> None:
     """Replace the operator's token, the cluster's secret and every certificate, while traffic flows.

@@ -4,7 +4,7 @@
 p4runtime ┐
           ▼
 http ─▶ leader ─▶ ledger, blobs ─▶ store
-          ├─────▶ workers ─▶ request, builds
+          ├─────▶ workers ─▶ request, builds, mirrors
           └─────▶ domain ─▶ nodes
 ```
 

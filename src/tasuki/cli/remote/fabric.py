@@ -25,7 +25,7 @@ Patterns = Annotated[
 _SwitchFile = Annotated[
     Path | None, typer.Option("--file", "-f", help="Or a file with a list of `switches`.")
 ]
-_DrainName = Annotated[str | None, typer.Option(help="For `undrain`. A name in use gets the new switches.")]
+_DrainName = Annotated[str | None, typer.Option(help="For `undrain`. Reusing one replaces its list.")]
 _AllowDrops = Annotated[bool, typer.Option("--allow-drops", help="Even if flows lose their last path.")]
 
 
@@ -73,7 +73,7 @@ def drain(
     patterns: Patterns = None,
     file: _SwitchFile = None,
     link: Annotated[
-        list[str] | None, typer.Option(metavar="A,B", help="A link, by its two ends. Repeat it.")
+        list[str] | None, typer.Option(metavar="A,B", help="A link, by its two ends. Repeat it for more.")
     ] = None,
     name: _DrainName = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what would happen.")] = False,

@@ -1,4 +1,4 @@
-"""`fabric plan`, `fabric apply`, `fabric status` and `machines`."""
+"""`fabric show`, `fabric plan`, `fabric apply`, `fabric status` and `machines`."""
 
 import sys
 from pathlib import Path
@@ -114,7 +114,7 @@ def show(session: "Session") -> None:
 @app.command(rich_help_panel=PANEL)
 @remote
 def machines(session: "Session") -> None:
-    """List the machines, with the version of Tasuki that each runs and how far its upgrade has come.
+    """List the machines, with their versions and secrets, and how far an upgrade or a rotation has come.
 
     Example:
       tasuki machines

@@ -1,1 +1,1 @@
-"""What runs where: the `blueprint`, how one is drafted, and its ports and certificates."""
+"""What runs where: the `blueprint`, how one is drafted, its ports and certificates, and their `rotation`."""

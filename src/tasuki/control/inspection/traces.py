@@ -113,7 +113,7 @@ def _narrated(
             steps.append(api.TraceStep(kind="replication", text=f"pass {number + 1}"))
         steps += narrator.steps(outcome, switches[number] if number < len(switches) else {})
     if passes is not copies[0]:
-        text = f"the packet itself, or its first copy, is dropped: {narrator.why_dropped(copies[0][-1])}"
+        text = f"an earlier copy, or the original, is dropped: {narrator.why_dropped(copies[0][-1])}"
         steps.append(api.TraceStep(kind="replication", text=text))
     is_dropped = route.drop == "program" and passes[-1].dropped
     dropped_by = narrator.why_dropped(passes[-1]) if is_dropped else None

@@ -1,4 +1,8 @@
-"""Chooses the segment of each table, so that the worst cut carries the fewest bytes."""
+"""Chooses the segment of each table, so that the worst cut carries the fewest bytes.
+
+Start at `solver.py`. By default `annealing` searches, and `recutting` improves each of its results by the
+minimum cuts of `flows`. docs/solvers.md compares the solvers.
+"""
 
 from tasuki.split.search.graph import Graph
 from tasuki.split.search.problem import EVERY_CLASS, Problem, Solution, Start, Unit, Value
