@@ -23,6 +23,7 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Starting an edit from the last split](edits-from-the-last-split.md)
 - [A second generator, as a guard against overfitting](a-second-generator.md)
 - [Families of programs, and a fuzzer that reshapes packets](families-of-programs.md)
+- [A family nobody had seen](a-family-nobody-had-seen.md)
 - [What sixty thousand random splits found](sixty-thousand-splits.md)
 - [Copies and passes](copies-and-passes.md)
 - [Meters as registers](meters-as-registers.md)
@@ -49,12 +50,14 @@ while the machine was shared, and rank options rather than measure the system. F
 - [Where an edit's time goes](where-an-edits-time-goes.md)
 - [An edit in two seconds](an-edit-in-two-seconds.md)
 - [A leader that only decides](a-leader-that-only-decides.md)
+- [A busy leader on tight links](busy-and-tight.md)
 
 ## Failures
 
 - [What the simulator found](what-the-simulator-found.md)
 - [Parking packets at a dead end](parking-at-a-dead-end.md)
 - [Taking back a switch that was only paused](taking-back-a-paused-switch.md)
+- [An endpoint that comes back](a-returning-endpoint.md)
 - [What the promise check found](what-the-promise-check-found.md)
 - [A stricter promise check](a-stricter-promise-check.md)
 - [Counting a crash's losses within 5 s](repairing-in-time.md)
@@ -91,14 +94,11 @@ while the machine was shared, and rank options rather than measure the system. F
 - [A planned stop, and what a restore is](a-planned-stop.md)
 - [Changing the fabric while it carries traffic](changing-the-fabric.md)
 - [A rolling upgrade](a-rolling-upgrade.md)
+- [Rotating secrets without an outage](rotating-secrets.md)
 - [A deployment as one P4Runtime switch](one-big-switch.md)
 - [What a poll costs the leader](api-polling.md)
 - [How far `plan`, `drain --dry-run` and `trace` can be believed](dry-runs.md)
 - [A trace that speaks of the source](tracing-the-source.md)
 - [Showing a tenant the packets that were really dropped](samples-of-real-drops.md)
 - [A live map of 1,200 switches](a-map-of-1200-switches.md)
-- [A family nobody had seen](a-family-nobody-had-seen.md)
 - [Fabrics nobody had seen](fabrics-nobody-had-seen.md)
-- [An endpoint that comes back](a-returning-endpoint.md)
-- [Rotating secrets without an outage](rotating-secrets.md)
-- [A busy leader on tight links](busy-and-tight.md)
