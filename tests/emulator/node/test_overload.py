@@ -10,7 +10,7 @@ import pytest
 from tasuki.emulator.datapath import Rate
 from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
 from tasuki.emulator.node.overload import Overload, heaviest, send_notices
-from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S, Limit, Policer
+from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S, Limit, Policer, policer_of
 from tasuki.forwarding import Phase
 from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, Event, Exit, PacketLoop, Rule, record
 from tasuki.priorities import cores_for_nodes
@@ -139,6 +139,13 @@ def test_batches_are_at_their_longest_for_a_while_after_a_node_has_starved():
     load.note_starved(1, 0)
     assert load.batch_interval_s(1e6, 1) == LONGEST_BATCH_S
     assert load.batch_interval_s(1e6, 10) < LONGEST_BATCH_S
+
+
+def test_a_port_that_sends_just_its_demand_earns_its_burst_back_within_a_minute():
+    routes = stateless(1, demand_pps=1000)["west"]
+    policer, (row,) = policer_of(routes, VNI), routes.demand
+    for bucket, sent_per_s in ((policer.packets, row.pps), (policer.bytes_, row.pps * row.packet_bytes)):
+        assert (bucket.per_s - sent_per_s) * 60 >= bucket.depth
 
 
 def test_only_the_deployments_that_load_a_node_are_told():

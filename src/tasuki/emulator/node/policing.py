@@ -22,6 +22,8 @@ DROP_REASONS = {TrafficClass.WITHIN_DEMAND: "fabric_overload", TrafficClass.BEYO
 
 # Hosts are processes too, and one that runs late sends a burst.
 _DEMAND_BURST_S, _SMALLEST_BURST_PACKETS = 1.0, 16
+# With no slack, a host that sends just its demand would never earn that burst back.
+_DEMAND_SLACK = 1.02
 _LIMIT_BURST_S = 0.05
 _LOWERED_TO, _SLASHED_TO, _RESTORED_TO, _RAISED_BY = 0.92, 0.6, 0.98, 0.0002
 _LOWEST_LIMIT_PPS = 200
@@ -117,6 +119,7 @@ def policer_of(routes: NodeRoutes, vni: int) -> Policer:
     pps = sum(row.pps for row in rows)
     bytes_per_s = sum(row.pps * row.packet_bytes for row in rows)
     least_packets = _SMALLEST_BURST_PACKETS if pps else 0
-    packets = Rate(pps, max(pps * _DEMAND_BURST_S, least_packets))
-    bytes_ = Rate(bytes_per_s, max(bytes_per_s * _DEMAND_BURST_S, least_packets * routes.tenant_mtu_bytes))
+    packets = Rate(pps * _DEMAND_SLACK, max(pps * _DEMAND_BURST_S, least_packets))
+    burst_bytes = max(bytes_per_s * _DEMAND_BURST_S, least_packets * routes.tenant_mtu_bytes)
+    bytes_ = Rate(bytes_per_s * _DEMAND_SLACK, burst_bytes)
     return Policer(routes.deployment, packets, bytes_)
