@@ -66,7 +66,8 @@ the later ones alone, or they would overtake.
 **The old figure measured something else.** It was the longest delay in the second after a kill. A trace of holds and turns
 showed the leader's new routes arriving within 0.1 to 0.4 s, and their flip holding packets for 50 to 150 ms at each owner of
 registers. The benchmark now also times the packets that are sent at the instant of the kill. On `medium` at 0.1 Mpps, on a
-loaded machine, the slowest of those took 30 ms at the median of ten kills, and 32 ms with no kill. The old figure was 101 ms.
+loaded machine, the slowest of those took 30 ms at the median of ten kills, and 32 ms with no kill. The old figure was 101 ms. On `kestrel` at 3 Mpps the worst of twenty
+was 34 ms, and the old figure 185.
 
 ## Scheduling
 

@@ -30,11 +30,12 @@ endpoint's ports have the same senders.
 
 ## What it saves
 
-On `kestrel` at 3 Mpps, see [results.md](../docs/results.md#packets). On `medium` at 1.5 Mpps, of which two thirds were shed, endpoints
-took 0.6 to 0.7 cores and the generator 0.4. Without trains, `kestrel` had taken 2.9 cores for each million packets a second in those two.
+On `kestrel` at 3 Mpps, on one machine, endpoints went from 4.4 cores to 2.8 and the generator from 4.5 to 1.8. Shedding became cheap
+too: offered 10 Mpps, the two took 4.0 and 3.4.
 
 The guard was tried hardest by accident. With other work leaving the cluster 8 cores, it was sent 309 million packets at
-up to 5 Mpps. 732,180 found an endpoint's socket full, none of them in a train, and no packet was unexplained.
+up to 5 Mpps. 732,180 found an endpoint's socket full, none of them in a train, and no packet was unexplained. In another such
+run, without privileges and so with sockets of 8 MB, 453 trains were dropped, and were counted by the upper bound.
 
 ## The generator's own sockets
 
