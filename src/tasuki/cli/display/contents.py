@@ -11,7 +11,7 @@ from tasuki.client import rows
 
 def entries(found: api.Entries, signatures: Mapping[str, api.TableSummary]) -> Lines:
     """Plain lines and no grid, since a table may have a million rows and is most often searched."""
-    count = counted(len(found.table_entries), "entry", "entries")
+    count = counted(sum(row["table"] in signatures for row in found.table_entries), "entry", "entries")
     yield plain(f"Version {found.version} has {count} at revision {found.revision}.")
     for name, held in itertools.groupby(found.table_entries, key=itemgetter("table")):
         if name in signatures:

@@ -226,8 +226,12 @@ def _matching(known: "list[api.Switch]", patterns: list[str]) -> "list[api.Switc
 
 def _unused_name(session: "Session", name: str, wanted: "api.MaintenanceRequest") -> str:
     """Reusing a name by accident would put drained switches back in service, perhaps while they are off."""
+    wanted_links = [{link.a, link.b} for link in wanted.links]
     for other in session.client.all_maintenance():
-        is_covered = set(other.switches) <= set(wanted.switches) and len(other.links) <= len(wanted.links)
+        has_its_links = all({link.a, link.b} in wanted_links for link in other.links)
+        is_covered = set(other.switches) <= set(wanted.switches) and has_its_links
         if other.name == name and not is_covered:
-            raise ConflictError(f"A maintenance of other switches is already named {name}. Give --name.")
+            raise ConflictError(
+                f"A maintenance of other switches or links is already named {name}. Give --name."
+            )
     return name
