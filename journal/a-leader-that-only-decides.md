@@ -64,6 +64,10 @@ long to itself as the tick took, up to 5 ms.
 I had rejected skipping deployments at rest, since that would be a second statement of every reason to act. It still is. But a step
 looks at all of them every tick and after any mishap, so a reason that is forgotten there costs a quarter of a second.
 
+On one machine the slowest of 20 edits then took 3.3 s. Two drains of 333 switches there were cut off by the run's time limit, after 40 s and 17 s. On 15 machines
+one ended, after 54 s, and edits meanwhile took up to 41 s. In the profile of such a drain the leader is full: it gates some 170 moves twice and sends them to
+mirrors, and each step that routes holds up every other for over a second. **So a large drain does not hold at four times the size.**
+
 What still grows: a full step and a sum of the counts, four times a second; a copy of each table for each draft; and the gate's sums
 over all deployments.
 
@@ -100,4 +104,5 @@ Most targets of time are still missed.
 On the half-full Clos, the outside check of racing tenants and drains was run on the old and the new code side by side, at a load of 400 to 580 on
 32 cores. Neither had a fault. No routing or rehearsal is left in the new leader's profile, and it acknowledged 94 versions against 81. But
 its longest answer took 69 s against 53, and its longest rollout 47 s against 20. At that load the workers starve, so **this does not show that
-tight fabrics are now quick.** What is shown, by `tests/rollout/test_slow_workers.py`, is that a repair waits for no rehearsal, and for no edit's routes.
+tight fabrics are now quick.** At a load of 100 the new code acknowledged 160, with a longest answer of 17 s and 2 steps of over 0.5 s. The old, at about 40, had 142, 16 s and 20 such steps.
+What is shown, by `tests/rollout/test_slow_workers.py`, is that a repair waits for no rehearsal, and for no edit's routes.
