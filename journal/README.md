@@ -3,7 +3,8 @@
 One file for each key decision: the problem, the options with their numbers, the wrong guesses, and the choice.
 Each names the commits that hold the designs which lost, where they were built. Most figures here were taken
 while the machine was shared, and rank options rather than measure the system. For that, see
-[docs/results.md](../docs/results.md).
+[docs/results.md](../docs/results.md), which also says what `check_live.py` is. Older entries keep the words and
+file names of their day: *parking* a packet is now buffering it, and *tidying* is garbage collection.
 
 **The first version** that did the main job is commit `b85342e`. Later ones are measured against it in
 [where-an-edits-time-goes.md](where-an-edits-time-goes.md).
