@@ -9,6 +9,7 @@ import pytest
 from tasuki import api
 from tasuki.client import Client
 from tasuki.errors import InputError, NotFoundError
+from tests.api.test_inspection import settle
 from tests.support.cluster import DEPTH, body, deployment, entries
 from tests.support.programs import samples
 
@@ -61,6 +62,7 @@ def refused(code, words=""):
 
 
 def test_the_very_next_packet_meets_a_write_and_no_switch_is_touched(app):
+    settle(app.rig, "app")
     client, before = app.client, app.client.routes("app").generation
     assert client.write("app", insert=chain(2, 50)) == api.Written(version=1, revision=1)
     assert app.answer_to(2) == 50
