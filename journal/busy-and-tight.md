@@ -82,8 +82,23 @@ Three runs of 16,000, 20,000 and 20,000 fresh seeds had ten, nine and six failur
 A soak had one. It came back in four runs of four, at 69 to 90 s, each time in the phase that kills all orchestrators for 8 or 25 s, with one to four seconds between. The request
 had not been answered for most of that time. A leader needs about as long as those gaps to take over and to split a program, and each starts afresh. The first run's phases were 113 s long.
 
+## The way back was not kept
+
+Seed 6 of `python -m tests.simulator --copies` left an acknowledged edit waiting for good. Its rehearsal had found a detour, and the planner did not.
+A neighbour held 2.2 Mbit/s on links that it had not reserved, with nothing failed.
+
+The first guess was that the neighbour had gone round a full link and never come home, so such routes were laid again while a drain was blocked. The seed
+passed. But with that rule switched on only at the fatal moment it still failed: the rule had merely changed the history. It was thrown away.
+
+The cause was that a placement stores its paths, and not the way back of packets that recirculate. Each routing found that anew, by the prices of the
+moment. It is now sought first in what is left of the reservation, and the neighbour's load is then exactly what it reserved. The seed passes, again by
+another history. With the fix switched on only at that moment, **the edit is still stuck**, for a further reason that was not traced. The routes of
+register writes are not stored either.
+
 ## What is still open
 
+- Of 20,160 later seeds, three did not come to rest. In 727449 and 729787 the version is live and a second copy cannot be loaded. In 730394 a drain
+  that cannot succeed is shown as `draining`, and not as `blocked`.
 - Seeds 414500 and 419452 do not come to rest. In the first a late copy's switch cannot be drained, and in the second an acknowledged edit's, while a drain lasts.
   Both report the link at fault. Detours round a reprogramming are still rehearsed and not reserved, and each run of fresh seeds has found new orders of events.
 - A planted fabric promises room for the traffic, and none for a detour. Where one tenant's demand exceeds a typical link, as on the drawn rings and WANs with links half

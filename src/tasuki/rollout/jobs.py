@@ -14,6 +14,7 @@ from tasuki.fabric import Refusal
 from tasuki.place import (
     Bookings,
     Chain,
+    Load,
     Network,
     NoRoom,
     Occupancy,
@@ -139,6 +140,7 @@ class RouteJob:
     is_urgent: bool = False
     with_backups: bool = True
     without_bypasses: frozenset[str] = frozenset()
+    reserved: Load | None = None
 
     def run(self, network: Network, charges: Charges) -> Routing:
         others = others_of(charges, self.deployment)
@@ -155,6 +157,7 @@ class RouteJob:
                 pickups=self.pickups,
                 with_backups=self.with_backups,
                 without_bypasses=self.without_bypasses,
+                reserved=self.reserved,
             )
 
         routing = route_along(self.primary)

@@ -573,7 +573,15 @@ class _Rehearsal:
         if routing and self._fits(deployment, routing.load, beside):
             return routing
         paths = release.routes_without(self._absent)
-        job = RouteJob(deployment, release.chain, hosts, paths, Outage(self._absent), after.holders)
+        job = RouteJob(
+            deployment,
+            release.chain,
+            hosts,
+            paths,
+            Outage(self._absent),
+            after.holders,
+            reserved=release.reserved_for_passes,
+        )
         job = _draining(job, frozenset([draining] if draining else []))
         # One that cannot be routed at all stands in nobody's way here.
         routing = NO_ROUTES

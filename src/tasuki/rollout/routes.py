@@ -528,6 +528,7 @@ def route_job(situation: Situation, deployment: Deployment, release: Release) ->
         holders=holders_of(situation, situation.state.current(deployment.id)),
         pickups=buffering.pickups(situation, deployment.id, release),
         is_urgent=buffering.may_be_buffering(situation, deployment.id),
+        reserved=release.reserved_for_passes,
     )
 
 

@@ -97,6 +97,11 @@ class Release:
         return self.detour_routes if is_detoured else self.placement.routes
 
     @property
+    def reserved_for_passes(self) -> Load | None:
+        """Return its reserved load if packets may need another pass. Only that records their way back."""
+        return self.placement.load if self.chain.passes > 1 else None
+
+    @property
     def chain(self) -> Chain:
         return self.build.chain
 

@@ -3,14 +3,14 @@
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from tasuki.fabric import Reason
-from tasuki.place.model import Chain, Load, Occupancy, Outage, PickUp, Placed, Route, Routing
+from tasuki.place.model import TOLERANCE_MBPS, Chain, Load, Occupancy, Outage, PickUp, Placed, Route, Routing
 from tasuki.place.network import Network, View
 from tasuki.place.routes import reasons, registers
 from tasuki.place.routes.backups import Protector
 from tasuki.place.routes.ecmp import EcmpRouter
 from tasuki.place.routes.failures import Failures, try_failures
 from tasuki.place.routes.graph import Graph, NextHops
-from tasuki.place.routes.paths import Ledger, Loads, Path, Pathfinder, add_load, larger_load
+from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Path, Pathfinder, add_load, larger_load
 from tasuki.place.routes.pickups import pick_up
 from tasuki.place.routes.registers import Holders, Stream
 from tasuki.place.routes.traffic import (
@@ -35,6 +35,7 @@ def route(
     pickups: Sequence[PickUp] = (),
     with_backups: bool = True,
     without_bypasses: frozenset[str] = frozenset(),
+    reserved: Load | None = None,
 ) -> Routing:
     """Keeps each primary path that is usable, and detours the rest. Its flaws are listed, never raised.
 
@@ -42,15 +43,16 @@ def route(
     each register's cells, the present owner first. Backups take most of the time. Without them the result
     cannot be installed, but has the same `load`, and the same flaws in all else. No bypass crosses the
     switches `without_bypasses`, which have no entries to spare, even if a hop then has no backup.
+    Packets that need another pass go back within the placement's `reserved` load, if they can.
     """
     traffic = Traffic(chain)
     primary_paths = ecmp_paths_of(primary, traffic)
     view = network.without(outage)
     # A detour that fits beside the primary paths can be entered, and left, one port at a time.
-    draft = _Draft(view, chain, hosts, occupancy, holders)
+    draft = _Draft(view, chain, hosts, occupancy, holders, reserved)
     draft.lay(primary_paths, known=primary_paths, before=loads_by_port(primary_paths, traffic))
     if draft.is_overloaded and draft.ecmp_paths != primary_paths:
-        draft = _Draft(view, chain, hosts, occupancy, holders)
+        draft = _Draft(view, chain, hosts, occupancy, holders, reserved)
         draft.lay(primary_paths, known=primary_paths, before={})
     return draft.finish(outage, pickups, with_backups=with_backups, without_bypasses=without_bypasses)
 
@@ -83,9 +85,16 @@ def lay_primary(
 
 class _Draft:
     def __init__(
-        self, view: View, chain: Chain, hosts: Sequence[Sequence[str]], occupancy: Occupancy, holders: Holders
+        self,
+        view: View,
+        chain: Chain,
+        hosts: Sequence[Sequence[str]],
+        occupancy: Occupancy,
+        holders: Holders,
+        reserved: Load | None = None,
     ) -> None:
         self._view = view
+        self._reserved = reserved
         self._chain = chain
         self._occupancy = occupancy
         self._holders = holders
@@ -135,12 +144,26 @@ class _Draft:
             return None
         ends = ecmp_path.hosts()[-1], ecmp_path.hosts()[0]
         mbps = ecmp_path.share * self._traffic.sent_mbps[ecmp_path.port] * (self._chain.passes - 1)
-        way_back = self._finder.find_with_room(*ends, ledger, mbps)
+        way_back = self._find_reserved(*ends, ledger, mbps) or self._finder.find_with_room(
+            *ends, ledger, mbps
+        )
         load: Loads = {}
         add_load(load, way_back or (), mbps)
         self._charge(load)
         ledger.add(load)
         return way_back
+
+    def _find_reserved(self, start: str, goal: str, ledger: Ledger, mbps: float) -> Path | None:
+        """Finds a path on what is left of the reservation. Another may take room that a rollout needs."""
+        reserved, has_room = self._reserved, ledger.admits(mbps, Margin(), {})
+        if not reserved or has_room is None:
+            return None
+
+        def admits(link: Link) -> bool:
+            left_mbps = reserved.get(link, 0.0) - self._load.get(link, 0.0)
+            return left_mbps >= mbps - TOLERANCE_MBPS and has_room(link)
+
+        return self._finder.find(start, goal, admits=admits)
 
     def _replicate(self, ledger: Ledger, ports_before: Mapping[int, Load], writes_before: Load) -> None:
         """Register writes are routed first, since they cannot be spread, but round the ports' old loads."""
