@@ -44,10 +44,11 @@ def _pulse_arrivals(record: Record) -> np.ndarray:
 
 
 def _fail(record: Record, role: str, names: list[str], before_s: float) -> None:
-    """Replaces the faults by one, just before the last of `_pulse_arrivals`."""
+    """Replaces all faults and restarts by one fault, just before the last of `_pulse_arrivals`."""
     at = record.sent["at"][record.received["serial"][_pulse_arrivals(record)[-1]]] - before_s
     fault = {"role": role, "how": "kill", "names": names, "at": at, "struck": at, "until": at + 9}
     record.notes["fault"] = [fault] if names else []
+    record.notes["rack_restart"] = []
 
 
 def _lose(role: str, count: int, before_s: float = 2) -> Lie:
