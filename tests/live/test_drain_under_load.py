@@ -9,17 +9,20 @@ a ──── direct ─────────── z        Tenant a starts
 """
 
 import json
+import socket
 import time
 from dataclasses import replace
 from itertools import pairwise
 
 from tasuki import api
+from tasuki.addresses import host_and_port
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.fabric import Endpoint, Fabric, Link, Switch
+from tasuki.forwarding.packets import vxlan_header
 from tasuki.workload import RMT
 from tests.api.test_inspection import FRAME
-from tests.support.cluster import Rig, deployment
+from tests.support.cluster import deployment
 from tests.support.waiting import eventually
 
 MBPS = 1.0
@@ -52,16 +55,22 @@ def deploy(client: Client, name: str, declared_pps: float) -> None:
 
 
 def overloaded_by_a_drain(state, *, declared_pps: float) -> int:
-    with running_cluster(fabric(), state) as cluster, Client.from_state(state) as client:
+    with (
+        running_cluster(fabric(), state),
+        Client.from_state(state) as client,
+        socket.socket(type=socket.SOCK_DGRAM) as host,
+    ):
         for name in VNIS:
             deploy(client, name, declared_pps)
-        rig, began_s = Rig(cluster, client), time.monotonic()
+        # To ask the API for each packet would make a busy machine send too slowly to fill a link.
+        racks = {name: host_and_port(client.endpoint(f"rack-{name}").vxlan) for name in VNIS}
+        began_s = time.monotonic()
         for number in range(PPS * (1 + SECONDS)):
             if number == PPS:
                 client.drain("direct", api.MaintenanceRequest(switches=["direct"]))
             time.sleep(max(0, began_s + number / PPS - time.monotonic()))
             for name, vni in VNIS.items():
-                rig.send(vni, FRAME.ljust(PACKET_BYTES, b"\0"), endpoint=f"rack-{name}")
+                host.sendto(vxlan_header(vni) + FRAME.ljust(PACKET_BYTES, b"\0"), racks[name])
         assert client.maintenance("direct").state == "ready"
         sent = PPS * (1 + SECONDS)
         eventually(lambda: all(d.delivered + sum(d.drops.values()) == sent for d in client.deployments()))
