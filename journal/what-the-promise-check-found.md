@@ -1,7 +1,7 @@
 # What the promise check found
 
-[The check](../docs/promise-check.md) has been run on two bodies of code: the first, with a packet path in Python, and the present one.
-In no run of either was an acknowledgement lost, a packet mixed or duplicated, or a limit or the budget passed. Every
+[The check](../docs/promise-check.md) has been run on three bodies of code: the first, with a packet path in Python, the second, and the present one.
+In no run was an acknowledgement lost, a packet mixed or duplicated, or a limit or the budget passed. Every
 finding was about the fifth promise, about order, or about time.
 
 ## The first code: runs 1 to 79
@@ -33,7 +33,7 @@ The store did in three: its files are a high-water mark, which runs with fewer e
 On eight machines the store outlived power loss on all members, three full disks, and the loss of the leader's machine.
 Backups were decoded without the system's code, and held each version byte for byte.
 
-## The present code: runs 80 on
+## The second code: runs 80 to 116
 
 These were on virtual machines of 8 cores, each at fresh seeds. *Lanes* is a second checker, written separately and not in this repository. Its tenants
 race, undo, pause and delete, about three requests a second in all, while nine kinds of fault run side by side. *Scenarios* is a third, which plays one kind of fault at a time.
@@ -114,3 +114,56 @@ The rule stays, as it errs on the strict side. What the run does show is that a 
 - The second checker took a pause for failed unless it got 200, and the API answers 204. So it had never checked a held version. It was corrected before run 85.
 - The simulator excused every lost copy of a packet that a once-fenced switch had ever made. That rule was widened after seed 283 failed. Narrowed to copies that were never reported, that seed still failed. The accounts were then [fixed](copies-and-passes.md#a-loss-that-the-checker-excused), and the narrow rule stands.
 - One of the doctor's lies assumes an edit every second. In run 91 the last phase left one edit in 87 s, so that lie was none, and went unnoticed.
+
+## Runs 117 on
+
+Writes and multicast had had checks of their own, with fewer faults and no notion of a path. They are now two more deployments in this
+one record. A write's number sits where other programs put a count, and each copy has a serial of its own, so every old check
+holds them too. Changes of the fabric, upgrades and rotations are phases, and excuse nothing but what a restarting rack's hosts send.
+
+Runs 117 to 122 came before the last fixes, on a machine with ten to twenty times more work than cores. The rest are of db5a4e5, and none is of the fix after it, to the way back of recirculating packets.
+
+| run | phases | workload, its seed | seed | result |
+|---|---|---|---|---|
+| 117 | `operations` | small, 24098 | 316789 | held; racks lost up to 3.6 s |
+| 118 | `returning`, `refits` | the same | 759524 | **I**; copies once took 37 s |
+| 119 | all | medium, 27812 | 585730 | **J**; racks lost up to 3.0 s; the check's own restart raced with the upgrade's |
+| 120 | five machines on loopback, all three operations at once | small, 24098 | 247464 | **K** |
+| 121 | `control`, `switches`, beside other traffic | the same | 814262 | a gap of 7.9 s in the readings, while the check's reader started |
+| 122 | lanes, the second checker | medium, 27812 | 1564 | held |
+| 123 | `operations`, `returning` | medium, 207967 | 628757 | held |
+| 124 | all | tangled medium, 752619 | 231408 | **F** (7 packets) |
+| 125 | all | mixed, 389959 | 606813 | **F** (42) |
+| 126 | all | wan, 629156 | 188567 | **F** (14) |
+| 127 | `returning`, `operations`, `refits` | medium, 702328 | 681368 | **F** (17) |
+| 128 | all | planted-clos, 871169 | 910126 | **F** (11), **L** |
+| 129 | all | planted-wan, 525437 | 420884 | **C**: 8 edits, 7 rollouts, 1 drain; **F** (7), **L**, **O** |
+| 130 | five machines | medium, 2506424518 | 596343 | **M** |
+| 131 | `control`, `switches`, beside 3 Mpps | kestrel, 730519 | 582318 | **N**: 8.5 million of 458 million |
+| 132 | `control`, beside 3 Mpps | the same | 54628 | **N**: 2.5 million of 254 million |
+| 133 | writes | | 195430 | held |
+| 134 | a soak: all but `operations` | medium, 918204 | 953440 | **F**, in 14 bunches; copies once took 30.8 s |
+| 135 | a soak: `nodes`, `switches` | the same | 824906 | held; in both, memory and the store were sampled for just under the 30 minutes that their verdicts need |
+
+Run 130 had power loss on one control machine, on all three, and on half the fabric. A control machine was cut off, and half the fabric for 30 s.
+Then all control machines lost power during a change of the fabric, one was cut off after that and one during an upgrade of all five, and one lost power during a rotation.
+Every upgrade was to the same version.
+
+| | what was found | what came of it |
+|---|---|---|
+| F | As before, and now in most runs, since `returning` provokes it. In runs 124 and 125, the slips that we sampled came 11 to 15 s after a rack's switches woke, and no count repeated. The others were not traced. | Open. The check was left as it is. |
+| I | Counts were 24 s behind, by packets that their program drops, which were waiting at a rack with no switch. The check allowed for that only where a whole deployment waited. | The check was wrong, and now asks about that rack. |
+| J | During an upgrade two tenants' packets stood still for 10 s, so their programs' drops came late. Starting a switch then took 13 s. | Not traced, and not seen on machines of their own. |
+| K | A change retired one of a rack's switches, while an upgrade put the other under maintenance. Each waited for the other, until the change was undone. | Fixed: the change goes first. |
+| L | An upgrade was blocked by full links. Three switches could not go back to their smaller model, as one now held too much. In run 129 a change waited over 240 s for a rollout, the next was refused, and the upgrade was blocked. | Open. Each said why. |
+| M | 1,126 packets waited out the partition at racks that were cut off, and arrived within 2 s of its end. | Only reported. No leader could sweep them. |
+| N | Four tenants, and then three, lost packets in bursts, most of all while processes of the control plane restarted and switches were drained. The median delay was 39 ms, and the p99 3 s. Counters slipped 15,691 and 2,903 times, as they do after any loss. | Open. |
+| O | Four edits were stored 15 to 87 s after their clients had given up. So readings, version numbers and 5,662 packets were blamed. With those four taken as acknowledged, all of that holds. | Open. An unanswered request may be applied, but these outlived their connections. |
+
+### The review of the checks, again
+
+- `buffering_ends` allowed 25 s, since nodes gave packets up after 20. Now only a leader does, so time with no leader is not counted, if a node had failed. Run 118 had come to 24.9 s.
+- With no reading of the copies, a path is still assumed. That blamed no packet in these runs.
+- The test of returning nodes had been cut from 80 seeds of both kinds to 60 roomy ones. Two of the tight seeds lost packets with a path. The seeds are back, and both causes are fixed.
+- The comparison with the stock switch excused a group's wrong status after any insert of it, and not only after one that had failed. It now asks.
+- Run 124 ended just after an upgrade, and 13 of the doctor's lies fell under a rack's restart. So a lone packet lost at such a rack, within 10 s, goes unblamed. The lies now remove the restarts, and all 65 are found.
