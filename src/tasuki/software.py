@@ -14,7 +14,7 @@ from tasuki.errors import IncompatibleError
 
 PROTOCOL = 1
 OLDEST_PROTOCOL = 1
-SCHEMA = 3
+SCHEMA = 4
 
 INCOMPATIBLE_EXIT_CODE = 78
 """A process that ends so would only end so again, and is not restarted."""

@@ -39,10 +39,20 @@ def _add_the_fabric(tables: Tables) -> None:
     """Leave the records as they are. Earlier versions do not know the tables of topologies and machines."""
 
 
+_STEPS_TO_4: list[Callable[[Tables], None]] = []
+"""Version 4 gathers several unrelated changes. Each is a function of its own, and they run in this order."""
+
+
+def _take_the_steps_to_4(tables: Tables) -> None:
+    for step in _STEPS_TO_4:
+        step(tables)
+
+
 _MIGRATIONS: tuple[Callable[[Tables], None], ...] = (
     _adopt_unversioned,
     _use_the_fields_words,
     _add_the_fabric,
+    _take_the_steps_to_4,
 )
 """The one at index n changes tables of version n, in place, into tables of version n + 1."""
 
