@@ -188,6 +188,8 @@ def rearrange(
     deployment = _owner(state, old)
     if deployment is None or (old.serial != deployment.target and build != old.build):
         raise ConflictError(f"{old.chain.name} changed while it was being placed again.")
+    if reasons := lowers_the_mtu(old, build):
+        return Obstacle(reasons)
     if _is_indistinguishable(old, build, placement):
         return Obstacle((Reason("rollout", "Its rollout is obstructed, and no other placement was found."),))
     is_target = old.serial == deployment.target
@@ -198,6 +200,22 @@ def rearrange(
     situation.update_deployment(deployment, stuck=(), stuck_release=None)
     situation.record("rearranged", why, deployment=deployment.id, version=old.version)
     return state
+
+
+def lowers_the_mtu(old: Release, build: Build) -> tuple[Reason, ...]:
+    """Say why another split may not replace a release of the same version, if it adds more bytes.
+
+    Hosts size their frames by the bytes that the release adds now, and nothing would tell them.
+    """
+    needed, allowed = build.chain.metadata_bytes, old.chain.metadata_bytes
+    if needed <= allowed:
+        return ()
+    message = (
+        f"A split for the other switches adds {needed} bytes, and version {old.version} adds {allowed}."
+        " Its full frames would be dropped."
+    )
+    remedy = "Lower its hosts' MTU, and apply the deployment again."
+    return (Reason("metadata_budget", message, needed, allowed, remedy=remedy),)
 
 
 def _set_interim(

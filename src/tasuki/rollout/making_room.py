@@ -154,7 +154,9 @@ class RoomMaker:
             limits = next(limits_for_giving_way(network, release.chain, room, avoid), None)
             compiled = (yield from self._split_again(deployment, limits)) if limits else None
             is_current = self._now().state.deployments.get(deployment.id, deployment).target == release.serial
-            if is_current and isinstance(compiled, Compiled) and _keeps_its_mtu(release, compiled.build):
+            if not (is_current and isinstance(compiled, Compiled)):
+                continue
+            if not intent.lowers_the_mtu(release, compiled.build):
                 splits.append(compiled)
                 has_new_splits = True
         return has_new_splits
@@ -204,10 +206,6 @@ class RoomMaker:
         yield from until(lambda: has_moved() or self._now().now_s > deadline_s)
         if not has_moved():
             raise UnavailableError("Another deployment is still moving to make room. Try again shortly.")
-
-
-def _keeps_its_mtu(release: Release, build: Build) -> bool:
-    return build.chain.metadata_bytes <= release.chain.metadata_bytes
 
 
 def _release_at_rest(state: State, deployment: Deployment) -> Release | None:

@@ -110,6 +110,8 @@ class Upkeep:
         def decide(situation: Situation, placement: Placement) -> State | Refusal:
             return intent.rearrange(situation, move.old, new.build, placement, why)
 
+        if reasons := intent.lowers_the_mtu(move.old, new.build):
+            return Refusal(reasons)
         if new.blobs:
             yield ForBlobs(new.blobs)
         chain = new.build.chain

@@ -1,0 +1,40 @@
+"""A release that cannot move as it is gets split again, and never into one that adds more bytes."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki.fabric import Refusal
+from tasuki.rollout import Compiled, intent
+from tests.rollout.test_maintenance import drain
+from tests.rollout.test_making_room import SPINES, FewLarge
+
+
+def with_halves_that_add(metadata_bytes: int) -> FewLarge:
+    """Deployment a adds 4 bytes on the large switches, and fits the small ones only in two halves."""
+    cluster = FewLarge(blocks=15)
+    halves = cluster.build("a", "pq", blocks=8)
+    cluster.other_split = replace(halves, chain=replace(halves.chain, metadata_bytes=metadata_bytes))
+    cluster.promises.propose(cluster.other_split)
+    cluster.compile = lambda job: Compiled(cluster.other_split, {})
+    return cluster
+
+
+@pytest.mark.parametrize("failure", ["drain", "crash"])
+def test_a_move_never_raises_the_bytes_of_a_version(failure):
+    cluster = with_halves_that_add(5)
+    if failure == "drain":
+        assert drain(cluster, sorted(SPINES)).state == "blocked"
+    else:
+        cluster.nodes_failed = True
+        cluster.wiring.kill(min(SPINES))
+        cluster.until(lambda: cluster.deployment("a").stuck or cluster.release("a").switches != SPINES)
+    assert cluster.release("a").chain.metadata_bytes == 4
+    assert "metadata_budget" in {reason.code for reason in cluster.deployment("a").stuck}
+
+
+def test_no_other_way_of_placing_a_version_again_raises_its_bytes():
+    cluster = with_halves_that_add(5)
+    placement = cluster.propose("a", cluster.other_split)
+    outcome = intent.rearrange(cluster.situation, cluster.release("a"), cluster.other_split, placement, "")
+    assert isinstance(outcome, Refusal)
