@@ -1,7 +1,6 @@
 """What an edit's build keeps of the one before it: registers always, and segments where their entries fit."""
 
 import json
-from dataclasses import replace
 
 from tasuki.control.builds import blobs_needed, compile_version
 from tasuki.control.request import read_request
@@ -10,13 +9,13 @@ from tasuki.rollout import Compiled, CompileJob
 from tests.support.cluster import FABRIC, deployment
 
 
-def compiled(document: dict, earlier: Compiled | None = None) -> Compiled:
+def compiled(document: dict, *earlier: Compiled, is_paused: bool = False) -> Compiled:
     request = read_request("a", json.dumps(document).encode())
     limits = first_limits(Network(FABRIC), request.service)
-    job = CompileJob("a@0", "a", 1, request.digest, limits, (), 0.2)
-    if earlier:
-        job = replace(job, version=2, earlier=(earlier.build,))
-    blobs = {digest: earlier.blobs[digest] for digest in blobs_needed(job)}
+    builds = tuple(each.build for each in earlier)
+    job = CompileJob("a@0", "a", 1 + len(earlier), request.digest, limits, builds, 0.2, is_paused=is_paused)
+    stored = {digest: blob for each in earlier for digest, blob in each.blobs.items()}
+    blobs = {digest: stored[digest] for digest in blobs_needed(job)}
     return compile_version(job, request, blobs, lambda program: None)
 
 
@@ -51,3 +50,29 @@ def test_a_segment_whose_old_and_new_entries_do_not_fit_together_is_built_again(
     second = compiled(deployment(10, size=1, mark=8), first)
     assert len(segment_ids(second) - segment_ids(first)) == 1
     assert second.build.programs == first.build.programs
+
+
+def preset(document: dict, value: int) -> dict:
+    document["entries"]["register_entries"] = [{"register": "ingress.latest", "value": value}]
+    return document
+
+
+def test_undoing_an_edit_that_never_served_keeps_the_register():
+    serving, wider = compiled(deployment(10)), deployment(10)
+    wider["program"]["register_arrays"][0]["size"] *= 2
+    held = compiled(wider, serving)
+    assert register_ids(compiled(deployment(10), serving, held)) == register_ids(serving)
+
+
+def test_undoing_held_presets_keeps_the_register():
+    serving = compiled(deployment(10))
+    held = compiled(preset(deployment(10), 5), serving)
+    assert register_ids(compiled(deployment(10), serving, held, is_paused=True)) == register_ids(serving)
+    assert register_ids(compiled(deployment(10), serving, held)) == register_ids(held)
+
+
+def test_a_register_keeps_its_presets_through_an_edit_that_gives_none():
+    first = compiled(preset(deployment(10), 5))
+    second = compiled(deployment(10), first)
+    assert register_ids(second) == register_ids(first)
+    assert second.build.banks == first.build.banks

@@ -25,6 +25,7 @@ from tasuki.p4 import (
     load_profiles,
     load_program,
     load_segment,
+    presets_in_bank,
     read_settings,
 )
 from tasuki.p4runtime.pipeline import load_pipeline
@@ -92,13 +93,17 @@ def compile_version(
         return found
     program, entries, result = found
     result = with_omissions(result, find_omissions(request.program, request.entries))
+    shapes = [shape for segment in result.segments for shape in segment.registers]
+    registers = {shape: _register(job, shape, entries.presets.get(shape.name)) for shape in shapes}
+    kept_presets = _earlier_presets(job, blobs, {register.id for register in registers.values()})
+    entries = replace(entries, presets={**kept_presets, **entries.presets})
     banks = segment_entries(program, result, entries)
     fits_beside = partial(_fits_beside, program, blobs, written_rows or {})
     segments = tuple(
         ChainSegment(
             _segment_id(job, segment, partial(fits_beside, segment, bank)),
             segment.needs,
-            tuple(_register(job, r, entries.presets.get(r.name)) for r in segment.registers),
+            tuple(registers[shape] for shape in segment.registers),
         )
         for segment, bank in zip(result.segments, banks, strict=True)
     )
@@ -199,13 +204,29 @@ def _fits_beside(
 def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] | None) -> Register:
     """Identify a register. It keeps its id, and so its cells, while it keeps its name, width and size.
 
-    Presets other than those that it began with make it a new one.
+    Presets other than those that it began with make it a new one. Traffic may come to this build from any
+    earlier one, so all are searched: the latest first, or the one that serves if a pause holds the others.
     """
     beginning = f"+{digest(msgspec.msgpack.encode(preset_of(presets)))[:12]}" if presets else ""
-    for segment in job.earlier[-1].chain.segments if job.earlier else ():
-        for register in segment.registers:
-            has_the_shape = RegisterShape(register.name, register.width_bits, register.size) == shape
-            if has_the_shape and register.id.endswith(beginning):
-                return replace(register, writes_per_packet=shape.writes_per_packet)
+    for build in job.earlier if job.is_paused else reversed(job.earlier):
+        for segment in build.chain.segments:
+            for register in segment.registers:
+                has_the_shape = RegisterShape(register.name, register.width_bits, register.size) == shape
+                if has_the_shape and register.id.endswith(beginning):
+                    return replace(register, writes_per_packet=shape.writes_per_packet)
     new_id = f"{job.deployment}:{shape.name}.{job.version}{beginning}"
     return Register(new_id, shape.name, shape.width_bits, shape.size, shape.writes_per_packet)
+
+
+def _earlier_presets(
+    job: CompileJob, blobs: Mapping[str, bytes], register_ids: set[str]
+) -> dict[str, Mapping[int, int]]:
+    """Return, by name, the presets that these registers began with. They last for as long as the id does."""
+    presets: dict[str, Mapping[int, int]] = {}
+    for build in job.earlier:
+        for segment, bank in zip(build.chain.segments, build.banks, strict=True):
+            names = {register.name for register in segment.registers if register.id in register_ids}
+            if names and bank in blobs:
+                given = presets_in_bank(blobs[bank])
+                presets.update({name: given[name] for name in names & given.keys()})
+    return presets

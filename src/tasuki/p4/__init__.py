@@ -59,6 +59,7 @@ from tasuki.p4.metering.rates import (
     rate_tables,
     rates_in,
 )
+from tasuki.p4.presets import presets_in_bank
 from tasuki.p4.program import (
     ARRIVAL_TIME,
     CHECKSUM_ERROR,
@@ -308,6 +309,7 @@ __all__ = [
     "most_writes",
     "op",
     "operands",
+    "presets_in_bank",
     "rate_row",
     "rate_tables",
     "rates_in",

@@ -49,6 +49,18 @@ def write_presets(presets: Mapping[str, Mapping[int, int]]) -> list[RegisterEntr
     return entries
 
 
+class _Bank(msgspec.Struct, frozen=True):
+    register_entries: tuple[RegisterEntry, ...] = ()
+
+
+def presets_in_bank(bank: bytes) -> dict[str, dict[int, int]]:
+    """Read back what `write_presets` put in an entries file. That needs neither its program nor its rows."""
+    presets: dict[str, dict[int, int]] = {}
+    for entry in msgspec.json.decode(bank, type=_Bank).register_entries:
+        presets.setdefault(entry.register, {})[entry.index or 0] = int(str(entry.value), 16)
+    return presets
+
+
 def _read_cell(value: Value, bits: int) -> int:
     if isinstance(value, int) and -(1 << bits) <= 2 * value < 0:
         return value + (1 << bits)

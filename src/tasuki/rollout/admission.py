@@ -286,9 +286,10 @@ class Admission:
         state = self._now().state
         known = state.deployments.get(subject.deployment)
         earlier = tuple(release.build for release in state.releases_of(known)) if known else ()
-        return CompileJob(
+        job = CompileJob(
             subject.deployment, subject.name, subject.version, subject.document, limits, earlier, search_s
         )
+        return replace(job, is_paused=known is not None and known.paused)
 
     def compile(self, job: CompileJob, tenant: str | None) -> Procedure[Compiled | Refusal]:
         self.compiling += 1

@@ -59,6 +59,8 @@ class CompileJob:
     may_keep_split: bool = True
     improve: bool = False
     seed: int = 0
+    is_paused: bool = False
+    """A pause keeps traffic on the first of the `earlier` builds, so the others will never serve."""
 
 
 @dataclass(frozen=True, slots=True)
