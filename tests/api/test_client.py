@@ -9,13 +9,14 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from tasuki import api
 from tasuki.client import Client
-from tasuki.errors import ForbiddenError, NotFoundError, UnavailableError
-from tests.support.cluster import body, running_rig
+from tasuki.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
+from tests.support.cluster import FABRIC, body, running_rig
 
 
 @contextmanager
-def losing_answers(leader):
+def losing_answers(leader, meanwhile=lambda: None):
     """An address that passes each request on, waits until it has been answered, and hangs up instead."""
     address = urlsplit(leader)
 
@@ -26,6 +27,7 @@ def losing_answers(leader):
             with socket.create_connection((address.hostname, address.port)) as onward:
                 onward.sendall(head + b"\r\n" + self.rfile.read(int(length or 0)))
                 onward.recv(1)
+            meanwhile()
 
     with socketserver.TCPServer(("127.0.0.1", 0), Relay) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
@@ -50,6 +52,74 @@ def test_a_request_whose_answer_was_lost_takes_effect_once(rig):
             Client([lossy], rig.cluster.token, patience_s=0).delete("once")
     with pytest.raises(NotFoundError):
         rig.client.delete("once")
+
+
+@contextmanager
+def repeating(rig, meanwhile):
+    """A client whose first answer is lost, and that tries again once someone else has acted."""
+    with (
+        losing_answers(rig.leader, meanwhile) as lossy,
+        Client([lossy, rig.leader], rig.cluster.token) as client,
+    ):
+        client._transport._origins.append(client._transport._origins.pop(0))
+        yield client
+
+
+def test_a_repeated_deletion_spares_the_next_deployment_of_that_name(rig):
+    rig.client.apply("app", body(rig.vni()))
+    with repeating(rig, lambda: rig.client.apply("app", body(rig.vni()))) as client:
+        client.delete("app")
+    assert rig.client.deployment("app").version == 1
+
+
+def test_a_repeated_resumption_does_not_end_a_later_pause(rig):
+    rig.client.apply("app", body(rig.vni()))
+    with repeating(rig, lambda: rig.client.pause("app")) as client:
+        client.resume("app")
+    assert rig.client.deployment("app").state == "paused"
+
+
+def test_a_repeated_undrain_does_not_end_a_later_drain(rig):
+    wanted = api.MaintenanceRequest(switches=[max(FABRIC.switches)])
+    rig.client.drain("work", wanted)
+    with repeating(rig, lambda: rig.client.drain("work", wanted)) as client:
+        client.undrain("work")
+    assert [each.name for each in rig.client.all_maintenance()] == ["work"]
+
+
+def test_a_repeated_start_does_not_end_a_later_stop(rig):
+    rig.client.stop_cluster()
+    with repeating(rig, rig.client.stop_cluster) as client:
+        client.start_cluster()
+    assert rig.client.cluster().stopped
+
+
+def test_a_repeated_rotation_gives_a_token_that_works_and_ends_no_later_one(rig):
+    rig.add_tenant("acme", rig.vni())
+    with repeating(rig, lambda: None) as client:
+        tokens = [client.rotate_token("acme").token]
+    assert Client([rig.leader], tokens[0]).caller().name == "acme"
+    with (
+        repeating(rig, lambda: tokens.append(rig.client.rotate_token("acme").token)) as client,
+        pytest.raises(ConflictError, match="another token"),
+    ):
+        client.rotate_token("acme")
+    assert Client([rig.leader], tokens[-1]).caller().name == "acme"
+
+
+def test_a_packet_whose_answer_was_lost_is_not_sent_again(rig):
+    rig.deploy("app", rig.vni())
+    with repeating(rig, lambda: None) as client, pytest.raises(UnavailableError, match="may yet have taken"):
+        client.send_packet("app", api.TraceRequest(port=1, frame=bytes(64).hex()))
+
+
+def test_a_wait_does_not_end_while_a_stop_keeps_the_version_from_serving(rig):
+    rig.deploy("app", rig.vni())
+    rig.client.stop_cluster()
+    with pytest.raises(UnavailableError, match="the cluster to start again"):
+        rig.client.wait_until_live("app", 1, timeout_s=0)
+    rig.client.start_cluster()
+    assert rig.client.wait_until_live("app", 1).state == "live"
 
 
 def test_a_redirect_is_followed_only_to_an_address_that_was_given(rig):

@@ -19,6 +19,7 @@ from tasuki.forwarding import NodeConfig, NodeReport
 from tasuki.rollout import (
     CompileJob,
     Observer,
+    ReadCellsJob,
     Reconciler,
     RouteBatch,
     Situation,
@@ -194,6 +195,8 @@ class Leader:
             raise LeaderGoneError
 
     def _solve(self, job) -> object:
+        if isinstance(job, ReadCellsJob):
+            return {}
         try:
             return (
                 self.world.compile(job) if isinstance(job, CompileJob) else job.run(self.reconciler.network)

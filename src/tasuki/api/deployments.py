@@ -71,6 +71,8 @@ class Deployment(Document):
     """The latest that was acknowledged."""
     live_version: int | None
     """No packet that enters from now on gets an older version."""
+    serving: bool = True
+    """It has routes. It has none before its first version, nor from a stop or a restore until it is back."""
     waiting_for: str | None
     acknowledged_s: float
     metadata_bytes: int

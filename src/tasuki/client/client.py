@@ -109,9 +109,9 @@ class Client:
         timeout_s: float = 300.0,
         on_progress: Callable[[api.Deployment], object] = lambda _: None,
     ) -> api.Deployment:
-        """Until this version, or a later one, is live."""
+        """Until this version, or a later one, is live and serves. After a stop that takes a while too."""
         deadline_s = time.monotonic() + timeout_s
-        while ((deployment := self.deployment(name)).live_version or 0) < version:
+        while not (deployment := self.deployment(name)).serving or (deployment.live_version or 0) < version:
             if time.monotonic() > deadline_s:
                 raise UnavailableError(
                     f"Version {version} of {name} is acknowledged, but after {timeout_s:.0f} s it still "
@@ -160,7 +160,8 @@ class Client:
     def send_packet(self, name: str, packet: api.TraceRequest) -> None:
         """Send one real packet in by a port."""
         content = packet.model_dump_json(exclude_unset=True).encode()
-        self._transport.send(Request("POST", _path("deployments", name, "packets"), SOLVE_TIMEOUT_S, content))
+        path = _path("deployments", name, "packets")
+        self._transport.send(Request("POST", path, SOLVE_TIMEOUT_S, content, may_repeat=False))
 
     def sample_drops(self, name: str, wanted: api.DropSampleRequest) -> api.DropSamples:
         """Watch the live traffic for a while, and return packets that the program dropped."""

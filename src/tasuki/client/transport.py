@@ -1,14 +1,16 @@
 """Gets one definite answer from whichever orchestrator leads.
 
-Every request of the API is safe to repeat, so one whose outcome is unknown is sent again as it was.
+A request whose outcome is unknown is sent again as it was. Each that may change something has an idempotency
+key, so it takes effect once. Only a packet cannot be taken back or recognized, and is never sent again.
 """
 
 import itertools
 import socket
 import ssl
 import time
+import uuid
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import httpx
@@ -38,6 +40,7 @@ class Request:
     body: bytes | None = None
     query: Mapping[str, str | int | None] | None = None
     idempotency_key: str | None = None
+    may_repeat: bool = True
 
 
 class Transport:
@@ -63,6 +66,8 @@ class Transport:
 
     def send(self, request: Request) -> bytes:
         """The body of a success. Any other definite answer is raised, as the error that the server had."""
+        if request.method != "GET" and not request.idempotency_key:
+            request = replace(request, idempotency_key=uuid.uuid4().hex)
         others, deadline_s, maybe_done = itertools.cycle(self._origins), None, False
         while True:
             try:
@@ -71,15 +76,14 @@ class Transport:
                 maybe_done |= not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
                 trouble = f"{self._leader} did not answer: {error or 'timed out'}."
             else:
-                deleted_already = maybe_done and (request.method, response.status_code) == ("DELETE", 404)
-                if response.is_success or deleted_already:
+                if response.is_success:
                     return response.content
                 if not _may_pass(response):
                     raise _error(response)
                 maybe_done |= response.is_server_error
                 trouble = str(_error(response))
             deadline_s = deadline_s or time.monotonic() + self._patience_s
-            if time.monotonic() >= deadline_s:
+            if time.monotonic() >= deadline_s or (maybe_done and not request.may_repeat):
                 doubt = (
                     " The request may yet have taken effect."
                     if maybe_done and request.method != "GET"

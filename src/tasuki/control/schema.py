@@ -39,7 +39,18 @@ def _add_the_fabric(tables: Tables) -> None:
     """Leave the records as they are. Earlier versions do not know the tables of topologies and machines."""
 
 
-_STEPS_TO_4: list[Callable[[Tables], None]] = []
+def _remember_what_served(tables: Tables) -> None:
+    """Give back the release that served, which a stop or a restore had cleared or moved to `interim`."""
+    for deployment in tables["deployments"].values():
+        if deployment.get("serving") or not (deployment["target"] and deployment.get("live_version")):
+            continue
+        if deployment.get("interim"):
+            deployment.update(serving=deployment["interim"], interim=None, is_starting=True)
+        elif deployment["live_version"] == deployment["version"]:
+            deployment.update(serving=deployment["target"], is_starting=True)
+
+
+_STEPS_TO_4: list[Callable[[Tables], None]] = [_remember_what_served]
 """Version 4 gathers several unrelated changes. Each is a function of its own, and they run in this order."""
 
 

@@ -32,6 +32,8 @@ def advance(situation: Situation, deployment: Deployment) -> None:
     release = state.release(current.release)
     if release and release.version != deployment.live_version and _has_all_traffic(situation, current, older):
         _mark_live(situation, deployment, release.version)
+    if release and deployment.is_starting and _has_reached_its_racks(situation, current):
+        situation.update_deployment(deployment, is_starting=False)
     losses.count_losses(situation, current)
     for old in older:
         _retire(situation, old)
@@ -108,6 +110,13 @@ def _has_all_traffic(situation: Situation, current: Generation, older: list[Gene
         if situation.up(endpoint) and (not is_awake or endpoint in situation.yet_to_join(current)):
             return False
     return not any(admits_packets(situation, old) for old in older)
+
+
+def _has_reached_its_racks(situation: Situation, current: Generation) -> bool:
+    """Say whether each of a generation's endpoints that is in reach admits packets into it."""
+    in_reach = set(filter(situation.up, situation.endpoints_of(current)))
+    are_awake = all(situation.reached(endpoint, current, Phase.AWAKE) for endpoint in in_reach)
+    return are_awake and in_reach.isdisjoint(situation.yet_to_join(current))
 
 
 def _new_endpoints(situation: Situation, current: Generation, older: list[Generation]) -> set[str]:

@@ -94,9 +94,12 @@ def check_vnis(state: State, deployment: str, service: Service) -> None:
         for serial in (other.target, other.serving if other.paused else None):
             if other.id != deployment and (vni := shared_with(serial)) is not None:
                 raise InputError(f"VNI {vni} of port {ports[vni]} is in use by another deployment.")
+    running = [(each.id, each.serving) for each in filter(state.lacks_routes, state.deployments.values())]
     for generation in state.generations.values():
-        is_running = generation.deployment != deployment and generation.stage is not Stage.CLOSED
-        if is_running and (vni := shared_with(generation.release)) is not None:
+        if generation.stage is not Stage.CLOSED:
+            running.append((generation.deployment, generation.release))
+    for user, serial in running:
+        if user != deployment and (vni := shared_with(serial)) is not None:
             raise UnavailableError(f"VNI {vni} is still being released by its last user.")
 
 

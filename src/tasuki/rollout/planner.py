@@ -59,6 +59,7 @@ def changing(situation: Situation) -> frozenset[str]:
     for deployment in state.deployments.values():
         generations = state.generations.by_deployment.get(deployment.id, ())
         is_live = deployment.serving == deployment.target and deployment.live_version == deployment.version
+        is_live &= not deployment.is_starting
         if not is_live or len(generations) != 1 or generations[0].missing or generations[0].routing.stranded:
             found.add(deployment.id)
     return frozenset(found)
@@ -195,7 +196,7 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tupl
 
 def _is_awaited(state: State, name: str) -> bool:
     deployment = state.deployments[name]
-    return deployment.serving != deployment.target
+    return deployment.serving != deployment.target or deployment.is_starting
 
 
 def _first_versions_that_wait(situation: Situation) -> set[str]:

@@ -14,7 +14,7 @@ from tasuki.rollout.hardware.records import RETIREMENT
 from tasuki.rollout.room import occupancy
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Event, Generations, Nodes, Release, State
-from tasuki.rollout.stopping import not_serving
+from tasuki.rollout.stopping import without_routes
 
 
 def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -> State:
@@ -26,7 +26,7 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
             accounts.add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
     state.generations, state.nodes, state.hold_downs = Generations(), Nodes(), {}
     for deployment in saved.deployments.values():
-        state.deployments[deployment.id] = not_serving(deployment)
+        state.deployments[deployment.id] = without_routes(deployment)
     for node in saved.tallies.keys() - fabric.neighbours.keys():
         accounts.retire_node(state, node)
     for name, request in saved.maintenance.items():
@@ -42,7 +42,8 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
 def misfits(state: State, fabric: Fabric) -> list[Reason]:
     """List why the deployments of a restored state could not run where they are placed."""
     reasons = []
-    for deployment in state.deployments.values():
+    deployments = [each for each in state.deployments.values() if each.target is not None]
+    for deployment in deployments:
         for release in state.releases_of(deployment):
             reasons += _about(release, _missing_parts(release, fabric))
     if reasons:
@@ -51,10 +52,11 @@ def misfits(state: State, fabric: Fabric) -> list[Reason]:
     # A version that a pause holds back may reuse its predecessor's room, so it is no neighbour of others.
     running = state.draft()
     for deployment in state.deployments.values():
-        first = deployment.interim or deployment.target
-        running.deployments[deployment.id] = replace(deployment, target=first, interim=None)
+        first = state.next_release(deployment) or state.release(deployment.target)
+        alone = replace(deployment, target=first.serial if first else None, serving=None, interim=None)
+        running.deployments[deployment.id] = alone
     situation = Situation(Network(fabric), running, Observed(), 0.0)
-    for deployment in state.deployments.values():
+    for deployment in deployments:
         others = occupancy(situation, besides=deployment.id)
         for release in state.releases_of(deployment):
             reasons += _about(release, gate(fabric, release.chain, release.placement, others))

@@ -47,6 +47,8 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         return None
     current = state.current(deployment.id)
     release = state.release(current.release) if current else None
+    if state.lacks_routes(deployment):
+        return Need.CHANGE if _can_start_again(situation, deployment) else None
     can_flip = release_to_run(situation, deployment) != deployment.serving
     if current is None or release is None:
         return Need.FLIP if can_flip else None
@@ -63,6 +65,16 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         # Flows that are stranded lose packets for as long as they wait.
         return Need.REPAIR if current.routing.stranded else Need.CHANGE
     return Need.FLIP if can_flip else None
+
+
+def _can_start_again(situation: Situation, deployment: Deployment) -> bool:
+    """Say whether a deployment that a stop has left without routes has all the copies that it can get."""
+    state = situation.state
+    release = state.release(release_to_run(situation, deployment))
+    if release is None or deployment.stuck:
+        return release is not None  # Even routes that strand every flow count their drops.
+    is_next = release is state.next_release(deployment)
+    return all(situation.hosts(release)) and not (is_next and _awaits_a_copy(situation, deployment, release))
 
 
 def may_need_repair(situation: Situation, deployment: Deployment) -> bool:
@@ -320,6 +332,13 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
 
     if isinstance(proposal, Refusal):
         obstacles = proposal.reasons
+    elif situation.state.lacks_routes(deployment):
+        # Any path is better than none. But it waits for the switches that are only being loaded.
+        flaws = harm(NO_ROUTES, proposal.routing)
+        if flaws and not proposal.missing.isdisjoint(situation.reprogramming()):
+            obstacles = flaws
+        else:
+            install(situation.state, proposal)
     elif current and (reasons := needless_harm(situation, current, proposal)):
         obstacles = reasons
     elif need is not Need.FLIP or not obstacles:

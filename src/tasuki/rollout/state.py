@@ -59,6 +59,19 @@ class Receipt:
 
 
 @dataclass(frozen=True, slots=True)
+class CarriedOut:
+    """A request that made no version, kept by its idempotency key so that a repeat changes nothing.
+
+    `request` is its digest. `token_sha256` is that of the token that it gave a tenant, if it did.
+    """
+
+    author: str
+    request: str
+    serial: int
+    token_sha256: str = ""
+
+
+@dataclass(frozen=True, slots=True)
 class Build:
     """A version compiled into segments. `source` is the hash of its program, and the rest name blobs.
 
@@ -138,6 +151,9 @@ class Deployment:
     `serving` has the traffic and `target` is to get it. A deleted deployment has no target. While a pause
     holds the target back, the serving version may have to move, and `interim` is where it moves to.
 
+    A planned stop or a restore takes its routes away, and leaves `serving` as it is. So that release keeps
+    its room and its VNIs, and a pause holds it. The deployment `is_starting` until its racks have routes.
+
     `id` differs between two deployments that had the same name. `stuck` says why `stuck_release`, which
     ought to move to other switches, could not.
     """
@@ -153,6 +169,7 @@ class Deployment:
     stuck: tuple[Reason, ...] = ()
     stuck_release: int | None = None
     interim: int | None = None
+    is_starting: bool = False
 
     def is_stuck_on(self, release: Release | None) -> bool:
         return bool(self.stuck and release and release.serial == self.stuck_release)
@@ -395,6 +412,7 @@ class State:
     deployments: IndexedTable[str, Deployment] = field(default_factory=IndexedTable)
     versions: dict[str, Version] = field(default_factory=dict)
     receipts: dict[str, Receipt] = field(default_factory=dict)
+    carried_out: IndexedTable[str, CarriedOut] = field(default_factory=IndexedTable)
     releases: IndexedTable[int, Release] = field(default_factory=IndexedTable)
     generations: Generations = field(default_factory=Generations)
     nodes: Nodes = field(default_factory=Nodes)
@@ -465,6 +483,13 @@ class State:
             return False
         serving = self.release(deployment.serving)
         return serving is None or serving.version != self.target(deployment).version
+
+    def lacks_routes(self, deployment: Deployment) -> bool:
+        """Say whether a stop or a restore has taken the routes of the release that serves."""
+        if not deployment.is_starting or deployment.target is None:
+            return False
+        current = self.current(deployment.id)
+        return current is None or current.release is None
 
     def next_release(self, deployment: Deployment) -> Release | None:
         """Return the release that is to serve next, or to go on serving."""

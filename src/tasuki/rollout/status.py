@@ -65,6 +65,8 @@ def hosts_of(situation: Situation, deployment: Deployment) -> list[str]:
 
 def lost_copies(situation: Situation, deployment: Deployment) -> int:
     """Count the serving copies that a failure has taken. One that is away by plan is not lost."""
+    if situation.state.lacks_routes(deployment):
+        return 0
     serving, lost = situation.state.release(deployment.serving), 0
     for segment, copy in serving.copies() if serving else ():
         is_there = situation.up(copy.switch) and segment.id in situation.loaded(copy.switch)
@@ -88,6 +90,8 @@ def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: 
         return lacking
     if situation.state.pending(deployment.id):
         return "its routes to be installed"
+    if deployment.is_starting:
+        return "its routes to be installed again"
     if deployment.serving != deployment.target:
         closing = len(situation.state.generations_of(deployment.id)) > 1
         return "earlier routes to close" if closing else "a path with room for all its flows"

@@ -4,8 +4,8 @@ Every deployment gets a generation with no routes, as if it were deleted. Its la
 order, so each packet in flight is delivered and counted, and each switch reports its final counters. The
 planner stands still meanwhile, so the closed generation stays on its switches until its registers are saved.
 
-Each deployment later starts as a new one does, from its saved cells. That happens when the operator says so,
-or once every node in reach has been restarted.
+Each deployment later starts again with the release that served, from its saved cells. That happens when the
+operator says so, or once every node in reach has been restarted.
 """
 
 from collections.abc import Callable, Mapping
@@ -66,10 +66,9 @@ def has_restarted(situation: Situation) -> bool:
     return bool(in_reach)
 
 
-def not_serving(deployment: Deployment) -> Deployment:
-    """Return a deployment that must be loaded afresh. A paused one gets back the version that it ran."""
-    interim = (deployment.interim or deployment.serving) if deployment.paused else None
-    return replace(deployment, serving=None, interim=interim, stuck=())
+def without_routes(deployment: Deployment) -> Deployment:
+    """Return a deployment whose routes are being taken away, and that is to come back with what it served."""
+    return replace(deployment, is_starting=deployment.serving is not None, stuck=())
 
 
 def _end_all_routes(given: Situation, author: str) -> State:
@@ -88,7 +87,7 @@ def _end_all_routes(given: Situation, author: str) -> State:
             state.generations[number] = Generation(
                 number, deployment.id, None, NO_ROUTES, {}, (), frozenset(), situation.now_s, Stage.COMMITTED
             )
-            state.deployments[deployment.id] = not_serving(deployment)
+            state.deployments[deployment.id] = without_routes(deployment)
     return state
 
 

@@ -365,7 +365,7 @@ def needs_by_switch(situation: Situation, switches: Collection[str]) -> Mapping[
     neighbours = {node for switch in switches for node in situation.fabric.neighbours[switch]}
     for deployment in state.deployments.values():
         serving = state.release(deployment.serving)
-        if serving is None:
+        if serving is None or state.lacks_routes(deployment):
             continue
         has_a_port_there = any(port.endpoint in neighbours for port in serving.chain.service.ports)
         if serving.switches.isdisjoint(switches) and not has_a_port_there:

@@ -6,6 +6,7 @@ import secrets
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Annotated, Any, ClassVar
 
 from fastapi import Depends, HTTPException, Request, Response
@@ -18,7 +19,7 @@ from tasuki.control.leader import Leader
 from tasuki.control.views import Counts
 from tasuki.digests import digest
 from tasuki.errors import ForbiddenError, UnavailableError
-from tasuki.rollout import Caller, Deployment, Situation, State, intent, tenancy
+from tasuki.rollout import Caller, Deployment, Situation, State, intent, repeats, tenancy
 from tasuki.store import current_leader
 from tasuki.wire.directory import Directory
 
@@ -42,6 +43,7 @@ class RequestContext:
     leader: Leader
     situation: Situation
     arrived_s: float
+    keyed: repeats.Keyed | None = None
 
     @property
     def state(self) -> State:
@@ -58,6 +60,10 @@ class RequestContext:
     async def with_fresh_counts(self) -> "RequestContext":
         await self.leader.catch_up()
         return replace(self, situation=self.leader.situation())
+
+    async def change_once(self, decide: Callable[[Situation], State]) -> State:
+        """Make a change durable, unless a request with the same `Idempotency-Key` has made it already."""
+        return await self.leader.change(partial(repeats.once, self.keyed, decide))
 
     def packet_counts(self) -> Counts:
         return self.server.packet_counts.of(self.situation)
@@ -154,6 +160,7 @@ class GuardedRoute(APIRoute):
 
     for_tenants: ClassVar[bool] = True
     largest_body_bytes: ClassVar[int] = LARGEST_BODY_BYTES
+    keeps_its_own_keys: ClassVar[bool] = False
 
     def get_route_handler(self) -> Handler:
         handle = super().get_route_handler()
@@ -166,14 +173,25 @@ class GuardedRoute(APIRoute):
                 if request.method != "GET":  # Nothing may change before the whole request has come.
                     request = _with_json(request, await read_body(request, self.largest_body_bytes))
                     if context.tenant:  # Its token may have ended while it waited, or its body was coming.
-                        request.scope["context"] = await admit(request)
+                        context = await admit(request)
+                    request.scope["context"] = replace(context, keyed=await self._keyed(request, context))
                 return await handle(request)
 
         return guarded
 
+    async def _keyed(self, request: Request, context: RequestContext) -> repeats.Keyed | None:
+        """Identify a request that has an idempotency key. A tenant's name may later be given to another."""
+        key, caller = request.headers.get("Idempotency-Key"), context.caller
+        if not key or self.keeps_its_own_keys:
+            return None
+        own_key = f"{caller.name} {caller.rights.created_s if caller.rights else 0} {key}"
+        asked = f"{request.method} {request.scope['path']} {digest(await request.body())}"
+        return repeats.Keyed(caller.name, digest(own_key.encode()), digest(asked.encode()))
+
 
 class SubmissionRoute(GuardedRoute):
     largest_body_bytes = LARGEST_DEPLOYMENT_BYTES
+    keeps_its_own_keys = True
 
 
 class OperatorRoute(GuardedRoute):

@@ -47,14 +47,15 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
     state = situation.state
     target, current = state.target(shown), state.current(shown.id)
     packets = counts.get(shown.id, Counter())
-    # Nothing serves while it is loaded again, after a stop or a restore.
-    is_live = shown.live_version == shown.version and shown.serving is not None
+    is_serving = shown.serving is not None and not shown.is_starting
+    is_live = shown.live_version == shown.version and is_serving
     return api.Deployment(
         name=shown.name,
         tenant=shown.tenant or None,
         state="paused" if shown.paused else "live" if is_live else "rolling_out",
         version=shown.version,
         live_version=shown.live_version,
+        serving=is_serving,
         waiting_for=waiting_for(situation, shown, naming_others=tenant is None),
         acknowledged_s=state.versions[version_key(shown.id, shown.version)].acknowledged_s,
         metadata_bytes=target.chain.metadata_bytes,

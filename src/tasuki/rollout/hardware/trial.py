@@ -59,9 +59,10 @@ def try_and_commit(
         asked = decide(before)
     if isinstance(asked, Refusal):
         return Verdict(reasons=asked.reasons)
-    if not asked.changed_tables(before.state):
+    if asked.changed_tables(before.state) <= {"carried_out"}:
         return Verdict()
     needed = replace(asked, events=IndexedTable(), receipts={}, tallies=IndexedTable(), totals={})
+    needed.carried_out = IndexedTable()
     needed.set_topology(changes.topology_of(replace(before, state=asked)))
     attempt = partial(_try, replace(before.fabric), needed, before.observed, before.now_s, before.policy)
     builds: dict[str, Build] = {}

@@ -18,8 +18,8 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.http.routes.deployments import list_deployments
 from tasuki.control.http.routes.fabric import list_switches
 from tasuki.control.http.routes.maintenance import list_maintenance
-from tasuki.errors import UnavailableError
-from tasuki.rollout import KEPT_EVENTS, reconciler, stopping, tenancy
+from tasuki.errors import ConflictError, UnavailableError
+from tasuki.rollout import KEPT_EVENTS, reconciler, repeats, stopping, tenancy
 
 router = APIRouter(prefix="/v1", tags=["cluster"], route_class=GuardedRoute)
 operator_router = APIRouter(prefix="/v1", tags=["cluster"], route_class=OperatorRoute)
@@ -53,15 +53,20 @@ async def get_cluster(context: Context) -> api.Cluster:
 @operator_router.post("/cluster/stop", status_code=204)
 async def stop_cluster(context: Context) -> None:
     """End all traffic, and save every counter and register. Once answered, all machines may be shut down."""
-    await context.leader.ask(reconciler.Stop(context.caller.name))
+    if not repeats.earlier(context.state, context.keyed):
+        await context.leader.ask(reconciler.Stop(context.caller.name))
+        await context.change_once(lambda now: now.state)
+    elif not context.state.is_stopped:
+        raise ConflictError("The cluster was stopped, but has since been started again.")
 
 
 @operator_router.post("/cluster/start", status_code=204)
 async def start_cluster(context: Context) -> None:
     """Carry traffic again after a stop. A cluster whose nodes have all restarted does so by itself."""
-    if context.state.is_stopped:
-        await stop_cluster(context)  # An earlier leader may have died halfway through.
-        await context.leader.change(lambda now: stopping.resume(now, context.caller.name))
+    if context.state.is_stopped and not repeats.earlier(context.state, context.keyed):
+        # An earlier leader may have died halfway through the stop.
+        await context.leader.ask(reconciler.Stop(context.caller.name))
+        await context.change_once(lambda now: stopping.resume(now, context.caller.name))
 
 
 @router.get("/caller")

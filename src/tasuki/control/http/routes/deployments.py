@@ -35,7 +35,7 @@ async def list_deployments(context: Context) -> list[api.Deployment]:
 @router.delete("/{name}", status_code=204)
 async def delete_deployment(name: str, context: Context) -> None:
     """Answered once it is durable. Packets that are under way still arrive."""
-    await context.leader.change(lambda now: intent.delete(now, context.full_name(name), context.caller.name))
+    await context.change_once(lambda now: intent.delete(now, context.full_name(name), context.caller.name))
 
 
 @router.get("/{name}/versions")
@@ -77,4 +77,4 @@ async def resume_rollout(name: str, context: Context) -> None:
 
 async def _set_paused(context: RequestContext, name: str, *, paused: bool) -> None:
     author = context.caller.name
-    await context.leader.change(lambda now: intent.pause(now, context.full_name(name), author, paused=paused))
+    await context.change_once(lambda now: intent.pause(now, context.full_name(name), author, paused=paused))

@@ -14,7 +14,7 @@ from tasuki.control.http.access import LARGEST_DEPLOYMENT_BYTES, Context, Operat
 from tasuki.control.http.openapi import FABRIC_BODY
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import load_fabric
-from tasuki.rollout import Situation, State, reconciler
+from tasuki.rollout import Situation, State, reconciler, repeats
 from tasuki.rollout.hardware import changes, machines
 from tasuki.rollout.hardware.records import Home, unpack
 from tasuki.software import THIS_SOFTWARE, Software
@@ -64,7 +64,8 @@ async def _refit(context: RequestContext, body: bytes, *, is_dry_run: bool) -> a
     nodes = {name: directory.nodes[name] for name in context.situation.fabric.neighbours}
     homes = {name: Home(each.machine, each.device_id) for name, each in nodes.items()}
     decide = partial(changes.begin, wanted=wanted, author=context.caller.name, homes=homes)
-    verdict = await context.leader.ask(reconciler.Refit(decide, is_dry_run))
+    keyed = None if is_dry_run else context.keyed
+    verdict = await context.leader.ask(reconciler.Refit(partial(repeats.once, keyed, decide), is_dry_run))
     old = unpack(topology.present) if wanted == topology.wanted else topology.wanted
     return await asyncio.to_thread(views.fabric_plan, old, wanted, verdict)
 

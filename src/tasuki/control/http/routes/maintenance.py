@@ -10,7 +10,7 @@ from fastapi import APIRouter, Path
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.access import Context, OperatorRoute
-from tasuki.rollout import Situation, State, intent, reconciler
+from tasuki.rollout import Situation, State, intent, reconciler, repeats
 from tasuki.rollout.hardware.trial import Verdict
 
 router = APIRouter(prefix="/v1/maintenance", tags=["maintenance"], route_class=OperatorRoute)
@@ -29,9 +29,9 @@ async def put_maintenance(name: Name, wanted: api.MaintenanceRequest, context: C
     """Begin to drain these switches and links. Answered once the request is durable."""
     decide = _requesting(name, wanted, context)
     if wanted.links:
-        await _try_links(context, decide, is_dry_run=False)
+        await _try_links(context, partial(repeats.once, context.keyed, decide), is_dry_run=False)
         return views.maintenance(context.leader.situation(), name)
-    return views.maintenance(replace(context.situation, state=await context.leader.change(decide)), name)
+    return views.maintenance(replace(context.situation, state=await context.change_once(decide)), name)
 
 
 @router.post("/{name}/plan")
@@ -77,4 +77,4 @@ async def get_maintenance(name: str, context: Context) -> api.Maintenance:
 @router.delete("/{name}", status_code=204)
 async def end_maintenance(name: str, context: Context) -> None:
     """The switches and links return to service."""
-    await context.leader.change(lambda now: intent.end_maintenance(now, name, context.caller.name))
+    await context.change_once(lambda now: intent.end_maintenance(now, name, context.caller.name))

@@ -9,8 +9,8 @@ from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.access import Context, OperatorRoute, new_tenant_token
 from tasuki.digests import digest
-from tasuki.errors import InputError, NotFoundError
-from tasuki.rollout import Situation, State, Tenant, tenancy
+from tasuki.errors import ConflictError, InputError, NotFoundError
+from tasuki.rollout import Situation, State, Tenant, repeats, tenancy
 
 router = APIRouter(prefix="/v1/tenants", tags=["tenants"], route_class=OperatorRoute)
 
@@ -27,15 +27,25 @@ async def list_tenants(context: Context) -> list[api.Tenant]:
 async def put_tenant(name: Name, wanted: api.TenantRequest, context: Context) -> api.NewTenant:
     """Add a tenant, or give one a new token and end its old one. Rights left out stay as they are."""
     token = new_tenant_token()
+    hashed = digest(token.encode())
 
     def decide(now: Situation) -> State:
-        if known := now.state.tenants.get(name):
-            tenant = replace(known, token_sha256=digest(token.encode()), **_rights_named(wanted))
+        known = now.state.tenants.get(name)
+        if earlier := repeats.earlier(now.state, context.keyed):
+            # The first token was lost with its answer, and only its hash is kept. So another takes its place.
+            if known is None or known.token_sha256 != earlier.token_sha256:
+                raise ConflictError(
+                    f"This took effect, but {name} has since got another token, or is removed."
+                )
+            tenant = replace(known, token_sha256=hashed)
+        elif known:
+            tenant = replace(known, token_sha256=hashed, **_rights_named(wanted))
         elif wanted.vnis:
-            tenant = Tenant(token_sha256=digest(token.encode()), created_s=now.now_s, **_rights(wanted))
+            tenant = Tenant(token_sha256=hashed, created_s=now.now_s, **_rights(wanted))
         else:
             raise InputError(f"There is no tenant named {name}, and a new one needs `vnis`.")
-        return tenancy.put_tenant(now, name, tenant, context.caller.name)
+        state = tenancy.put_tenant(now, name, tenant, context.caller.name)
+        return repeats.remember(state, context.keyed, token_sha256=hashed)
 
     return api.NewTenant(**dict(views.tenant(await context.leader.change(decide), name)), token=token)
 
@@ -50,13 +60,16 @@ async def change_tenant(name: Name, wanted: api.TenantRequest, context: Context)
         tenant = replace(now.state.tenants[name], **_rights_named(wanted))
         return tenancy.put_tenant(now, name, tenant, context.caller.name)
 
-    return views.tenant(await context.leader.change(decide), name)
+    state = await context.change_once(decide)
+    if name not in state.tenants:
+        raise NotFoundError(f"This took effect, but {name} has since been removed.")
+    return views.tenant(state, name)
 
 
 @router.delete("/{name}", status_code=204)
 async def remove_tenant(name: str, context: Context) -> None:
     """Its token stops working. Its deployments must have been deleted."""
-    await context.leader.change(lambda now: tenancy.remove_tenant(now, name, context.caller.name))
+    await context.change_once(lambda now: tenancy.remove_tenant(now, name, context.caller.name))
 
 
 def _rights(wanted: api.TenantRequest) -> dict[str, Any]:

@@ -1,0 +1,136 @@
+"""After a planned stop or a restore, each deployment comes back with what it served."""
+
+import pytest
+
+from tasuki.control import ledger
+from tasuki.errors import InputError, UnavailableError
+from tasuki.rollout import intent, maintenance_progress, reconciler, restoring, stopping, waiting_for
+from tests.rollout.scenario import Scenario, small_clos
+
+
+def stop(world: Scenario) -> None:
+    world.answer(world.leader.ask(reconciler.Stop("operator")))
+
+
+def start(world: Scenario) -> None:
+    world.change(stopping.resume, "operator")
+
+
+def restart_all(world: Scenario) -> None:
+    for name in list(world.wiring.processes):
+        world.wiring.kill(name)
+        world.wiring.start(name)
+
+
+def restore(world: Scenario) -> None:
+    """Replace the store with a backup of this moment. The next leader finds that."""
+    saved = world.leader.state
+    state = restoring.restored(saved, world.fabric, after_serial=saved.serial, now_s=world.now_s)
+    world.store.commit(world.store.epoch, ledger.changes(saved, state))
+    world.leader = world.leader_type(world)
+
+
+def stop_and_start(world: Scenario) -> None:
+    stop(world)
+    start(world)
+
+
+def stop_and_restart(world: Scenario) -> None:
+    stop(world)
+    restart_all(world)
+
+
+def version_met(world: Scenario, name: str) -> int | None:
+    """Send a packet from port 1 to port 2, and return the version that delivered it."""
+    port = world.promises.stored[name][1].chain.service.ports[0]
+    world.wiring.processes[port.endpoint].datagrams.append(world.promises.datagram(name, port, 2))
+    packet = world.promises.packets[-1]
+    world.wait(1)
+    for version, build in world.promises.stored[name].items():
+        if packet.delivered and [segment for segment, _ in packet.trail] == list(build.programs):
+            return version
+    return None
+
+
+@pytest.mark.parametrize("interruption", [stop_and_start, stop_and_restart, restore])
+def test_the_flows_that_have_a_path_return_although_a_rack_is_drained(interruption):
+    world = Scenario()
+    world.deploy("a", "xy", racks=(0, -1, 1))
+    leaves = world.fabric.endpoints[sorted(world.fabric.endpoints)[1]].switches
+    world.change(intent.request_maintenance, "m", leaves, "operator", allow_drops=True)
+    request = world.leader.state.maintenance["m"]
+    world.until(lambda: maintenance_progress(world.situation, request).state == "ready")
+    interruption(world)
+    world.wait(10)
+    assert version_met(world, "a") == 1
+    assert world.leader.state.current("a").routing.stranded
+    assert waiting_for(world.situation, world.deployment("a")) is None
+
+
+@pytest.mark.parametrize("interruption", [stop_and_start, stop_and_restart, restore])
+def test_the_flows_that_have_a_path_return_although_a_rack_is_dead(interruption):
+    world = Scenario()
+    world.deploy("a", "xy", racks=(0, -1, 1))
+    world.wiring.kill(sorted(world.fabric.endpoints)[1])
+    world.wait(3)
+    interruption(world)
+    world.wait(10)
+    assert version_met(world, "a") == 1
+
+
+@pytest.mark.parametrize("interruption", [stop, restore])
+@pytest.mark.parametrize("is_paused_before", [False, True])
+def test_a_pause_holds_the_version_that_served(interruption, is_paused_before):
+    world = Scenario()
+    world.deploy("a", "xy")
+    if is_paused_before:
+        world.change(intent.pause, "a", "tenant", paused=True)
+    interruption(world)
+    world.change(intent.pause, "a", "tenant", paused=True)
+    assert world.submit("a", "xz") is None
+    start(world)
+    world.wait(10)
+    assert version_met(world, "a") == 1
+    world.change(intent.pause, "a", "tenant", paused=False)
+    world.settle()
+    assert version_met(world, "a") == 2
+
+
+@pytest.mark.parametrize(("is_paused", "error"), [(True, InputError), (False, UnavailableError)])
+def test_the_vnis_that_served_stay_taken_during_a_stop(is_paused, error):
+    world = Scenario()
+    world.deploy("a", "xy")
+    served = world.build("a", "xy").chain.service
+    stop(world)
+    world.change(intent.pause, "a", "tenant", paused=is_paused)
+    elsewhere = world.build("b", "xy")
+    world.acknowledge("a", elsewhere, world.propose("a", elsewhere))
+    with pytest.raises(error, match="VNI"):
+        intent.check_vnis(world.leader.state, "c", served)
+
+
+def test_a_deployment_is_not_shown_as_served_before_its_racks_have_routes_again():
+    world = Scenario()
+    world.deploy("a", "xy")
+    stop_and_restart(world)
+    world.until(lambda: waiting_for(world.situation, world.deployment("a")) is None)
+    assert version_met(world, "a") == 1
+
+
+def test_a_drain_that_is_asked_for_during_a_stop_cuts_no_rack_off():
+    world = Scenario()
+    world.deploy("a", "xy")
+    stop(world)
+    leaves = world.fabric.endpoints[min(world.fabric.endpoints)].switches
+    world.change(intent.request_maintenance, "m", leaves, "operator", allow_drops=False)
+    start(world)
+    world.wait(15)
+    assert version_met(world, "a") == 1
+
+
+def test_a_restore_loads_a_racks_only_switch_again():
+    world = Scenario(small_clos(planes=1))
+    world.deploy("a", "vwxyz", copies=1, blocks=8)
+    restore(world)
+    world.settle()
+    assert version_met(world, "a") == 1
