@@ -4,9 +4,10 @@ from types import SimpleNamespace
 from typing import NamedTuple
 
 from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer
-from tasuki.forwarding.machine.outbox import Packet
+from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.packets import ORIGIN_BYTES, record
 
-FIRST, SECOND = [Packet(b"first", 0)], [Packet(b"second", 0)]
+FIRST, SECOND = (Batch(record(0, frame), bytes(ORIGIN_BYTES)) for frame in (b"first", b"second"))
 
 
 class Entry(NamedTuple):

@@ -9,7 +9,7 @@ import pytest
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, TICK_S, Deliver, Forward, Ingress, Phase, Resume, Run
 from tasuki.forwarding.machine.traffic import TURN_BYTES
-from tasuki.forwarding.packets import record
+from tasuki.forwarding.packets import PIECE_BYTES, record
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, square, stateful, stateless
 from tests.support.network import Network, Step, datagram, frame
 
@@ -229,7 +229,8 @@ def test_what_finds_no_room_to_buffer_is_counted():
     for _ in range(room // 1000 + 2):
         scene.nodes["west"].enter(packets)
         scene.pump("west")
-    assert scene.counts("tenant")["no_path"] == 2000
+    counts = scene.counts("tenant")
+    assert 0 <= room - (counts["entered"] - counts["no_path"]) <= PIECE_BYTES // TENANT_MTU_BYTES
 
 
 def test_the_next_generation_resumes_buffered_packets_and_takes_them_into_its_books():

@@ -88,6 +88,8 @@ class NodeRoutes:
     """The shares of this switch's endpoints that were silent, to be handed to them once they answer."""
     senders: tuple[SenderRule, ...] = ()
     """In such a share, the rules for senders, since the endpoint may have missed those too."""
+    reserved_mbps: Mapping[str, tuple[float, float]] = field(default_factory=dict)
+    """By neighbour, what the link to it has reserved for this deployment's demand, and for its backups."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -47,6 +47,8 @@ SAMPLES_OUTLET, SAMPLE_ARRIVAL, SAMPLE_DROP = 1 << 20, TAGS, TAGS - 1
 # All other packets wait while segments run. So excess gets this long at a time, and no more.
 MOST_EXCESS_S = 0.1
 _BURST_S = 1.0
+PIECE_BYTES = 16 << 10
+"""Packets that must wait are kept in *pieces*: batches of about this size at most, from one group each."""
 
 Records = bytes | bytearray | memoryview
 
@@ -181,6 +183,10 @@ class Loop(Protocol):
     def take_counts(self) -> list[tuple[int, int, int]]: ...
     def with_markers(self, link: int, records: bytes | bytearray, origins: bytes, /) -> bytes: ...
     def forget_markers(self, link: int, /) -> None: ...
+    def divide(self, records: bytes, origins: bytes, /) -> list[tuple[bytes, bytes]]: ...
+    def readdress(
+        self, records: bytes, origins: bytes, tag: int, group: int, exit_: Exit, /
+    ) -> tuple[bytes, bytes]: ...
 
 
 def origin(revision: int, tag: int, group: int) -> int:
@@ -338,6 +344,30 @@ class PacketLoop:
         """The link's session has ended, and both ends start the next one with no markers."""
         self._sent_markers.pop(link, None)
         self._received_markers.pop(link, None)
+
+    def divide(self, records: bytes, origins: bytes, /) -> list[tuple[bytes, bytes]]:
+        """Returns a batch's pieces, in the order in which they began. Each group's packets stay in order."""
+        pieces: list[tuple[bytearray, array[int]]] = []
+        newest: dict[int, tuple[bytearray, array[int]]] = {}
+        for each, (tag, packet) in zip(memoryview(origins).cast("Q"), split_records(records), strict=True):
+            place = each % REVISIONS
+            if place not in newest or len(newest[place][0]) >= PIECE_BYTES:
+                newest[place] = bytearray(), array("Q")
+                pieces.append(newest[place])
+            newest[place][0].extend(record(tag, packet))
+            newest[place][1].append(each)
+        return [(bytes(piece), words.tobytes()) for piece, words in pieces]
+
+    def readdress(
+        self, records: bytes, origins: bytes, tag: int, group: int, exit_: Exit, /
+    ) -> tuple[bytes, bytes]:
+        """Returns those packets that fit an exit, as if they had taken it. Marks and revisions are kept."""
+        fitting, words = bytearray(), array("Q")
+        for each, (old, packet) in zip(memoryview(origins).cast("Q"), split_records(records), strict=True):
+            if len(packet) <= exit_.most_bytes:
+                fitting += record(exit_.tag | old & EXCESS, packet)
+                words.append(origin(each >> REVISION_SHIFT, tag, group))
+        return bytes(fitting), words.tobytes()
 
     def _first_live_exit(self, tag: int, group: int, dead_links: Collection[int]) -> Exit | None:
         entrances = (rule for rule in self._ingress.values() if rule and rule.tag == tag)

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
-from tasuki.place import Chain, Route
+from tasuki.place import Chain, Route, Routing
 from tasuki.rollout.indexed import cached_while_alive
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.state import Generation, Release, Stage, State
@@ -161,7 +161,18 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             for endpoint in sorted(generation.invited & neighbours)
         },
         senders=_sender_rules(state) if node in generation.invited else (),
+        reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )
+
+
+def _reserved_mbps(routing: Routing, node: str, peers: Iterable[str]) -> dict[str, tuple[float, float]]:
+    """Return the load and the spare load of each of a node's links that has either."""
+    reserved = {}
+    for peer in sorted(peers):
+        loads = routing.load.get((node, peer), 0.0), routing.spare_load.get((node, peer), 0.0)
+        if any(loads):
+            reserved[peer] = loads
+    return reserved
 
 
 def _allowance(chain: Chain, routes: Sequence[Route], segment: int, host: str) -> tuple[float, float]:

@@ -11,6 +11,7 @@ notice of all that it hears, and sends that to every endpoint.
 
 import asyncio
 import contextlib
+import enum
 import functools
 import socket
 import struct
@@ -23,8 +24,8 @@ from tasuki.wire.keyring import PROOF_BYTES
 EVERY_DEPLOYMENT = ""
 """Whom a notice names when a whole machine is short of cores."""
 
-# When it was sent, by the wall clock, and how long the queue had stood. The deployment follows.
-_NOTICE = struct.Struct("!dd")
+# When it was sent, by the wall clock, how long the queue had stood, and the severity. The deployment follows.
+_NOTICE = struct.Struct("!ddB")
 _LARGEST_DATAGRAM_BYTES = 1024
 # An older notice is taken for a replay. This leaves room for clocks that differ.
 _GOOD_FOR_S = 10.0
@@ -32,8 +33,21 @@ _MOST_AT_ONCE = 1024
 _RELAY_EVERY_S = 0.08
 
 
-def send_notice(directory: Directory, endpoints: Iterable[str], deployment: str, stood_s: float) -> None:
-    datagram = _encode(directory, deployment, stood_s)
+class Severity(enum.IntEnum):
+    """Which of a deployment's traffic a notice limits."""
+
+    EXCESS = 0
+    """Only its excess."""
+    STANDING = 1
+    """Its excess, and the rest too once the queue has stood for long."""
+    FULL = 2
+    """All of it, at once, since a node is running out of memory for it."""
+
+
+def send_notice(
+    directory: Directory, endpoints: Iterable[str], deployment: str, severity: Severity, stood_s: float
+) -> None:
+    datagram = _encode(directory, deployment, severity, stood_s)
     for endpoint in filter(directory.nodes.__contains__, endpoints):
         address = directory.nodes[endpoint].link
         with contextlib.suppress(OSError):
@@ -43,7 +57,7 @@ def send_notice(directory: Directory, endpoints: Iterable[str], deployment: str,
 def tell_relay(directory: Directory, node: str, stood_s: float) -> None:
     """Says that a node is behind for want of a core."""
     if machine := directory.nodes[node].process_probe:
-        datagram = _encode(directory, EVERY_DEPLOYMENT, stood_s)
+        datagram = _encode(directory, EVERY_DEPLOYMENT, Severity.EXCESS, stood_s)
         with contextlib.suppress(OSError):
             _sender(socket.AF_UNIX).sendto(datagram, _relay_name(machine))
 
@@ -56,21 +70,21 @@ def notice_socket(directory: Directory, endpoint: str) -> socket.socket:
     return sock
 
 
-def take_notices(directory: Directory, sock: socket.socket) -> dict[str, float]:
-    """Returns the deployments that are to slow down, each with the longest that a queue has stood."""
-    notices: dict[str, float] = {}
+def take_notices(directory: Directory, sock: socket.socket) -> dict[tuple[str, int], float]:
+    """Returns the longest that a queue has stood, by the deployment that is to slow down and `Severity`."""
+    notices: dict[tuple[str, int], float] = {}
     with contextlib.suppress(OSError):
         for _ in range(_MOST_AT_ONCE):
             datagram = sock.recv(_LARGEST_DATAGRAM_BYTES)
             proof, notice = datagram[:PROOF_BYTES], datagram[PROOF_BYTES:]
             if len(notice) < _NOTICE.size:
                 continue
-            sent_at, stood_s = _NOTICE.unpack_from(notice)
-            deployment = notice[_NOTICE.size :].decode(errors="replace")
+            sent_at, stood_s, severity = _NOTICE.unpack_from(notice)
+            subject = notice[_NOTICE.size :].decode(errors="replace"), severity
             # Most repeat what another node has said, and are not worth checking when cores are short.
-            is_news = stood_s > notices.get(deployment, 0) and abs(time.time() - sent_at) < _GOOD_FOR_S
+            is_news = stood_s > notices.get(subject, 0) and abs(time.time() - sent_at) < _GOOD_FOR_S
             if is_news and directory.keyring.accepts(proof, b"overload", notice):
-                notices[deployment] = stood_s
+                notices[subject] = stood_s
     return notices
 
 
@@ -93,7 +107,7 @@ class OverloadRelay:
         self._socket.close()
 
     def _hear(self) -> None:
-        stood_s = take_notices(self._directory(), self._socket).get(EVERY_DEPLOYMENT, 0)
+        stood_s = take_notices(self._directory(), self._socket).get((EVERY_DEPLOYMENT, Severity.EXCESS), 0)
         self._unsent_stood_s = max(self._unsent_stood_s, stood_s)
         if not self._next_send:
             self._send()
@@ -103,7 +117,7 @@ class OverloadRelay:
         if stood_s:
             directory = self._directory()
             endpoints = [name for name, addresses in directory.nodes.items() if addresses.vxlan]
-            send_notice(directory, endpoints, EVERY_DEPLOYMENT, stood_s)
+            send_notice(directory, endpoints, EVERY_DEPLOYMENT, Severity.EXCESS, stood_s)
             self._next_send = self._loop.call_later(_RELAY_EVERY_S, self._send)
 
 
@@ -111,8 +125,8 @@ def _relay_name(machine: Address) -> str:
     return f"\0tasuki-overload-{machine}"
 
 
-def _encode(directory: Directory, deployment: str, stood_s: float) -> bytes:
-    notice = _NOTICE.pack(time.time(), stood_s) + deployment.encode()
+def _encode(directory: Directory, deployment: str, severity: Severity, stood_s: float) -> bytes:
+    notice = _NOTICE.pack(time.time(), stood_s, severity) + deployment.encode()
     return directory.keyring.prove(b"overload", notice) + notice
 
 

@@ -2,6 +2,7 @@
 
 import select
 import socket
+from array import array
 from collections import Counter
 from dataclasses import replace
 from random import Random
@@ -16,7 +17,16 @@ from tasuki.emulator.engine import (
     receive_datagrams,
     send_datagrams,
 )
-from tasuki.forwarding.packets import EXCESS, Exit, IngressRule, PacketLoop, Rule, record, split_records
+from tasuki.forwarding.packets import (
+    EXCESS,
+    Exit,
+    IngressRule,
+    PacketLoop,
+    Rule,
+    origin,
+    record,
+    split_records,
+)
 from tasuki.p4 import Entries
 from tests.support.programs.strange import strange_program
 
@@ -97,6 +107,17 @@ def timeless(seed):
 def test_the_native_loop_does_what_the_python_one_does(seed):
     budget_bytes = Random(seed).choice([4, 200])
     assert drive(NativeLoop(budget_bytes), seed) == drive(PacketLoop(budget_bytes), seed)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_both_divide_and_readdress_a_batch_alike(seed):
+    random = Random(seed)
+    places = [(random.getrandbits(15), random.randrange(3)) for _ in range(random.choice([1, 4, 900]))]
+    records = b"".join(record(7 | random.choice(MARKS), draw_frame(random)) for _ in range(2000))
+    origins = array("Q", [origin(random.getrandbits(32), *random.choice(places)) for _ in range(2000)])
+    native, twin, batch = NativeLoop(48), PacketLoop(48), (records, origins.tobytes())
+    assert native.divide(*batch) == twin.divide(*batch)
+    assert native.readdress(*batch, 5, 6, Exit(1, 9, 70)) == twin.readdress(*batch, 5, 6, Exit(1, 9, 70))
 
 
 def plain_socket():

@@ -11,8 +11,8 @@ from collections import Counter
 
 import pytest
 
-from tasuki.emulator.node.capacity import MOST_QUEUED_BYTES, SHORT_QUEUE_BYTES, STANDING_S, Backlog
 from tasuki.forwarding import NO_DEPLOYMENT, Phase
+from tasuki.forwarding.packets import PIECE_BYTES
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless
 from tests.support.process_probes import process_probe_of
@@ -168,27 +168,16 @@ async def test_a_neighbour_that_cannot_be_dialled_is_reported_cut(start_rig, abs
     await rig.all_delivered()
 
 
-async def test_a_link_carries_no_more_than_its_capacity_and_counts_the_rest(start_rig):
+async def test_a_link_carries_no_more_than_its_capacity_and_the_rest_waits(start_rig):
     rig = await start_rig(square(mbps=0.8), catch_up_s=0.1)
     await rig.flip(stateless(1, deliver_to=rig.deliver_to))
     started = time.monotonic()
     for number in range(100):
         rig.send(Packet(0, number).frame(998))
     await until(lambda: len(rig.received) + rig.counts()["link_overload"] == 100)
-    queue_bytes, burst_bytes = 1 << 14, 10_000
-    assert 10 <= len(rig.received) <= (queue_bytes + burst_bytes) / 1000 + 100 * (time.monotonic() - started)
-
-
-def test_a_deep_queue_for_a_slow_neighbour_is_cut_short_only_while_it_stands():
-    backlog, late_s = Backlog(), STANDING_S + 1
-    backlog.note(SHORT_QUEUE_BYTES, 0)
-    assert backlog.most_bytes(late_s) == MOST_QUEUED_BYTES
-    backlog.note(2 * SHORT_QUEUE_BYTES, 0)
-    assert backlog.most_bytes(STANDING_S) == MOST_QUEUED_BYTES
-    backlog.note(1, late_s)
-    assert backlog.most_bytes(late_s) == SHORT_QUEUE_BYTES
-    backlog.note(0, late_s)
-    assert backlog.most_bytes(late_s) == MOST_QUEUED_BYTES
+    assert [packet.number for packet in await rig.all_delivered()] == list(range(100))
+    burst_bytes = 10_000
+    assert (PIECE_BYTES + 1000 + burst_bytes) / 1000 + 100 * (time.monotonic() - started) >= 100
 
 
 async def test_a_burst_after_a_lull_is_not_dropped(start_rig):

@@ -261,7 +261,7 @@ class Link:
             self._tell(Upcall.WRITES, body)
 
     def _relay_writes(self, body: bytes) -> bool:
-        """Passes register writes along their route, unless they might overtake any that Python holds."""
+        """Passes register writes along their route, unless they lack credit or might overtake Python's."""
         if len(body) < frames.TAG.size or self._blocked or self._shared.upcalls:
             return False
         hop = self._shared.loop.next_hop(self._number, *frames.TAG.unpack_from(body))
@@ -270,6 +270,8 @@ class Link:
         if onward._socket < 0 or onward.queued or onward.unsent:
             return False
         onward.usable_credit()
+        if onward.credit.level < len(body):
+            return False
         onward.credit.level -= len(body)
         return onward._write_frame(frames.WRITES, frames.TAG.pack(hop.tag) + body[frames.TAG.size :])
 

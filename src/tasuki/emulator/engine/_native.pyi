@@ -136,6 +136,12 @@ def collect_cells(values: mmap, marks: memoryview, value_bytes: int, mark: int, 
 def apply_cells(values: mmap, marks: memoryview, value_bytes: int, records: bytes, replace: bool, /) -> bool:
     """Returns False, and changes nothing, if the records do not fit."""
 
+def divide_batch(records: bytes, origins: bytes, /) -> list[tuple[bytes, bytes]]:
+    """See `divide` of `tasuki.forwarding.packets.PacketLoop`, and for the next its `readdress`."""
+
+def readdress_batch(
+    records: bytes, origins: bytes, tag: int, group: int, next_tag: int, most_bytes: int, /
+) -> tuple[bytes, bytes]: ...
 def receive_datagrams(socket: int, most: int, /) -> tuple[bytes, int]: ...
 def send_datagrams(socket: int, header: bytes, records: bytes, /) -> int: ...
 def count_ticks(most: int, /) -> None:

@@ -62,6 +62,14 @@ class NativeLoop:
     def forget_markers(self, link: int, /) -> None:
         self._loop.forget_markers(link)
 
+    def divide(self, records: bytes, origins: bytes, /) -> list[tuple[bytes, bytes]]:
+        return _native.divide_batch(records, origins)
+
+    def readdress(
+        self, records: bytes, origins: bytes, tag: int, group: int, exit_: Exit, /
+    ) -> tuple[bytes, bytes]:
+        return _native.readdress_batch(records, origins, tag, group, exit_.tag, exit_.most_bytes)
+
     def take_counts(self) -> list[tuple[int, int, int]]:
         """A tag and event come more than once if a rule was replaced, or has several groups to one outlet."""
         counts, self._earlier_counts = self._earlier_counts + self._loop.take_counts(), []

@@ -2,43 +2,31 @@
 
 import math
 from dataclasses import dataclass
+from typing import NamedTuple
+
+from tasuki.forwarding import Outbox
+from tasuki.wire.overload import Severity
 
 CATCH_UP_S = 1.0
 EXACT_CATCH_UP_S = 0.001  # The event loop's timers are no finer.
 QUEUE_S = 0.05
 _SMALLEST_QUEUE_BYTES = 1 << 14
-# However fast the link, and however long the neighbour has been slow.
-MOST_QUEUED_BYTES = 128 << 20
-SHORT_QUEUE_BYTES, STANDING_S = 1 << 20, 10.0
-
-
-class Backlog:
-    """What may wait for a neighbour that is slower than its link.
-
-    A deep queue rides out a stall. Against a lasting overload it saves nothing, and holds up by minutes the
-    messages of every rollout. So one that has stood for too long is cut short, until it has once emptied.
-    """
-
-    def __init__(self) -> None:
-        self._deep_since = math.inf
-
-    def note(self, waiting_bytes: int, now: float) -> None:
-        """`waiting_bytes` are those that capacity would have let go."""
-        if not waiting_bytes:
-            self._deep_since = math.inf
-        elif waiting_bytes > SHORT_QUEUE_BYTES:
-            self._deep_since = min(self._deep_since, now)
-
-    def most_bytes(self, now: float) -> int:
-        return SHORT_QUEUE_BYTES if now - self._deep_since > STANDING_S else MOST_QUEUED_BYTES
+FULL_BYTES = 128 << 20
+"""From here on, the deployments with the longest queues are stopped where they enter."""
+MOST_QUEUED_BYTES = 2 * FULL_BYTES
+"""That leaves room for all that is on its way by then, so this is reached only if notices are lost."""
+LONG_QUEUE_S, DEEP_QUEUE_S = 0.5, 5.0
+"""In the link's own time: the queues from which a deployment's excess is limited, and then all it sends."""
+GROWTH_WINDOW_S = 1.0
+_LOOK_EVERY_S = 0.08
 
 
 @dataclass(frozen=True, slots=True)
 class Capacity:
-    """A token bucket that keeps up to `depth_bytes` of unused capacity, and the queue behind it.
+    """A token bucket that keeps up to `depth_bytes` of unused capacity, and the queue for excess.
 
     A process that is scheduled late sends a burst that real hardware would have spread out. The lull
-    before such a burst has earned the credit for it, so only a lasting overload queues, and then drops.
+    before such a burst has earned the credit for it, so only a lasting overload queues.
     While packets wait for a slow neighbour, all the capacity that they could not use is kept.
     """
 
@@ -55,6 +43,63 @@ class Capacity:
 def capacity_of(mbps: float | None, catch_up_s: float) -> Capacity:
     """With no `mbps`, as on an uplink, only what waits for a silent neighbour is bounded."""
     if mbps is None:
-        return Capacity(1e18, MOST_QUEUED_BYTES, 0)
+        return Capacity(1e18, FULL_BYTES, 0)
     bytes_per_s = mbps * 1e6 / 8
     return Capacity(bytes_per_s, bytes_per_s * catch_up_s, max(bytes_per_s * QUEUE_S, _SMALLEST_QUEUE_BYTES))
+
+
+class Complaint(NamedTuple):
+    deployment: str
+    severity: Severity
+    stood_s: float
+
+
+@dataclass(slots=True)
+class _LongQueue:
+    """`size_bytes` is what it held when it was last measured."""
+
+    since: float
+    measured_at: float
+    size_bytes: int
+    growing_since: float = math.inf
+
+    def measure(self, size_bytes: int, now: float) -> None:
+        if now - self.measured_at < GROWTH_WINDOW_S:
+            return
+        has_grown = size_bytes > self.size_bytes
+        self.growing_since = min(self.growing_since, self.measured_at) if has_grown else math.inf
+        self.measured_at, self.size_bytes = now, size_bytes
+
+
+class Backlog:
+    """Decides which deployments have too much waiting for one link.
+
+    A stall, or a snapshot of registers, leaves a queue that drains by itself. However long that is, it costs
+    no packet within demand. Only one that goes on growing does, or one for which there is no memory.
+    """
+
+    def __init__(self) -> None:
+        self._looked_at = -math.inf
+        self._long: dict[str, _LongQueue] = {}
+
+    def look(self, outbox: Outbox, capacity: Capacity, now: float) -> list[Complaint]:
+        if not outbox:
+            self._long = {}
+        if not outbox or now - self._looked_at < _LOOK_EVERY_S:
+            return []
+        self._looked_at, sizes_bytes = now, outbox.sizes_bytes()
+        earlier, self._long, complaints = self._long, {}, []
+        long_bytes = min(LONG_QUEUE_S * capacity.bytes_per_s, FULL_BYTES / 2)
+        for deployment, size_bytes in sizes_bytes.items():
+            is_full = outbox.size_bytes > FULL_BYTES and size_bytes * len(sizes_bytes) >= outbox.size_bytes
+            if size_bytes < long_bytes and not is_full:
+                continue
+            queue = self._long[deployment] = earlier.get(deployment) or _LongQueue(now, now, size_bytes)
+            queue.measure(size_bytes, now)
+            if is_full:
+                complaints.append(Complaint(deployment, Severity.FULL, _LOOK_EVERY_S))
+            elif now > queue.since:
+                complaints.append(Complaint(deployment, Severity.EXCESS, now - queue.since))
+            if now > queue.growing_since and size_bytes >= DEEP_QUEUE_S * capacity.bytes_per_s:
+                complaints.append(Complaint(deployment, Severity.STANDING, now - queue.growing_since))
+        return complaints

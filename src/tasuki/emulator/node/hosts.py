@@ -24,7 +24,7 @@ from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, NodeMachine, SenderRule, TooBig
 from tasuki.forwarding.packets import record, split_records, vxlan_header
 from tasuki.wire.directory import Directory
-from tasuki.wire.overload import EVERY_DEPLOYMENT, notice_socket, take_notices
+from tasuki.wire.overload import EVERY_DEPLOYMENT, Severity, notice_socket, take_notices
 
 _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
 
@@ -168,12 +168,14 @@ class Hosts:
         notices = take_notices(self._directory, self._notices)
         if not notices and not self._next_step:
             return
-        if self._load and EVERY_DEPLOYMENT in notices:
-            self._load.note_starved(notices[EVERY_DEPLOYMENT], time.monotonic())
+        starved_s = notices.get((EVERY_DEPLOYMENT, Severity.EXCESS), 0)
+        if self._load and starved_s:
+            self._load.note_starved(starved_s, time.monotonic())
         with self._turn():
             self.collect_counts()
             for vni, policer in self._policers.items():
-                policer.step(notices.get(policer.deployment, 0), notices.get(EVERY_DEPLOYMENT, 0))
+                excess_s, stood_s, full_s = (notices.get((policer.deployment, each), 0) for each in Severity)
+                policer.step(stood_s, max(excess_s, starved_s), is_full=full_s > 0)
                 self._set_policer(vni)
         is_limiting = any(policer.is_limiting for policer in self._policers.values())
         self._next_step = self._loop.call_later(STEP_S, self._step) if is_limiting else None

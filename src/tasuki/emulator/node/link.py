@@ -9,14 +9,16 @@ import socket
 from collections.abc import Callable
 
 from tasuki.emulator.datapath import Datapath, frames
-from tasuki.emulator.node.capacity import Backlog, Capacity
-from tasuki.forwarding import Batch, NodeMachine, Outbox
+from tasuki.emulator.node.capacity import MOST_QUEUED_BYTES, Backlog, Capacity, Complaint
+from tasuki.forwarding import Batch, Message, NodeMachine, Outbox
 from tasuki.forwarding.messages import Goodbye
 
 FENCE_S = 0.9
 
 # A little at a time, so that a backlog stays where it can still be shed or take a backup.
 _MOST_WRITTEN_BYTES = 1 << 20
+# All links share one timer, so a slow one must not set it far ahead.
+_LONGEST_WAIT_S = 0.02
 
 Tap = Callable[[bool, bytes], None]
 """Is given whether this node sent some records, and the records."""
@@ -35,6 +37,7 @@ class Link:
         self._datapath = datapath
         self._capacity = capacity
         self._backlog = Backlog()
+        self._complaints: list[Complaint] = []
         datapath.add_link(self.number, capacity.bytes_per_s, capacity.depth_bytes, capacity.reserve_bytes)
 
     def resize(self, capacity: Capacity) -> None:
@@ -80,19 +83,24 @@ class Link:
             self._datapath.set_queue(self.number, True, outbox.packet_bytes)
             return 0
         credit_bytes, usable_bytes, has_room = self._datapath.allowance(self.number)
-        keep_bytes = min(max(credit_bytes, 0) + self._capacity.queue_bytes, self._backlog.most_bytes(now))
-        if outbox.packet_bytes > keep_bytes:
-            self._machine.shed(self.neighbour, keep_bytes)
-        while has_room and (
-            items := self._machine.take(self.neighbour, min(usable_bytes, _MOST_WRITTEN_BYTES))
-        ):
+        while has_room and (items := self._take(credit_bytes, usable_bytes)):
             self._datapath.write(self.number, *frames.encode(items))
             if self.taps:
                 self.show(b"".join(item.records for item in items if isinstance(item, Batch)), sent=True)
-            if not outbox.items:
+            if not outbox:
                 break
             credit_bytes, usable_bytes, has_room = self._datapath.allowance(self.number)
-        self._datapath.set_queue(self.number, bool(outbox.items), outbox.packet_bytes)
-        wait_s = max(1 - credit_bytes, 0) / self._capacity.bytes_per_s if outbox.items else 0
-        self._backlog.note(0 if wait_s else outbox.packet_bytes, now)
-        return wait_s
+        if outbox.size_bytes > MOST_QUEUED_BYTES:
+            self._machine.shed(self.neighbour, MOST_QUEUED_BYTES)
+        self._datapath.set_queue(self.number, bool(outbox), outbox.packet_bytes)
+        wait_s = max(1 - credit_bytes, 0) / self._capacity.bytes_per_s if outbox else 0
+        self._complaints += self._backlog.look(outbox, self._capacity, now)
+        return min(wait_s, _LONGEST_WAIT_S)
+
+    def take_complaints(self) -> list[Complaint]:
+        """Returns the deployments that are to send less, as `flush` has found."""
+        complaints, self._complaints = self._complaints, []
+        return complaints
+
+    def _take(self, credit_bytes: float, usable_bytes: float) -> list[Batch | Message]:
+        return self._machine.take(self.neighbour, usable_bytes, min(credit_bytes, _MOST_WRITTEN_BYTES))

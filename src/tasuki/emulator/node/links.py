@@ -17,6 +17,7 @@ from tasuki.emulator.node.capacity import capacity_of
 from tasuki.emulator.node.handshake import Handshake, listen, prepare
 from tasuki.emulator.node.link import Link
 from tasuki.emulator.node.load import MachineLoad
+from tasuki.emulator.node.overload import send_notices
 from tasuki.errors import InputError
 from tasuki.fabric import Cabling
 from tasuki.forwarding import Message, NodeMachine
@@ -169,6 +170,8 @@ class Links:
             self._dial(link)
             return
         wait_s = link.flush(self._machine.waiting[link.neighbour], time.monotonic())
+        for deployment, severity, stood_s in link.take_complaints():
+            send_notices(self._directory, self._machine.routes_of(deployment), stood_s, severity)
         if wait_s and not self._next_credit:
             self._next_credit = self._loop.call_later(max(wait_s, _SHORTEST_WAIT_S), self._on_credit)
 
@@ -236,7 +239,7 @@ class Links:
 
     def _queued(self, link: Link) -> int:
         outbox = self._machine.waiting.get(link.neighbour)
-        return len(outbox.items) if outbox else 0
+        return len(outbox) if outbox else 0
 
     async def _answer(self, connection: socket.socket, _origin: Origin) -> None:
         with connection:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from tasuki.forwarding import NodeRoutes
 from tasuki.wire.directory import Directory
-from tasuki.wire.overload import send_notice, tell_relay
+from tasuki.wire.overload import Severity, send_notice, tell_relay
 
 # A node that is behind wants a whole core. If it gets less than this, others are in its way.
 _STARVED_BELOW_CORES = 0.75
@@ -33,6 +33,11 @@ def heaviest(arrivals: Sequence[tuple[NodeRoutes, int]]) -> list[NodeRoutes]:
     return [routes for routes, packets in arrivals if 2 * packets * len(arrivals) >= total]
 
 
-def send_notices(directory: Directory, generations: Sequence[NodeRoutes], stood_s: float) -> None:
+def send_notices(
+    directory: Directory,
+    generations: Sequence[NodeRoutes],
+    stood_s: float,
+    severity: Severity = Severity.STANDING,
+) -> None:
     for routes in generations:
-        send_notice(directory, routes.ingresses, routes.deployment, stood_s)
+        send_notice(directory, routes.ingresses, routes.deployment, severity, stood_s)

@@ -4,7 +4,7 @@ A packet beyond its port's demand is only marked, so it may still use capacity t
 here until some node on the deployment's routes says that it cannot keep up. Each step with a notice lowers
 the port's limit a little, and the limit rises again, ever faster, while none comes. Excess is limited at
 once, and so is everyone else's if the node's whole machine is short of cores. Traffic within its demand is
-limited only if the node's queue has stood for long in spite of that.
+limited only if the node's queue has stood for long in spite of that, or has no more memory.
 """
 
 from dataclasses import dataclass, field
@@ -27,6 +27,8 @@ _DEMAND_SLACK = 1.02
 _LIMIT_BURST_S = 0.05
 _LOWERED_TO, _SLASHED_TO, _RESTORED_TO, _RAISED_BY = 0.92, 0.6, 0.98, 0.0002
 _LOWEST_LIMIT_PPS = 200
+# One packet may cost a second of processor time, or a megabyte of register writes.
+_LOWEST_SLASHED_PPS = 1
 _LIFTED_AFTER_STEPS = 20
 _UNLIMITED = Rate(1e18, 1e18)
 
@@ -57,7 +59,9 @@ class Limit:
         elapsed_s = STEP_S if self._overload_s else stood_s + STEP_S  # A notice is about a step old.
         self._overload_packets += present_pps * elapsed_s
         self._overload_s += elapsed_s
-        self.pps = max(min(present_pps, self.pps or present_pps) * share, _LOWEST_LIMIT_PPS)
+        lowest_pps = _LOWEST_SLASHED_PPS if share == _SLASHED_TO else _LOWEST_LIMIT_PPS
+        lowered_pps = max(min(present_pps, self.pps or present_pps) * share, lowest_pps)
+        self.pps = min(lowered_pps, self.pps or lowered_pps)
         self._steps_raised = self._steps_unused = 0
 
     def relax(self) -> None:
@@ -93,19 +97,18 @@ class Policer:
     def is_limiting(self) -> bool:
         return any(limit.pps is not None for limit in self.limits)
 
-    def step(self, stood_s: float, starved_s: float = 0) -> None:
-        """Moves the limits, by the longest that notices say a queue has stood, or 0.
-
-        `stood_s` is for the deployment's own routes, and `starved_s` for any node that lacks a core.
-        """
+    def step(self, stood_s: float, excess_s: float = 0, *, is_full: bool = False) -> None:
+        """Moves the limits, by the longest that notices of each `Severity` say a queue has stood, or 0."""
         within, beyond = self.limits
-        if (longest_s := max(stood_s, starved_s)) >= LASTING_OVERLOAD_S:
+        if (longest_s := max(stood_s, excess_s)) >= LASTING_OVERLOAD_S or is_full:
             beyond.lower(longest_s, _SLASHED_TO)  # It must be out of the way before the overload is long.
         elif longest_s:
             beyond.lower(longest_s)
         else:
             beyond.relax()
-        if stood_s >= (LONG_OVERLOAD_S if within.pps is None else LASTING_OVERLOAD_S):
+        if is_full:
+            within.lower(share=_SLASHED_TO)
+        elif stood_s >= (LONG_OVERLOAD_S if within.pps is None else LASTING_OVERLOAD_S):
             within.lower(stood_s)
         else:
             within.relax()

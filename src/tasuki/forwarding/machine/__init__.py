@@ -2,9 +2,9 @@
 
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.core import Changed, HangUp, Invited, NodeMachine, Notice
-from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch, Outbox
 from tasuki.forwarding.machine.registers import Cells
-from tasuki.forwarding.machine.traffic import NO_DEPLOYMENT, Delivery, TooBig
+from tasuki.forwarding.machine.traffic import Delivery, TooBig
 
 __all__ = [
     "NO_DEPLOYMENT",

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tasuki.forwarding.machine.generation import Vertex
-from tasuki.forwarding.machine.outbox import Packet
+from tasuki.forwarding.machine.outbox import Batch
 
 MOST_BUFFERED_BYTES = 128 << 20
 
@@ -22,7 +22,7 @@ class NoRoute(NamedTuple):
 
 class _Lot(NamedTuple):
     number: int
-    packets: list[Packet]
+    batch: Batch
 
 
 class _Sweep(NamedTuple):
@@ -30,10 +30,6 @@ class _Sweep(NamedTuple):
 
     number: int = 0
     newest_lot: int = 0
-
-
-def size_of(packets: list[Packet]) -> int:
-    return sum(len(packet.frame) for packet in packets)
 
 
 class PacketBuffer:
@@ -54,14 +50,14 @@ class PacketBuffer:
         groups = sorted(group for index, group in vertex.generation.buffered if index == vertex.index)
         return [NoRoute(vertex, group) for group in groups]
 
-    def put(self, end: NoRoute, packets: list[Packet]) -> bool:
+    def put(self, end: NoRoute, batch: Batch) -> bool:
         """Says whether there was room."""
-        size_bytes = size_of(packets)
+        size_bytes = batch.frame_bytes
         if self._bytes + size_bytes > MOST_BUFFERED_BYTES:
             return False
         self._bytes += size_bytes
         self._newest_lot += 1
-        self._open(end).append(_Lot(self._newest_lot, packets))
+        self._open(end).append(_Lot(self._newest_lot, batch))
         return True
 
     def move(self, end: NoRoute, to: NoRoute) -> int:
@@ -70,17 +66,17 @@ class PacketBuffer:
             return 0
         lots = self._close(end)
         self._lots[to] = deque(heapq.merge(lots, self._open(to), key=lambda lot: lot.number))
-        return sum(len(lot.packets) for lot in lots)
+        return sum(lot.batch.packets for lot in lots)
 
-    def take(self, end: NoRoute) -> list[Packet]:
+    def take(self, end: NoRoute) -> Batch:
         """Some of the packets that have waited longest."""
-        packets = self._lots[end].popleft().packets
-        self._bytes -= size_of(packets)
+        batch = self._lots[end].popleft().batch
+        self._bytes -= batch.frame_bytes
         if not self._lots[end]:
             self._close(end)
-        return packets
+        return batch
 
-    def sweep(self, deployment: str, number: int) -> Iterator[tuple[NoRoute, list[Packet]]]:
+    def sweep(self, deployment: str, number: int) -> Iterator[tuple[NoRoute, Batch]]:
         """Gives up those of a deployment's packets that its last sweep found here already.
 
         So an order that is late cannot cost a packet that came after a path had returned.

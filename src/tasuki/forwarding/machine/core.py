@@ -5,6 +5,7 @@ with `take`, until it is `settled`. What waits for a neighbour with no session b
 dial it, and call `end_session` if that fails.
 """
 
+import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -81,7 +82,7 @@ class NodeMachine:
         self._traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes))
         self._budget_bytes = fabric.metadata_budget_bytes
         self.recable(fabric.cabling(name))
-        self._generations: dict[int, Generation] = {}
+        self._generations = self._traffic.generations
         self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
         self._committed: dict[str, Commit] = {}
         self._offered: defaultdict[str, set[int]] = defaultdict(set)
@@ -96,7 +97,8 @@ class NodeMachine:
         """Takes on new links, and a new budget and MTU. Generations that it holds keep the MTU they had."""
         self._traffic.endpoints = cabling.endpoints
         for neighbour, mbps in cabling.mbps.items():
-            self._traffic.add_link(neighbour, cabling.mtu_bytes - TAG_BYTES if mbps else LARGEST_PACKET_BYTES)
+            most_bytes = cabling.mtu_bytes - TAG_BYTES if mbps else LARGEST_PACKET_BYTES
+            self._traffic.add_link(neighbour, most_bytes, mbps)
         if cabling.metadata_budget_bytes != self._budget_bytes:
             self._budget_bytes = cabling.metadata_budget_bytes
             self._traffic.loop.set_budget(self._budget_bytes)
@@ -276,21 +278,23 @@ class NodeMachine:
         """The neighbours for which something waits."""
         return self._traffic.waiting
 
-    def take(self, neighbour: str, credit_bytes: float) -> list[Batch | Message]:
-        """What to send now. With no credit, only the messages that are ahead of every packet."""
+    def take(
+        self, neighbour: str, packet_credit_bytes: float, link_credit_bytes: float = math.inf
+    ) -> list[Batch | Message]:
+        """What to send now. With no credit, only messages that are ahead of their deployment's packets."""
         outbox = self._traffic.outboxes[neighbour]
-        items, link = outbox.take(credit_bytes), self._traffic.links[neighbour]
+        items, link = outbox.take(packet_credit_bytes, link_credit_bytes), self._traffic.links[neighbour]
         for index, item in enumerate(items):
             if isinstance(item, Batch):
                 items[index] = Batch(self._traffic.loop.with_markers(link, *item), item.origins)
-        if not outbox.items:
+        if not outbox:
             self._traffic.waiting.pop(neighbour, None)
         if items and self._closing.behind_packets:
             self._closing.examine(self._closing.behind_packets)
         return items
 
     def shed(self, neighbour: str, keep_bytes: float) -> None:
-        """Drops the newest of the packets that wait for a link, as `link_overload`."""
+        """Drops the newest packets of a link's longest queues, as `link_overload`."""
         self._traffic.shed(neighbour, keep_bytes)
         self._closing.examine(self._closing.behind_packets)
 
@@ -372,6 +376,9 @@ class NodeMachine:
             for port in generation.routes.ports
             if port.endpoint == self._name and not port.is_cpu
         }
+
+    def routes_of(self, deployment: str) -> list[NodeRoutes]:
+        return [generation.routes for generation in self._generations_of(deployment)]
 
     def invited_senders(self) -> tuple[SenderRule, ...]:
         """Returns the rules that came with the newest invitation, unless a config has come since."""

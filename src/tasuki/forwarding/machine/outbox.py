@@ -1,28 +1,25 @@
-"""What waits to be sent to one neighbour."""
+"""What waits to be sent to one neighbour.
 
-from array import array
-from collections import deque
-from collections.abc import Iterator, Sequence
+Each deployment has a queue of its own, in which its packets and messages keep one order. So a `Close` is
+always behind the packets that it ends, and a `Commit` ahead of those that it lets in. No rule of the protocol
+orders two deployments: a tag changes hands only once its edges have closed, or their session has ended.
+
+When the link is short, the queues take turns. First come those that have had less than the share of the link
+that is reserved for their demand, then those within what is reserved for their backups. The rest is divided
+equally. So a deployment that sends more over a link than was planned delays only itself.
+"""
+
+import math
+from collections import Counter, deque
+from collections.abc import Iterator
 from typing import NamedTuple
 
-from tasuki.forwarding.messages import Message
-from tasuki.forwarding.packets import (
-    ORIGIN_BYTES,
-    ORIGIN_SHIFT,
-    RECORD_HEADER,
-    REVISIONS,
-    origin,
-    record,
-    split_origin,
-    split_records,
-)
+from tasuki.forwarding.messages import Commit, Message, Writes
+from tasuki.forwarding.packets import ORIGIN_BYTES, PIECE_BYTES, RECORD_HEADER, split_origin
 
-
-class Packet(NamedTuple):
-    """A packet outside the loop, with the revision of the writes that it has met so far."""
-
-    frame: bytes
-    revision: int
+NO_DEPLOYMENT = ""
+# About what Python needs to keep an item, besides its contents.
+_ITEM_BYTES = 256
 
 
 class Batch(NamedTuple):
@@ -31,77 +28,165 @@ class Batch(NamedTuple):
     records: bytes
     origins: bytes
 
-    @classmethod
-    def of(cls, packets: Sequence[Packet], tag: int, group: int, next_tag: int) -> "Batch":
-        """Return the batch in which packets leave one of an entry's groups."""
-        origins = array("Q", [origin(packet.revision, tag, group) for packet in packets])
-        return cls(b"".join([record(next_tag, packet.frame) for packet in packets]), origins.tobytes())
+    @property
+    def packets(self) -> int:
+        return len(self.origins) // ORIGIN_BYTES
 
-    def packets(self) -> Iterator[tuple[int, int, Packet]]:
-        """The tag that each packet had on this node, the group it took, and the packet."""
-        for each, (_, frame) in zip(
-            memoryview(self.origins).cast("Q"), split_records(self.records), strict=True
-        ):
-            revision, tag, group = split_origin(each)
-            yield tag, group, Packet(frame, revision)
+    @property
+    def frame_bytes(self) -> int:
+        return len(self.records) - self.packets * RECORD_HEADER.size
+
+    @property
+    def place(self) -> tuple[int, int]:
+        """The tag that its first packet had on this node, and the group it took. A *piece* has only one."""
+        return split_origin(memoryview(self.origins).cast("Q")[0])[1:]
 
     def tags(self) -> Iterator[int]:
-        return (each % REVISIONS >> ORIGIN_SHIFT for each in memoryview(self.origins).cast("Q"))
-
-    def split(self, most_bytes: float) -> tuple["Batch", "Batch"]:
-        """The packets that fit, and the rest."""
-        end = count = 0
-        while end < len(self.records):
-            following = end + RECORD_HEADER.size + RECORD_HEADER.unpack_from(self.records, end)[0]
-            if following > most_bytes:
-                break
-            end, count = following, count + 1
-        cut = count * ORIGIN_BYTES
-        return Batch(self.records[:end], self.origins[:cut]), Batch(self.records[end:], self.origins[cut:])
+        return (split_origin(each)[1] for each in memoryview(self.origins).cast("Q"))
 
 
-class Outbox:
-    """Batches and messages in one order, so that a `Close` is always behind the packets that it ends."""
+class Share(NamedTuple):
+    """The parts of a link's capacity that are reserved for one deployment."""
+
+    demand: float = 0.0
+    backups: float = 0.0
+
+
+NO_SHARE = Share()
+
+
+def _charged_bytes(item: Batch | Message) -> int:
+    """Returns the credit that an item waits for. Other messages than register writes are too small to."""
+    if isinstance(item, Batch):
+        return len(item.records)
+    return len(item.cells) if isinstance(item, Writes) else 0
+
+
+class _Queue:
+    """`owed_bytes` is what the link owes this deployment by each part of its share.
+
+    Its `turn` rises by the bytes that it is given beyond those.
+    """
 
     def __init__(self) -> None:
         self.items: deque[Batch | Message] = deque()
-        self.packet_bytes = 0
+        self.share = NO_SHARE
+        self.size_bytes = self.packet_bytes = self.turn = 0
+        self.owed_bytes = [0.0, 0.0]
 
-    def put(self, item: Batch | Message) -> None:
-        self.items.append(item)
-        if isinstance(item, Batch):
-            self.packet_bytes += len(item.records)
+    def rank(self) -> tuple[int, int]:
+        """The queue with the lowest goes next."""
+        for part, owed_bytes in enumerate(self.owed_bytes):
+            if self.share[part] and owed_bytes >= 0:
+                return part, self.turn
+        return len(self.share), self.turn
 
-    def take(self, credit_bytes: float) -> list[Batch | Message]:
-        """From the front, up to the first batch that finds the credit spent."""
-        items, taken = self.items, []
-        while items:
-            item = items[0]
-            if isinstance(item, Batch):
-                if credit_bytes <= 0:
-                    break
-                credit_bytes -= len(item.records)
-                self.packet_bytes -= len(item.records)
-            taken.append(items.popleft())
+    def charge(self, size_bytes: int) -> None:
+        part, _ = self.rank()
+        if part < len(self.share):
+            self.owed_bytes[part] -= size_bytes
+        else:
+            self.turn += size_bytes
+
+    def earn(self, link_bytes: int) -> None:
+        """The link has carried so much. A queue cannot save up for more than it holds, and a piece."""
+        for part, share in enumerate(self.share):
+            earned_bytes = self.owed_bytes[part] + share * link_bytes
+            self.owed_bytes[part] = min(earned_bytes, self.size_bytes + PIECE_BYTES)
+
+
+class Outbox:
+    """Every batch in it is a piece. `size_bytes` is all that waits, and `packet_bytes` only the packets."""
+
+    def __init__(self) -> None:
+        self.size_bytes = self.packet_bytes = 0
+        self._count = self._turn = 0
+        self._queues = {NO_DEPLOYMENT: _Queue()}  # It comes first, so that nothing overtakes its messages.
+        self._pieces_by_tag: Counter[int] = Counter()
+        self._deployments: dict[int, str] = {}
+
+    def __len__(self) -> int:
+        return self._count
+
+    def put(self, deployment: str, item: Batch | Message, share: Share = NO_SHARE) -> None:
+        """A message stays behind the others of its generation, even once it is not known whose that is."""
+        if not isinstance(item, Batch | Commit):
+            if deployment == NO_DEPLOYMENT:
+                deployment = self._deployments.get(item.generation, deployment)
+            self._deployments[item.generation] = deployment
+        if (queue := self._queues.get(deployment)) is None:
+            queue = self._queues[deployment] = _Queue()
+        if share != queue.share:
+            queue.share = Share(*map(max, queue.share, share))
+        queue.turn = max(queue.turn, self._turn)
+        queue.items.append(item)
+        self._count_in(queue, item, 1)
+
+    def take(self, packet_credit_bytes: float, link_credit_bytes: float = math.inf) -> list[Batch | Message]:
+        """Gives items until the credit is spent. Register writes need only the link's, and packets both."""
+        taken, spent_bytes = [], 0
+        while queue := self._next_queue(packet_credit_bytes - spent_bytes, link_credit_bytes - spent_bytes):
+            taken.append(item := queue.items.popleft())
+            self._count_in(queue, item, -1)
+            if size_bytes := _charged_bytes(item):
+                spent_bytes += size_bytes
+                self._charge(queue, size_bytes)
+        if not self._count:
+            self._queues, self._deployments, self._turn = {NO_DEPLOYMENT: _Queue()}, {}, 0
         return taken
 
     def shed(self, keep_bytes: float) -> list[Batch]:
-        """Removes the newest packets until the rest fit, and gives them. Messages are never shed."""
-        shed: list[Batch] = []
-        kept: list[Batch | Message] = []
-        while self.packet_bytes > max(keep_bytes, 0):
-            item = self.items.pop()
-            if isinstance(item, Batch):
-                item, excess = item.split(keep_bytes - (self.packet_bytes - len(item.records)))
-                self.packet_bytes -= len(excess.records)
-                shed.append(excess)
-                if not item.records:
-                    continue
-            kept.append(item)
-        self.items.extend(reversed(kept))
+        """Removes the longest queues' newest packets until the rest fit, and gives them. Messages stay."""
+        shed = []
+        while self.size_bytes > keep_bytes:
+            queue = max(self._queues.values(), key=lambda each: each.size_bytes)
+            if not queue.packet_bytes:
+                break
+            messages = []
+            while not isinstance(item := queue.items.pop(), Batch):
+                messages.append(item)
+            queue.items.extend(reversed(messages))
+            self._count_in(queue, item, -1)
+            shed.append(item)
         return shed
 
+    def sizes_bytes(self) -> dict[str, int]:
+        """Returns how much waits, for each deployment that has anything."""
+        return {deployment: queue.size_bytes for deployment, queue in self._queues.items() if queue.items}
+
+    def pieces(self) -> Iterator[Batch]:
+        for queue in self._queues.values():
+            yield from (item for item in queue.items if isinstance(item, Batch))
+
     def holds_packets_of(self, tag: int) -> bool:
-        return self.packet_bytes > 0 and any(
-            isinstance(item, Batch) and tag in item.tags() for item in reversed(self.items)
-        )
+        return self._pieces_by_tag[tag] > 0
+
+    def _next_queue(self, packet_credit_bytes: float, link_credit_bytes: float) -> _Queue | None:
+        ready = []
+        for queue in self._queues.values():
+            if not queue.items:
+                continue
+            if not _charged_bytes(first := queue.items[0]):
+                return queue
+            if link_credit_bytes > 0 and (packet_credit_bytes > 0 or isinstance(first, Writes)):
+                ready.append(queue)
+        return min(ready, key=_Queue.rank, default=None)
+
+    def _charge(self, queue: _Queue, size_bytes: int) -> None:
+        part, turn = queue.rank()
+        if part == len(queue.share):
+            self._turn = turn
+        queue.charge(size_bytes)
+        for each in self._queues.values():
+            each.earn(size_bytes)
+
+    def _count_in(self, queue: _Queue, item: Batch | Message, sign: int) -> None:
+        """An item has joined a queue, or with a `sign` of -1 has left it."""
+        size_bytes = sign * (_charged_bytes(item) + _ITEM_BYTES)
+        queue.size_bytes += size_bytes
+        self.size_bytes += size_bytes
+        self._count += sign
+        if isinstance(item, Batch):
+            queue.packet_bytes += sign * len(item.records)
+            self.packet_bytes += sign * len(item.records)
+            self._pieces_by_tag[item.place[0]] += sign

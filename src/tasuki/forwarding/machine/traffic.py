@@ -1,5 +1,6 @@
 """Keeps the packet loop's rules in step with the entries, and accounts for what comes out of it."""
 
+from array import array
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
@@ -8,10 +9,10 @@ from tasuki.fabric import Port
 from tasuki.forwarding.cpu_port import PacketsIn
 from tasuki.forwarding.entries import TO_STANDBY, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
-from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer, size_of
+from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.generation import Generation, Vertex
-from tasuki.forwarding.machine.outbox import Batch, Outbox, Packet
-from tasuki.forwarding.messages import Message
+from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
+from tasuki.forwarding.messages import Commit, Message
 from tasuki.forwarding.packets import (
     EXCESS,
     ORIGIN_BYTES,
@@ -22,13 +23,13 @@ from tasuki.forwarding.packets import (
     IngressRule,
     Loop,
     Rule,
+    origin,
     record,
     split_records,
     vxlan_header,
 )
 from tasuki.forwarding.sampling import Sampler, SegmentRun
 
-NO_DEPLOYMENT = ""
 MOST_HELD_BYTES = 256 << 20
 # A node that ran a long hold all at once would fall silent, and be fenced.
 TURN_BYTES = 2 << 20
@@ -76,21 +77,40 @@ class Traffic:
         self.to_claim: list[tuple[Generation, int]] = []
         # Set whenever packets move. One is cleared when counts are read, and the other at each tick.
         self.uncounted = self.unstamped = False
+        self.generations: dict[int, Generation] = {}
         self._most_bytes: dict[str, int] = {}
+        self._mbps: dict[str, float | None] = {}
         self._neighbours: dict[int, str] = {}
         # By VNI, or for a CPU port, which has none, by its deployment.
         self._entrances: dict[int | str, Vertex] = {}
         self._held_bytes = 0
         self._samplers: dict[str, Sampler] = {}
 
-    def add_link(self, neighbour: str, most_bytes: int) -> None:
+    def add_link(self, neighbour: str, most_bytes: int, mbps: float | None) -> None:
         """`most_bytes` is the largest packet that the link takes, less the tag."""
         link = self.links.setdefault(neighbour, _RELEASED + 1 + len(self.links))
         self._neighbours[link], self._most_bytes[neighbour] = neighbour, most_bytes
+        self._mbps[neighbour] = mbps
 
     def send(self, neighbour: str, item: Batch | Message) -> None:
+        """Puts a message or a piece in its deployment's queue for a neighbour."""
         outbox = self.waiting[neighbour] = self.outboxes[neighbour]
-        outbox.put(item)
+        if isinstance(item, Commit):
+            outbox.put(item.deployment, item)
+            return
+        if isinstance(item, Batch):
+            vertex = self.vertices.get(item.place[0])
+            generation = vertex.generation if vertex else None
+        else:
+            generation = self.generations.get(item.generation)
+        if generation is None:
+            outbox.put(NO_DEPLOYMENT, item)
+        else:
+            outbox.put(generation.routes.deployment, item, self._share(generation, neighbour))
+
+    def _share(self, generation: Generation, neighbour: str) -> Share:
+        mbps, reserved = self._mbps.get(neighbour), generation.routes.reserved_mbps.get(neighbour)
+        return Share(reserved[0] / mbps, reserved[1] / mbps) if mbps and reserved else NO_SHARE
 
     def open(self, vertex: Vertex) -> None:
         """Sets an entry's rule for its present sources, hops and hold."""
@@ -134,18 +154,24 @@ class Traffic:
     def resume(self, vertex: Vertex, end: NoRoute) -> None:
         """Moves one turn's worth of buffered packets out of their generation's books, and into this entry."""
         while not vertex.entry.groups and end in self.buffer:
-            self._count_out(end.vertex.tag, "switch_failure", len(self.buffer.take(end)))
+            self._count_out(end.vertex.tag, "switch_failure", self.buffer.take(end).packets)
         if vertex.waits(0):
             moved = self.buffer.move(end, NoRoute(vertex, 0))
             self._book(end.vertex, -moved)
             self._book(vertex, moved)
         turn_bytes = 0
         while end in self.buffer and turn_bytes < TURN_BYTES:
-            packets = self.buffer.take(end)
-            self._book(end.vertex, -len(packets))
-            self._book(vertex, len(packets))
-            turn_bytes += self._put_back(Batch.of(packets, vertex.tag, 0, vertex.tag))
+            batch = self.buffer.take(end)
+            self._book(end.vertex, -batch.packets)
+            self._book(vertex, batch.packets)
+            turn_bytes += self._put_back(self._readdress(batch, vertex, 0, Exit(_OWN, vertex.tag)))
         self.sort_output()
+
+    def _readdress(self, batch: Batch, vertex: Vertex, group: int, exit_: Exit) -> Batch:
+        return Batch(*self.loop.readdress(*batch, vertex.tag, group, exit_))
+
+    def _pieces(self, batch: Batch) -> list[Batch]:
+        return [Batch(*piece) for piece in self.loop.divide(*batch)]
 
     def _put_back(self, batch: Batch) -> int:
         """Gives packets to the loop again, each at the revision that it had. Returns their size."""
@@ -167,14 +193,16 @@ class Traffic:
 
     def enter_again(self, place: NoRoute, ingress: Ingress) -> None:
         """Gives one turn's worth of an old `Ingress`'s buffered packets to the new one, as if just come."""
-        vertex, frames = place.vertex, [packet.frame for packet in self._take_one_turn(place)]
-        self._book(vertex, -len(frames))
-        self.counts[vertex.generation.routes.deployment]["entered"] -= len(frames)
+        vertex, marked_frames = place.vertex, []
+        for batch in self._take_one_turn(place):
+            marked_frames += [(tag & EXCESS, frame) for tag, frame in split_records(batch.records)]
+        self._book(vertex, -len(marked_frames))
+        self.counts[vertex.generation.routes.deployment]["entered"] -= len(marked_frames)
         if isinstance(key := _entrance_key(vertex, ingress), str):
-            self.enter_by_cpu_port(key, frames)
+            self.enter_by_cpu_port(key, [frame for _, frame in marked_frames])
             return
         header = vxlan_header(key)
-        self.loop.enter(b"".join(record(0, header + frame) for frame in frames))
+        self.loop.enter(b"".join(record(mark, header + frame) for mark, frame in marked_frames))
         self.uncounted = True
         self.sort_output()
 
@@ -185,7 +213,8 @@ class Traffic:
             return False
         self._book(vertex, len(frames))
         self.counts[deployment]["entered"] += len(frames)
-        self._put_back(Batch.of([Packet(frame, 0) for frame in frames], vertex.tag, 0, vertex.tag | EXCESS))
+        records = b"".join(record(vertex.tag | EXCESS, frame) for frame in frames)
+        self._put_back(Batch(records, array("Q", [origin(0, vertex.tag, 0)] * len(frames)).tobytes()))
         self.uncounted = True
         self.sort_output()
         return True
@@ -214,16 +243,16 @@ class Traffic:
             if vertex.generation.routes.deployment == deployment:
                 self.loop.set_sampled(tag, is_sampled)
 
-    def _take_one_turn(self, place: NoRoute) -> list[Packet]:
-        packets, turn_bytes = [], 0
+    def _take_one_turn(self, place: NoRoute) -> list[Batch]:
+        pieces, turn_bytes = [], 0
         while place in self.buffer and turn_bytes < TURN_BYTES:
-            packets += (taken := self.buffer.take(place))
-            turn_bytes += size_of(taken)
-        return packets
+            pieces.append(piece := self.buffer.take(place))
+            turn_bytes += piece.frame_bytes
+        return pieces
 
     def sweep(self, deployment: str, number: int) -> None:
-        for end, packets in self.buffer.sweep(deployment, number):
-            self._count_out(end.vertex.tag, "no_path", len(packets))
+        for end, batch in self.buffer.sweep(deployment, number):
+            self._count_out(end.vertex.tag, "no_path", batch.packets)
 
     def forget(self, vertex: Vertex) -> None:
         self.loop.set_rule(vertex.tag, None)
@@ -234,7 +263,7 @@ class Traffic:
         self.deliveries.pop(_HOSTS + vertex.tag, None)
         for end in self.buffer.places_of(vertex):
             while end in self.buffer:
-                self._count_out(vertex.tag, "no_path", len(self.buffer.take(end)))
+                self._count_out(vertex.tag, "no_path", self.buffer.take(end).packets)
         self._held_bytes -= sum(len(batch.records) for batch in vertex.held)
         del self.vertices[vertex.tag]
 
@@ -242,13 +271,14 @@ class Traffic:
         """Moves what the loop has put out to outboxes, holds, buffering and `for_hosts`."""
         for outlet, records, origins in self.loop.take():
             if outlet < _OWN:
-                self.send(self._neighbours[outlet], Batch(records, origins))
+                for piece in self._pieces(Batch(records, origins)):
+                    self.send(self._neighbours[outlet], piece)
                 continue
             if outlet == SAMPLES_OUTLET:
                 self._take_samples(Batch(records, origins))
                 continue
             if outlet == _NO_ROUTE:
-                self._reroute([Batch(records, origins)])
+                self._reroute(self._pieces(Batch(records, origins)))
                 continue
             if outlet >= _HOSTS:
                 self.for_hosts.append(self._delivery(outlet, records, len(origins) // ORIGIN_BYTES))
@@ -258,7 +288,7 @@ class Traffic:
             if vertex.holding:
                 self._hold(vertex, Batch(records, origins))
             elif vertex.is_deposed:
-                self._pass_to_standby(vertex, [packet for _, _, packet in Batch(records, origins).packets()])
+                self._pass_to_standby(vertex, Batch(records, origins))
             elif isinstance(action, Ingress):
                 self._count_out(vertex.tag, "too_big", packets)
                 mtu_bytes = vertex.generation.routes.tenant_mtu_bytes
@@ -298,8 +328,10 @@ class Traffic:
         return ran
 
     def shed(self, neighbour: str, keep_bytes: float) -> None:
-        for batch in self.outboxes[neighbour].shed(keep_bytes):
-            self.count_unsent(neighbour, batch, "link_overload")
+        for piece in self.outboxes[neighbour].shed(keep_bytes):
+            tag, _ = piece.place
+            self._cross(tag, neighbour, -piece.packets)
+            self._count_out(tag, "link_overload", piece.packets)
 
     def count_unsent(self, neighbour: str, batch: Batch, reason: str) -> None:
         """Counts as dropped some packets that had left the loop for a link."""
@@ -310,44 +342,44 @@ class Traffic:
     def take_backups(self, neighbour: str) -> None:
         """Sends the packets that a dead link never took along the next hop of their groups."""
         self.waiting.pop(neighbour, None)
-        items = self.outboxes.pop(neighbour, Outbox()).items
-        batches = [item for item in items if isinstance(item, Batch)]
-        for tag, count in Counter(tag for batch in batches for tag in batch.tags()).items():
-            self._cross(tag, neighbour, -count)
-        self._reroute(batches)
+        pieces = list(self.outboxes.pop(neighbour, Outbox()).pieces())
+        for piece in pieces:
+            self._cross(piece.place[0], neighbour, -piece.packets)
+        self._reroute(pieces)
 
-    def _reroute(self, batches: Iterable[Batch]) -> None:
-        by_group: defaultdict[tuple[int, int], list[Packet]] = defaultdict(list)
-        for batch in batches:
-            for tag, group, packet in batch.packets():
-                by_group[tag, group].append(packet)
-        for (tag, group), packets in by_group.items():
+    def _reroute(self, pieces: Iterable[Batch]) -> None:
+        """Python does nothing here for each packet, since a link may have had millions waiting."""
+        by_group: defaultdict[tuple[int, int], list[Batch]] = defaultdict(list)
+        for piece in pieces:
+            by_group[piece.place].append(piece)
+        for (tag, group), of_group in by_group.items():
             if tag in self.vertices:
-                self._resend(self.vertices[tag], group, packets)
+                self._resend(self.vertices[tag], group, of_group)
 
-    def _resend(self, vertex: Vertex, group: int, packets: list[Packet]) -> None:
+    def _resend(self, vertex: Vertex, group: int, pieces: list[Batch]) -> None:
         exit_ = self._exit(vertex, group)
-        if exit_.outlet == _NO_ROUTE:
-            if vertex.drops(group) or not self.buffer.put(NoRoute(vertex, group), packets):
-                self._count_out(vertex.tag, "no_path", len(packets))
-            return
-        fitting = [packet for packet in packets if len(packet.frame) <= exit_.most_bytes]
-        if len(fitting) < len(packets):
-            self._count_out(vertex.tag, "too_big", len(packets) - len(fitting))
-        if fitting:
-            self._cross(vertex.tag, neighbour := self._neighbours[exit_.outlet], len(fitting))
-            self.send(neighbour, Batch.of(fitting, vertex.tag, group, exit_.tag))
+        for piece in pieces:
+            if exit_.outlet == _NO_ROUTE:
+                if vertex.drops(group) or not self.buffer.put(NoRoute(vertex, group), piece):
+                    self._count_out(vertex.tag, "no_path", piece.packets)
+                continue
+            fitting = self._readdress(piece, vertex, group, exit_)
+            if fitting.packets < piece.packets:
+                self._count_out(vertex.tag, "too_big", piece.packets - fitting.packets)
+            if fitting.packets:
+                self._cross(vertex.tag, neighbour := self._neighbours[exit_.outlet], fitting.packets)
+                self.send(neighbour, fitting)
 
     def _delivery(self, outlet: int, records: bytes, packets: int) -> Delivery | PacketsIn:
         if (port := self.deliveries[outlet]).is_cpu:
             return PacketsIn(self.vertices[outlet - _HOSTS].generation.routes.deployment, records, packets)
         return Delivery(port, records)
 
-    def _pass_to_standby(self, vertex: Vertex, packets: list[Packet]) -> None:
+    def _pass_to_standby(self, vertex: Vertex, batch: Batch) -> None:
         if vertex.entry.groups.get(TO_STANDBY):
-            self._resend(vertex, TO_STANDBY, packets)
+            self._resend(vertex, TO_STANDBY, self._pieces(batch))
         else:
-            self._count_out(vertex.tag, "no_path", len(packets))
+            self._count_out(vertex.tag, "no_path", batch.packets)
 
     def _hold(self, vertex: Vertex, batch: Batch) -> None:
         if self._held_bytes + len(batch.records) > MOST_HELD_BYTES:

@@ -204,7 +204,7 @@ bool send_packets(Datapath *self, Link *link, Outlet *outlet) {
 
 /* Reading */
 
-/* Passes register writes along their route, unless they might overtake any that Python holds. */
+/* Passes register writes along their route, unless they lack credit, or might overtake any that Python holds. */
 static bool relay_writes(Datapath *self, Link *link, Frame body) {
     if (body.length < TAG_BYTES || link->blocked || self->upcalls.used)
         return false;
@@ -212,8 +212,10 @@ static bool relay_writes(Datapath *self, Link *link, Frame body) {
     Link *next = exit ? find_link(self, exit->outlet) : NULL;
     if (!next || next->socket < 0 || next->queued || next->unsent.used)
         return false;
-    u8 head[] = {WRITES_FRAME, LITTLE_ENDIAN_32(body.length), exit->tag, exit->tag >> 8};
     usable_credit(self, next);
+    if (next->credit.level < body.length)
+        return false;
+    u8 head[] = {WRITES_FRAME, LITTLE_ENDIAN_32(body.length), exit->tag, exit->tag >> 8};
     next->credit.level -= body.length;
     return write_link(self, next, (Frame){head, sizeof head}, from(body, TAG_BYTES));
 }

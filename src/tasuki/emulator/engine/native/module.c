@@ -223,6 +223,8 @@ static PyModuleDef definition = {
         {"count_ticks", count_ticks, METH_VARARGS, NULL},
         {"make_packets", make_packets, METH_VARARGS, NULL},
         {"note_progress", note_progress, METH_NOARGS, NULL},
+        {"divide_batch", divide_batch, METH_VARARGS, NULL},
+        {"readdress_batch", readdress_batch, METH_VARARGS, NULL},
         {"receive_datagrams", receive_datagrams, METH_VARARGS, NULL},
         {"send_datagrams", send_datagrams, METH_VARARGS, NULL},
         {"sift_packets", sift_packets, METH_VARARGS, NULL},

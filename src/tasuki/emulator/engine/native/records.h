@@ -111,6 +111,10 @@ size_t write_datagrams(int socket, Frame header, Frame records);
 PyObject *receive_datagrams(PyObject *module, PyObject *arguments);
 PyObject *send_datagrams(PyObject *module, PyObject *arguments);
 
+/* pieces.c */
+PyObject *divide_batch(PyObject *module, PyObject *arguments);
+PyObject *readdress_batch(PyObject *module, PyObject *arguments);
+
 /* traffic.c */
 PyObject *make_packets(PyObject *module, PyObject *arguments);
 PyObject *sift_packets(PyObject *module, PyObject *arguments);
