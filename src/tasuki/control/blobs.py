@@ -81,7 +81,10 @@ def _successive_requests(state: State) -> Iterator[tuple[str, str]]:
 
 
 def _named_by(state: State) -> set[str]:
-    return {version.document for version in state.versions.values()} | _named_by_releases(state)
+    named = _named_by_releases(state)
+    for version in state.versions.values():
+        named.update((version.document, *version.started_from))
+    return named
 
 
 def _named_by_releases(state: State) -> set[str]:

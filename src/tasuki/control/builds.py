@@ -85,7 +85,10 @@ def compile_version(
 
     try:
         found = split_with_what_fits(
-            load, lambda p: _split(job, p, source, previous, target_compiler), previous
+            load,
+            lambda p: _split(job, p, source, previous, target_compiler),
+            previous,
+            kept.clones if kept else (),
         )
     except UnsupportedError as error:
         return Refusal((Reason("unsupported", str(error), proven=True),))

@@ -5,8 +5,8 @@ import contextlib
 import itertools
 import time
 import weakref
-from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Mapping, Sequence, Set
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Generic, TypeVar
 
@@ -18,11 +18,20 @@ from tasuki.control.workers import Workers
 from tasuki.digests import digest
 from tasuki.entries import MOST_UPDATES, Catalog, CheckedUpdate, Rejection, Schema, Update, View, read_write
 from tasuki.entries.items import encode
-from tasuki.errors import ConflictError, DeposedError, InputError, TasukiError, UnavailableError
+from tasuki.errors import (
+    ConflictError,
+    DeposedError,
+    InputError,
+    NotFoundError,
+    TasukiError,
+    UnavailableError,
+)
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.rollout import Deployment, Release, Situation, intent, version_key
+from tasuki.split import tables_left_out
 from tasuki.store import Term
-from tasuki.writes import DeploymentWrites, Keeping, Rates, Write, Writer, Written, compact, writer
+from tasuki.writes import DeploymentWrites, Kept, Rates, Write, Writer, Written, compact, writer
+from tasuki.writes.log import decode_records
 
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
@@ -46,6 +55,14 @@ class Reading(Generic[Found]):
     found: Found
 
 
+@dataclass(frozen=True, slots=True)
+class Start:
+    """The entries that a coming version starts from. `log` is a snapshot of the writes among them."""
+
+    kept: Kept
+    log: bytes = b""
+
+
 class Entries:
     """One leader's term. Deployments go by their full names, and whoever calls has checked the caller."""
 
@@ -64,6 +81,7 @@ class Entries:
         self._state = situation.state
         self._rates, self._read_rates = Rates(), Rates()
         self._turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._holds: dict[str, asyncio.Event] = {}
         self._answers: dict[int, asyncio.Future[None]] = {}
         self._tickets = itertools.count()
         self._woken = asyncio.Event()
@@ -128,17 +146,62 @@ class Entries:
             await self._wait(writes, live=0)
         return reading
 
-    @contextlib.asynccontextmanager
-    async def keeping(self, name: str, schema: Schema) -> AsyncIterator[Keeping]:
-        """See whether a new version can keep the present entries. If so, writes meanwhile must fit it too."""
-        holder = object()
-        async with self._opened(intent.find(self._state, name)) as writes:
-            keeping = await _in_steps(writes.guard(holder, schema))
-        try:
-            await self._wait(writes, live=0)  # The new base may leave out rows that a write has just deleted.
-            yield keeping
-        finally:
-            writes.unguard(holder)
+    # For the one edit of a deployment whose turn it is
+
+    async def keep(self, deployment: Deployment, schema: Schema, *, dry: bool) -> Start | list[str]:
+        """Give a coming version the present entries, or else name some that it cannot keep.
+
+        Unless the run is `dry`, it gets every write from now on too, until `end_admission`.
+        """
+        async with self._opened(deployment) as writes:
+            if misfits := await _in_steps(writes.misfits(schema)):
+                return misfits
+            clones = _clones_to_keep(writes, schema)
+            if dry:
+                return Start(replace(await _in_steps(writes.carry_over(schema)), clones=clones))
+            if writes.revision > writes.feeding.revision:
+                await self._wait(writes, live=0)
+            kept = await _in_steps(writes.keep_for(schema))
+            start = Start(replace(kept, clones=clones), writes.snapshot(kept.lineage))
+        await self._wait(writes, live=0)
+        return start
+
+    async def clones_to_keep(
+        self, deployment: Deployment, schema: Schema, left_out: Set[str]
+    ) -> frozenset[str]:
+        """Name the tables of sessions that the coming version needs by now.
+
+        If it may do without those that a build has `left_out`, that stays so: no first session is written.
+        """
+        async with self._opened(deployment) as writes:
+            has_them_now = any(space.name in left_out for space in writes.schema.session_spaces)
+            if has_them_now and not writes.has_sessions:
+                writes.refuse_sessions()
+            return _clones_to_keep(writes, schema)
+
+    async def restore(self, deployment: Deployment, catalog: bytes, snapshot: bytes) -> Start:
+        """Give the coming version the entries that an earlier one started from. Writes must be held."""
+        schema, records = Catalog.schema_in(catalog), decode_records(snapshot)
+        has_sessions = any(space in record.changes for record in records for space in schema.session_spaces)
+        clones = frozenset(space.name for space in schema.session_spaces if has_sessions)
+        async with self._opened(deployment) as writes:
+            lineage = writes.restore_for(deployment.version + 1, schema, records)
+        await self._wait(writes, live=0)
+        return Start(Kept(lineage, catalog, clones), snapshot)
+
+    def end_admission(self, deployment: Deployment) -> None:
+        with contextlib.suppress(NotFoundError):
+            self._writer.deployment(deployment.id).end_admission()
+
+    async def hold_writes(self, deployment: Deployment) -> None:
+        """Have writes wait until `release_writes`. Return once none is being decided."""
+        self._holds.setdefault(deployment.id, asyncio.Event())
+        async with self._turn(deployment):
+            pass
+
+    def release_writes(self, deployment: Deployment) -> None:
+        if hold := self._holds.pop(deployment.id, None):
+            hold.set()
 
     def oldest_version(self, deployment: str) -> int:
         """Return the oldest version that a write would have to fit."""
@@ -183,18 +246,32 @@ class Entries:
             write = Write(
                 updates, atomic, key and digest(key.encode()), digest(encode(updates)) if key else ""
             )
+            await self._until_released(deployment)
             async with self._opened(deployment) as writes:
-                if writes.schema is schema:  # Or else an edit has come in between.
+                if (
+                    writes.schema is schema and deployment.id not in self._holds
+                ):  # Or an edit has come between.
                     written = await _in_steps(writes.decide(write))
                     break
         has_changed_nothing = written.rejections and (atomic or len(written.rejections) == len(updates))
         await self._wait(writes, live=0 if has_changed_nothing else written.revision)
         return written
 
+    async def _until_released(self, deployment: Deployment) -> None:
+        try:
+            async with asyncio.timeout(writer.LONGEST_WAIT_S):
+                while hold := self._holds.get(deployment.id):
+                    await hold.wait()
+        except TimeoutError:
+            raise UnavailableError("An edit is replacing the entries, and nothing is written yet.") from None
+
+    def _turn(self, deployment: Deployment) -> asyncio.Lock:
+        return self._turns.setdefault(deployment.id, asyncio.Lock())
+
     @contextlib.asynccontextmanager
     async def _opened(self, deployment: Deployment) -> AsyncIterator[DeploymentWrites]:
         """Take a deployment's turn, with the entries of all its versions in memory."""
-        async with self._turns.setdefault(deployment.id, asyncio.Lock()):
+        async with self._turn(deployment):
             writes = self._writer.deployment(deployment.id)
             while not writes.is_open:
                 for name in writes.missing_catalogs():
@@ -288,6 +365,12 @@ class Entries:
             records = None
         self._writer.compacted(records)
         self._woken.set()
+
+
+def _clones_to_keep(writes: DeploymentWrites, schema: Schema) -> frozenset[str]:
+    """With a session, a new version may leave out only those clones that are left out already."""
+    names = frozenset(space.name for space in schema.session_spaces if writes.has_sessions)
+    return names.difference(tables_left_out(writes.latest.chain.warnings))
 
 
 async def _in_steps(steps: Generator[None, None, Found]) -> Found:

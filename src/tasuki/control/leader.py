@@ -7,8 +7,9 @@ import asyncio
 import contextlib
 import itertools
 import time
-from collections.abc import Awaitable, Callable, Mapping
-from dataclasses import dataclass, field
+import weakref
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any, TypeVar
 
@@ -26,6 +27,7 @@ from tasuki.control.workers import Workers
 from tasuki.errors import DeposedError, NotFoundError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport, Preset, preset_of
+from tasuki.p4 import FAN_OUT_TABLES
 from tasuki.place import Network
 from tasuki.rollout import (
     CallJob,
@@ -43,6 +45,7 @@ from tasuki.rollout import (
     State,
     reconciler,
 )
+from tasuki.split import tables_left_out
 from tasuki.store import Term
 from tasuki.writes import Kept
 
@@ -55,6 +58,7 @@ SWEEP_EVERY_S = 3.0
 REFRESH_EVERY_S = 0.5
 
 Decision = TypeVar("Decision", bound=State | Refusal)
+Outcome = TypeVar("Outcome")
 log = structlog.get_logger()
 
 
@@ -67,12 +71,16 @@ class Document:
     """A deployment's body as it was sent, and as a worker has parsed it.
 
     It has either the entries that it keeps, or how many written rows its own must fit beside in each table.
+    `blobs` are stored with it. Writes go on while it is compiled, so `revise` is shown each build, and
+    returns the document to compile instead if they have made that build wrong.
     """
 
     body: bytes
     request: Request
     kept: Kept | None = None
     written_rows: Mapping[str, int] | None = None
+    blobs: Mapping[str, bytes] = field(default_factory=dict)
+    revise: "Callable[[Document, Compiled], Awaitable[Document | None]] | None" = None
 
 
 @dataclass(slots=True)
@@ -127,6 +135,8 @@ class Leader:
         self._ticket_numbers = itertools.count(1)
         self._tasks = asyncio.TaskGroup()
         self._has_ended = False
+        self._edit_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._edits: set[asyncio.Task[Any]] = set()
         self.entries: Entries = Entries(
             term, stored, self.situation(), blobs=self.blobs, workers=workers, send=self.fleet.feed
         )
@@ -172,6 +182,22 @@ class Leader:
         self._tickets[number] = _Ticket(answer, document)
         self._post(reconciler.Asked(number, request))
         return await answer
+
+    async def in_edit_turn(self, name: str, edit: Callable[[], Coroutine[Any, Any, Outcome]]) -> Outcome:
+        """Run an edit after the deployment's earlier ones. Once begun, it outlasts a caller who gives up."""
+        turn = self._edit_turns.setdefault(name, asyncio.Lock())
+        await turn.acquire()
+
+        def end(task: asyncio.Task[Outcome]) -> None:
+            self._edits.discard(task)
+            turn.release()
+            if not task.cancelled():
+                task.exception()  # Nobody else may be left to take it.
+
+        task = asyncio.create_task(edit())
+        self._edits.add(task)
+        task.add_done_callback(end)
+        return await asyncio.shield(task)
 
     async def change(self, decide: Callable[[Situation], Decision]) -> Decision:
         """Return once the decided state is durable."""
@@ -287,7 +313,7 @@ class Leader:
 
     async def _save_blobs(self, number: int, ticket: _Ticket, blobs: Mapping[str, bytes]) -> None:
         if ticket.document:
-            blobs = {**blobs, ticket.document.request.digest: ticket.document.body}
+            blobs = {**blobs, **ticket.document.blobs, ticket.document.request.digest: ticket.document.body}
         async with self.blobs.holding(blobs):
             self._post(reconciler.BlobsSaved(number))
             await ticket.ended.wait()
@@ -316,23 +342,34 @@ class Leader:
             document = None  # A request that makes room has other deployments split too.
         with self.blobs.reading(self.state):
             earlier = {digest: await self.blobs.get(digest) for digest in blobs_needed(job)}
-            kept = document.kept if document else await self._same_entries(job)
-            document = document or await self.read(job.name, await self.blobs.get(job.document), tenant)
-        compiling = partial(
-            compile_version,
-            job,
-            document.request,
-            earlier,
-            self._target_compiler,
-            kept,
-            document.written_rows,
-        )
-        return await self.workers.run(compiling, tenant, is_long=job.improve)
+            if document is None:
+                document = await self.read(job.name, await self.blobs.get(job.document), tenant)
+                document = replace(document, kept=await self._same_entries(job))
+        while True:
+            compiling = partial(
+                compile_version,
+                job,
+                document.request,
+                earlier,
+                self._target_compiler,
+                document.kept,
+                document.written_rows,
+            )
+            compiled = await self.workers.run(compiling, tenant, is_long=job.improve)
+            if isinstance(compiled, Refusal) or document.revise is None:
+                return compiled
+            if (revised := await document.revise(document, compiled)) is None:
+                return compiled
+            document = revised
 
     async def _same_entries(self, job: CompileJob) -> Kept:
-        """Return the entries of a version that is only being split again."""
+        """Return the entries of a version that is only being split again.
+
+        It keeps the clones that it has, since a session may be written at any time.
+        """
         build = job.earlier[-1]
-        return Kept(build.lineage, await self.blobs.get(build.catalog) if build.catalog else None)
+        clones = frozenset(FAN_OUT_TABLES).difference(tables_left_out(build.chain.warnings))
+        return Kept(build.lineage, await self.blobs.get(build.catalog) if build.catalog else None, clones)
 
     async def _read_cells(self, holders: Mapping[str, tuple[str, ...]]) -> dict[str, Preset]:
         found: dict[str, Preset] = {}

@@ -70,10 +70,12 @@ def with_settings(body: bytes, added: Settings) -> bytes | None:
     """Return a document that keeps the present entries and has more settings, or None if it has those."""
     present = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
     settings = _settings_in(present, present["program"])
-    wanted = settings.overridden_by(added)
-    wanted = replace(
-        wanted, value_sets={name: members for name, members in wanted.value_sets.items() if members}
-    )
+    changed = {  # A set that is emptied stays named, or else it would keep its members.
+        name: members
+        for name, members in added.value_sets.items()
+        if members != settings.value_sets.get(name, [])
+    }
+    wanted = settings.overridden_by(replace(added, value_sets=changed))
     if wanted == settings:
         return None
     presets = {key: raw for key, raw in _entries_in(present).items() if key == "register_entries"}
@@ -81,13 +83,16 @@ def with_settings(body: bytes, added: Settings) -> bytes | None:
     return msgspec.json.encode({**present, "entries": entries, "keep_entries": True})
 
 
-def with_settings_kept(earlier_body: bytes, body: bytes) -> bytes | None:
+def with_settings_kept(earlier_body: bytes, body: bytes, *, is_undo: bool) -> bytes | None:
     """Add to a document that keeps entries the last version's settings. Return None if it lacks none.
 
     Its author may never have seen those that a controller added, and the entries could not be kept without.
+    An undo goes back to its own value sets, since each change of those is a version.
     """
     earlier, keys = (msgspec.json.decode(each, type=dict[str, msgspec.Raw]) for each in (earlier_body, body))
     kept = _settings_in(earlier, keys["program"])
+    if is_undo:
+        kept = replace(kept, value_sets={})
     if kept == Settings():
         return None
     entries = _entries_in(keys)

@@ -1,19 +1,28 @@
-"""Submits a version together with the entries that it is to start from: its own, or the present ones."""
+"""Submits a version together with the entries that it starts from: its own, the present ones, or old ones.
 
-from collections.abc import Callable
+All of that is decided in the edit's turn, so no other version can come in between. Writes can, and none of
+them is lost without a word:
+
+- A version that keeps the present entries gets every later write too, and so each must fit it.
+- An undo that does not keep them has writes wait. They are then made to the version that it restores.
+- A version that brings its own entries says how many writes it discards.
+"""
+
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
 from tasuki.control.builds import schema_of
+from tasuki.control.entries import Start
 from tasuki.control.leader import Document, Leader
-from tasuki.errors import ConflictError
+from tasuki.control.pipeline_configs import with_settings_kept
+from tasuki.digests import digest
+from tasuki.entries import Schema
+from tasuki.errors import ConflictError, NotFoundError
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout import Receipt, Submission, intent, reconciler
-
-_MOST_TRIES = 4
-
-Asking = Callable[[Submission], reconciler.Request]
+from tasuki.rollout import Compiled, Deployment, Receipt, Submission, intent, reconciler, version_key
+from tasuki.split import tables_left_out
+from tasuki.writes import origin_of
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,59 +33,155 @@ class Submitted:
     discarded_writes: int = 0
 
 
-async def submit(leader: Leader, asking: Asking, submission: Submission, document: Document) -> Submitted:
-    """Ask for a `Submit` or a `DryRun`. If another edit gets in first, look at that one's entries instead."""
-    for _ in range(_MOST_TRIES - 1 if submission.base_version is None else 0):
-        known = leader.state.named(submission.name)
-        try:
-            return await _submit_once(leader, asking, submission, document)
-        except ConflictError:
-            if not _wants_to_keep(leader, submission, document) or known == leader.state.named(
-                submission.name
-            ):
-                raise
-    return await _submit_once(leader, asking, submission, document)
+async def submit(leader: Leader, submission: Submission, document: Document, *, of: str | None) -> Submitted:
+    """Return a `Receipt` or a `Refusal`. With `of`, only the deployment that has that id may be edited."""
+    return await leader.in_edit_turn(submission.name, partial(_submit, leader, submission, document, of))
 
 
-async def _submit_once(
-    leader: Leader, asking: Asking, submission: Submission, document: Document
-) -> Submitted:
-    tenant = submission.caller.tenant
-    if _wants_to_keep(leader, submission, document) and (
-        schema := await leader.workers.run(partial(schema_of, document.request), tenant)
-    ):
-        async with leader.entries.keeping(submission.name, schema) as keeping:
-            if keeping.kept:
-                base_version = keeping.version if submission.base_version is None else submission.base_version
-                pinned = replace(submission, base_version=base_version)
-                if base_version != keeping.version:
-                    raise ConflictError(
-                        f"{submission.name} is at version {keeping.version}, not {base_version}."
-                    )
-                return Submitted(await leader.ask(asking(pinned), replace(document, kept=keeping.kept)))
-        if document.request.keep_entries:
-            return Submitted(Refusal(tuple(map(_reason, keeping.misfits))))
-    written_rows = await leader.entries.written_rows(submission.name)
-    outcome = await leader.ask(asking(submission), replace(document, written_rows=written_rows))
-    known = leader.state.named(submission.name)
-    if known is None or isinstance(outcome, Refusal):
-        return Submitted(outcome)
-    version = outcome.version if isinstance(outcome, Receipt) else known.version + 1
-    has_replaced = version > known.version or leader.state.target(known).build.lineage == version
-    return Submitted(outcome, leader.entries.writes_before(known.id, version) if has_replaced else 0)
+async def dry_run(leader: Leader, submission: Submission, document: Document) -> Submitted:
+    """Return a `Proposal` or a `Refusal`. It waits for no edit, and no write notices it."""
+    known = _own_deployment(leader, submission)
+    if known is None:
+        return Submitted(await leader.ask(reconciler.DryRun(submission), document))
+    return await _Edit(leader, known, submission, document, dry=True).run()
 
 
-def _wants_to_keep(leader: Leader, submission: Submission, document: Document) -> bool:
-    """An undo keeps the entries that have been written to. Those that came with an edit go with that."""
-    state, name = leader.state, submission.name
-    known = state.named(name)
-    if known is None or submission.caller.tenant not in (None, known.tenant):
-        return False
+async def _submit(leader: Leader, submission: Submission, document: Document, of: str | None) -> Submitted:
+    known = _own_deployment(leader, submission)
+    if of is not None and (known is None or known.id != of):
+        raise NotFoundError(f"{submission.name} is deleted.")
+    if known is None:
+        return Submitted(await leader.ask(reconciler.Submit(submission), document))
     key, restores = submission.idempotency_key, submission.restores
-    if intent.earlier_answer(state, name, key, document=submission.document, restores=restores):
-        return False
-    is_written_to = leader.entries.writes_before(known.id, known.version + 1) > 0
-    return document.request.keep_entries or (restores is not None and is_written_to)
+    if receipt := intent.earlier_answer(
+        leader.state, submission.name, key, document=submission.sent, restores=restores
+    ):
+        return Submitted(receipt, _discarded_writes(leader, known, receipt.version))
+    if submission.base_version not in (None, known.version):
+        raise ConflictError(
+            f"{submission.name} is at version {known.version}, not {submission.base_version}."
+        )
+    try:
+        pinned = replace(submission, base_version=known.version)
+        return await _Edit(leader, known, pinned, document, dry=False).run()
+    except (ConflictError, NotFoundError):
+        depends_on_it = of is not None or document.request.keep_entries
+        if leader.state.named(submission.name) is not None or not depends_on_it:
+            raise
+    finally:
+        leader.entries.end_admission(known)
+        leader.entries.release_writes(known)
+    # The deployment was deleted meanwhile, so the request comes after that.
+    return await _submit(leader, submission, document, of)
+
+
+def _own_deployment(leader: Leader, submission: Submission) -> Deployment | None:
+    """Another tenant's is none, and the reconciler will say that the name is taken."""
+    known = leader.state.named(submission.name)
+    return known if known and submission.caller.tenant in (None, known.tenant) else None
+
+
+def _discarded_writes(leader: Leader, known: Deployment, version: int) -> int:
+    """Count the writes that an acknowledged version discarded, as long as the latest has its entries."""
+    latest = leader.state.deployments.get(known.id)
+    target = leader.state.release(latest.target if latest else None)
+    has_replaced = target is not None and origin_of(target.build.lineage) == version
+    return leader.entries.writes_before(known.id, version) if has_replaced else 0
+
+
+@dataclass(frozen=True, slots=True)
+class _Edit:
+    """A new version of the deployment that is `known`."""
+
+    leader: Leader
+    known: Deployment
+    submission: Submission
+    document: Document
+    dry: bool
+
+    async def run(self) -> Submitted:
+        if self.submission.restores is not None:
+            return await self._undo(self.submission.restores)
+        if not self.document.request.keep_entries:
+            return await self._with_its_own_entries()
+        outcome = await self._with_the_present_entries()
+        return Submitted(Refusal(tuple(map(_reason, outcome)))) if isinstance(outcome, list) else outcome
+
+    async def _undo(self, number: int) -> Submitted:
+        """An undo keeps the entries that have been written to. Those that came with an edit go with that."""
+        entries, known = self.leader.entries, self.known
+        restored = self.leader.state.versions.get(version_key(known.id, number))
+        if restored is None:
+            raise NotFoundError(f"{known.name} no longer keeps version {number}.")
+        await entries.hold_writes(known)
+        # What a version that an older Tasuki acknowledged had kept is not known.
+        has_nothing_to_go_back_to = self.document.request.keep_entries and not restored.started_from
+        if entries.writes_before(known.id, known.version + 1) or has_nothing_to_go_back_to:
+            outcome = await self._with_the_present_entries()
+            if isinstance(outcome, Submitted):
+                return outcome
+        if not restored.started_from:
+            return await self._with_its_own_entries()
+        catalog, snapshot = [await self.leader.blobs.get(each) for each in restored.started_from]
+        start = await entries.restore(known, catalog, snapshot)
+        written_rows = await entries.written_rows(known.name)
+        return await self._ask(replace(self.document, written_rows=written_rows), start)
+
+    async def _with_its_own_entries(self) -> Submitted:
+        written_rows = await self.leader.entries.written_rows(self.known.name)
+        return await self._ask(replace(self.document, written_rows=written_rows))
+
+    async def _with_the_present_entries(self) -> Submitted | list[str]:
+        """Return a list of entries instead if the version cannot keep those."""
+        entries, document = self.leader.entries, await self._with_settings_kept()
+        schema = await self.leader.workers.run(partial(schema_of, document.request), self._tenant)
+        if schema is None:  # Compiling it will give the reason.
+            return await self._ask(document)
+        start = await entries.keep(self.known, schema, dry=self.dry)
+        if isinstance(start, list):
+            return start
+        if not self.dry:
+            entries.release_writes(self.known)
+            document = replace(document, revise=partial(self._with_clones_kept, schema))
+        return await self._ask(document, start)
+
+    async def _with_settings_kept(self) -> Document:
+        """Read the document again with the settings that its kept entries need, if it lacks any."""
+        leader, known = self.leader, self.known
+        latest = leader.state.versions.get(version_key(known.id, known.version))
+        if latest is None:
+            raise NotFoundError(f"{known.name} is deleted.")
+        earlier, is_undo = await leader.blobs.get(latest.document), self.submission.restores is not None
+        extend = partial(with_settings_kept, earlier, self.document.body, is_undo=is_undo)
+        extended = await leader.workers.run(extend, self._tenant)
+        return await leader.read(known.name, extended, self._tenant) if extended else self.document
+
+    async def _with_clones_kept(
+        self, schema: Schema, document: Document, compiled: Compiled
+    ) -> Document | None:
+        """Have a build that leaves clones out made again, if a session was written while it was compiled."""
+        left_out = set(tables_left_out(compiled.build.chain.warnings))
+        if document.kept is None or not left_out.intersection(space.name for space in schema.session_spaces):
+            return None
+        clones = await self.leader.entries.clones_to_keep(self.known, schema, left_out)
+        return replace(document, kept=replace(document.kept, clones=clones)) if clones & left_out else None
+
+    async def _ask(self, document: Document, start: Start | None = None) -> Submitted:
+        submission = replace(self.submission, document=document.request.digest)
+        if start:
+            submission = replace(submission, kept_log=digest(start.log))
+            document = replace(document, kept=start.kept, blobs={submission.kept_log: start.log})
+        asking = reconciler.DryRun if self.dry else reconciler.Submit
+        outcome = await self.leader.ask(asking(submission), document)
+        if isinstance(outcome, Receipt):
+            return Submitted(outcome, _discarded_writes(self.leader, self.known, outcome.version))
+        if start or isinstance(outcome, Refusal):
+            return Submitted(outcome)
+        return Submitted(outcome, self.leader.entries.writes_before(self.known.id, self.known.version + 1))
+
+    @property
+    def _tenant(self) -> str | None:
+        return self.submission.caller.tenant
 
 
 def _reason(misfit: str) -> Reason:

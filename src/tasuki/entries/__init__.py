@@ -15,7 +15,7 @@ from tasuki.entries.catalog import Catalog
 from tasuki.entries.contents import Contents, Transaction, View
 from tasuki.entries.documents import MOST_UPDATES, describe, dump_row, name_update, read_write
 from tasuki.entries.items import Change, Changes, Kind, Space
-from tasuki.entries.keeping import base_to_keep, misfits, starting_entries
+from tasuki.entries.keeping import CarryOver, carry_over, misfits, starting_entries
 from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.updates import (
     Code,
@@ -31,6 +31,7 @@ from tasuki.entries.updates import (
 
 __all__ = [
     "MOST_UPDATES",
+    "CarryOver",
     "Catalog",
     "Change",
     "Changes",
@@ -50,7 +51,7 @@ __all__ = [
     "Update",
     "Verb",
     "View",
-    "base_to_keep",
+    "carry_over",
     "describe",
     "dump_row",
     "misfits",

@@ -41,6 +41,15 @@ class Catalog:
     def decode(cls, blob: bytes) -> "Catalog":
         return msgspec.msgpack.decode(blob, type=cls)
 
+    @staticmethod
+    def schema_in(blob: bytes) -> Schema:
+        """Decode the schema alone, which is far quicker."""
+        return msgspec.msgpack.decode(blob, type=_SchemaAlone).schema
+
+
+class _SchemaAlone(msgspec.Struct):
+    schema: Schema
+
 
 def _value(order: int, calls: tuple[p4.Call, ...], idle_timeout_ns: int = 0) -> bytes:
     return items.value_of(

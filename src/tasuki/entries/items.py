@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from tasuki.entries.updates import DefaultAction, Entity, Group, Member, TableEntry
-from tasuki.p4 import Call, Masked, Match, Range, TableSignature
+from tasuki.p4 import EGRESS_SESSIONS, INGRESS_SESSIONS, Call, Masked, Match, Range, TableSignature
 
 _ORDER_BYTES = 8
 _LARGEST_PLAIN_NUMBER = (1 << 64) - 1
@@ -39,6 +39,10 @@ class Space(NamedTuple):
     def __str__(self) -> str:
         noun = "table" if self.kind in (Kind.ROW, Kind.DEFAULT) else "action profile"
         return f"{noun} {self.name!r}"
+
+
+SESSION_SPACES = Space(Kind.ROW, INGRESS_SESSIONS), Space(Kind.ROW, EGRESS_SESSIONS)
+"""Each pipeline that clones has a table of sessions. A log has every session in both, whichever exist."""
 
 
 class Source(NamedTuple):

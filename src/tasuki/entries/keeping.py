@@ -1,21 +1,53 @@
 """Carries a deployment's entries over to a new version of its program.
 
-The new version shares the old one's log of writes, so only the base has to be carried: however many rows
-were written, none is copied, and a segment that has not changed keeps its bank and its replica.
+A version's entries are its base, with its lineage's log replayed over that. A log is only true of the base
+that it was written over: a delete would remove a row that it never meant, and a modified row names its
+place among the base's rows. So each space is carried over in one of two ways:
+
+- **as it is**: its whole base, and its whole log. Nearly every edit carries every space so, and then shares
+  the old log. A segment that has not changed keeps its bank and its replica.
+- **cut off** from the log: it is new, its rows mean something else now, or its base no longer fits. What it
+  is to hold of the present items is then written again, in their old order, to a branch of the lineage.
 """
 
-from collections.abc import Generator
+from collections.abc import Generator, Mapping, Set
+from dataclasses import dataclass, field
 
 from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.contents import Contents
 from tasuki.entries.documents import describe
-from tasuki.entries.items import Kind, Space
+from tasuki.entries.items import SESSION_SPACES, Kind, Space
 from tasuki.entries.schema import Schema
 from tasuki.entries.updates import DefaultAction, TableEntry
 
 _ITEMS_IN_A_STEP = 200
+
+Items = Mapping[bytes, bytes]
+
+
+@dataclass(slots=True)
+class CarryOver:
+    """How a new version comes by the present entries.
+
+    `tables` are those that do not start from the version's own file, as the old version had them. The log
+    does not apply to the spaces that are `cut_off`, of which some have items that are to be `rewritten`.
+    """
+
+    tables: dict[str, p4.TableSignature] = field(default_factory=dict)
+    base: dict[Space, Items] = field(default_factory=dict)
+    cut_off: set[Space] = field(default_factory=set)
+    rewritten: dict[Space, Items] = field(default_factory=dict)
+
+    @property
+    def catalog(self) -> Catalog:
+        """What `starting_entries` takes."""
+        return Catalog(Schema(self.tables), self.base)
+
+    def needs_a_branch(self, tables_with_a_past: Set[str]) -> bool:
+        """Say whether the old log cannot be shared. A table has a past if that, or its versions, know it."""
+        return any(self.rewritten.values()) or any(space.name in tables_with_a_past for space in self.cut_off)
 
 
 def misfits(
@@ -26,14 +58,13 @@ def misfits(
     It yields now and then, since it may have to look at a million.
     """
     found: list[str] = []
-    for space, held in list(contents.spaces.items()):
-        if not held or _is_const(space, origin):
-            continue
+    for space in list(contents.spaces):
+        held = _tenants_items(contents, space, origin, schema)
         if 0 < schema.capacity(space) < len(held):
             found.append(
                 f"the {len(held)} entries of {space}: it would have room for {schema.capacity(space)}"
             )
-        elif not schema.allows_all_of(origin, space):
+        elif held and not schema.allows_all_of(origin, space):
             for count, (key, value) in enumerate(held.items(), 1):
                 if not count % _ITEMS_IN_A_STEP:
                     yield
@@ -45,24 +76,85 @@ def misfits(
     return found[:most]
 
 
-def base_to_keep(old: Catalog, contents: Contents, schema: Schema) -> Catalog:
-    """Return the old catalog, less the items that writes have replaced and that might no longer fit."""
-    base = {}
-    for space, held in old.base.items():
-        if _is_const(space, old.schema):
-            continue
-        if schema.allows_all_of(old.schema, space) and len(held) <= schema.capacity(space):
-            base[space] = held
-        elif unchanged := {key: value for key, value in held.items() if contents.get(space, key) == value}:
-            base[space] = unchanged
-    return Catalog(old.schema, base)
+def _tenants_items(contents: Contents, space: Space, origin: Schema, schema: Schema) -> Items:
+    """Return those of a space's items that a new version must have a place for in that same space."""
+    held = contents.spaces[space]
+    if not origin.capacity(space) or _is_const(space, origin):
+        return {}
+    if space in SESSION_SPACES and schema.session_spaces:
+        return {}
+    if _is_a_resized_meter(space, origin, schema):  # Each cell has a row, even if nobody gave it rates.
+        return {key: value for key, value in held.items() if p4.config_in(items.calls_in(value)[0])}
+    return held
+
+
+def carry_over(old: Catalog, contents: Contents, schema: Schema) -> Generator[None, None, CarryOver]:
+    """Work out how a version keeps the present entries, none of which is among its `misfits`."""
+    origin, carried = old.schema, CarryOver()
+    for name in schema.tables:
+        rows, default = Space(Kind.ROW, name), Space(Kind.DEFAULT, name)
+        if name not in origin.tables or _has_rates_of_other_rows(name, origin, schema):
+            carried.cut_off.update((rows, default))
+        elif _is_a_resized_meter(rows, origin, schema):  # The file fills it, and the old cells go on top.
+            carried.cut_off.update((rows, default))
+            carried.rewritten[rows] = _cells_below(schema.capacity(rows), contents.spaces[rows])
+        else:
+            carried.tables[name] = origin.tables[name]
+            yield from _carry_space(default, old, contents, schema, carried)
+            if not schema.has_the_rows_of(origin, name):
+                carried.cut_off.add(rows)
+            elif not _is_const(rows, origin):
+                yield from _carry_space(rows, old, contents, schema, carried)
+    _carry_sessions(old, contents, schema, carried)
+    return carried
+
+
+def _carry_space(
+    space: Space, old: Catalog, contents: Contents, schema: Schema, carried: CarryOver
+) -> Generator[None, None, None]:
+    """Keep a base whole or not at all, since its rows are numbered by their places."""
+    base, held = old.base.get(space, {}), contents.spaces[space]
+    fits = len(base) <= schema.capacity(space)
+    if fits and not schema.allows_all_of(old.schema, space):
+        for count, (key, value) in enumerate(base.items(), 1):
+            if not count % _ITEMS_IN_A_STEP:
+                yield
+            if held.get(key) != value and schema.why_unfit(old.schema, space, key, items.body_in(value)):
+                fits = False
+                break
+    if not fits:
+        carried.cut_off.add(space)
+        carried.rewritten[space] = dict(held)
+    elif base:
+        carried.base[space] = base
+
+
+def _carry_sessions(old: Catalog, contents: Contents, schema: Schema, carried: CarryOver) -> None:
+    """Give every pipeline that clones the same sessions, whichever of them had those before."""
+    before, after = old.schema.session_spaces, schema.session_spaces
+    if not after or before == after:
+        return
+    if not before:
+        carried.cut_off.update(SESSION_SPACES)
+        return
+    for space in after:
+        carried.tables[space.name] = schema.tables[space.name]
+        carried.cut_off.difference_update((space, Space(Kind.DEFAULT, space.name)))
+    if contents.spaces[before[0]] or old.base.get(before[0]):
+        for space in SESSION_SPACES:
+            carried.base.pop(space, None)
+            carried.cut_off.add(space)
+            carried.rewritten[space] = dict(contents.spaces[before[0]])
 
 
 def starting_entries(kept: Catalog, given: p4.Entries) -> p4.Entries:
-    """Return the base of a version that keeps entries. Only a table that is new starts from those `given`."""
+    """Return the base of a version that keeps entries.
+
+    Only a table that is new starts from those `given`, and the rows of one that had const entries.
+    """
     tables = {name: held for name, held in given.tables.items() if name not in kept.schema.tables}
-    for name in sorted({space.name for space in kept.base if not _is_const(space, kept.schema)}):
-        rows, default = [], None
+    for name, table in kept.schema.tables.items():
+        rows, default = list(given.of(name).rows if table.has_const_entries else ()), None
         for space in (Space(Kind.ROW, name), Space(Kind.DEFAULT, name)):
             for key, value in () if _is_const(space, kept.schema) else kept.base.get(space, {}).items():
                 entity = items.unpack(space, key, items.body_in(value), kept.schema.tables)
@@ -70,10 +162,31 @@ def starting_entries(kept: Catalog, given: p4.Entries) -> p4.Entries:
                     rows.append(p4.Entry(entity.match, entity.calls, entity.priority, entity.idle_timeout_ns))
                 elif isinstance(entity, DefaultAction):
                     default = entity.call
-        tables[name] = p4.TableEntries(tuple(rows), default)
+        if rows or default:
+            tables[name] = p4.TableEntries(tuple(rows), default)
     return p4.Entries(tables, given.presets)
 
 
 def _is_const(space: Space, schema: Schema) -> bool:
     """Const entries belong to the program, and go with it."""
     return space.kind is Kind.ROW and schema.tables[space.name].has_const_entries
+
+
+def _is_a_resized_meter(space: Space, origin: Schema, schema: Schema) -> bool:
+    """Say whether a space has a row for each cell of a meter, which the new version resizes or lacks."""
+    if space.kind is not Kind.ROW or not space.name.startswith(p4.RATES_PREFIX):
+        return False
+    is_direct = any(table.rates_table == space.name for table in origin.tables.values())
+    return not is_direct and origin.capacity(space) != schema.capacity(space)
+
+
+def _has_rates_of_other_rows(name: str, origin: Schema, schema: Schema) -> bool:
+    """Say whether a table has a direct meter's rates, for rows that go with the old version."""
+    if not name.startswith(p4.RATES_PREFIX):
+        return False
+    owners = [table.name for table in schema.tables.values() if table.rates_table == name]
+    return any(not schema.has_the_rows_of(origin, owner) for owner in owners)
+
+
+def _cells_below(cell_count: int, rates: Items) -> Items:
+    return {key: value for key, value in rates.items() if items.numbers_in(key)[-1] < cell_count}

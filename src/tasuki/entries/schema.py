@@ -8,7 +8,7 @@ import msgspec
 
 from tasuki import p4
 from tasuki.entries import items
-from tasuki.entries.items import Kind, PackedCall, Space
+from tasuki.entries.items import SESSION_SPACES, Kind, PackedCall, Space
 from tasuki.entries.updates import Code, DefaultAction, Group, Member, Rejection, TableEntry, Update, Verb
 from tasuki.p4 import ActionProfile, Call, KeySignature, Masked, Match, Range, TableSignature
 from tasuki.p4.faults import shown, unknown
@@ -68,6 +68,22 @@ class Schema:
     @cached_property
     def profile_by_table(self) -> Mapping[str, ActionProfile]:
         return {table: profile for profile in self.profiles.values() for table in profile.tables}
+
+    @cached_property
+    def session_spaces(self) -> tuple[Space, ...]:
+        """One for each pipeline that clones."""
+        return tuple(space for space in SESSION_SPACES if space.name in self.tables)
+
+    def without_sessions(self) -> "Schema":
+        names = {space.name for space in SESSION_SPACES}
+        return replace(self, tables={name: each for name, each in self.tables.items() if name not in names})
+
+    def has_the_rows_of(self, origin: "Schema", table: str) -> bool:
+        """Say whether a key names the same row of a table here as in another version."""
+        old, new = origin.tables.get(table), self.tables.get(table)
+        if old is None or new is None:
+            return False
+        return (old.keys, old.has_const_entries) == (new.keys, new.has_const_entries)
 
     def program_default(self, table: str) -> Call | None:
         return items.unpack_calls([self.defaults[table]])[0] if table in self.defaults else None
@@ -134,6 +150,8 @@ class Schema:
         if isinstance(entity, TableEntry) and table in self.tables:
             if self.tables[table].keys != origin.tables[table].keys:
                 return "the table has other keys"
+            if self._lacks_the_cell(entity):
+                return f"the meter has only {self.tables[table].max_size} cells"
             if entity.member is not None or entity.group is not None:
                 old, new = origin.profile_by_table[table], self.profile_by_table.get(table)
                 if new is None or new.name != old.name:
@@ -148,6 +166,13 @@ class Schema:
             if old_names != [parameter.name for parameter in new_parameters]:
                 return f"action {call.action!r} has other parameters"
         return None
+
+    def _lacks_the_cell(self, row: TableEntry) -> bool:
+        """Say whether a row has the rates of a cell beyond the end of its meter."""
+        if not row.table.startswith(p4.RATES_PREFIX):
+            return False
+        is_direct = any(table.rates_table == row.table for table in self.tables.values())
+        return not is_direct and p4.rates_in(row.match, row.calls)[0] >= self.tables[row.table].max_size
 
     def _why_unsound(self, update: Update) -> Rejection | None:
         entity = update.entity

@@ -54,7 +54,8 @@ class Submission:
     """A version that a caller wants, known by the digest of its `document`.
 
     `fresh_id` becomes the deployment's id if the name is new. `restores` is the number of the earlier version
-    whose document this is, if that is what was asked for.
+    whose document this is, if that is what was asked for. `sent` is the digest of what the caller sent, if
+    the document was made from that. `kept_log` is that of a blob with the writes that it starts from.
     """
 
     name: str
@@ -67,6 +68,8 @@ class Submission:
     restores: int | None = None
     arrived_s: float | None = None
     message: str = ""
+    sent: str = ""
+    kept_log: str = ""
 
 
 @dataclass(frozen=True, slots=True)
@@ -136,7 +139,7 @@ class Admission:
         yield from until(lambda: name not in self._tenants_by_name)
         edit = self._edit(submission)
         if receipt := intent.earlier_answer(
-            self._now().state, name, edit.idempotency_key, document=edit.document, restores=edit.restores
+            self._now().state, name, edit.idempotency_key, document=edit.request, restores=edit.restores
         ):
             return receipt
         if submission.base_version not in (None, edit.version - 1):
@@ -167,7 +170,7 @@ class Admission:
         if isinstance(outcome, Refusal):
             return outcome
         version = outcome.versions[version_key(edit.deployment, edit.version)]
-        return Receipt(edit.document, edit.version, version.metadata_bytes, outcome.serial, edit.restores)
+        return Receipt(edit.request, edit.version, version.metadata_bytes, outcome.serial, edit.restores)
 
     def dry_run(self, submission: Submission) -> Procedure[Proposal | Refusal]:
         """Do all that `submit` does, but store nothing."""
@@ -219,6 +222,8 @@ class Admission:
             restores=submission.restores,
             arrived_s=submission.arrived_s,
             message=submission.message,
+            sent=submission.sent,
+            kept_log=submission.kept_log,
             read_s=self._now().now_s,
         )
 

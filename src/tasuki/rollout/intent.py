@@ -32,7 +32,7 @@ KEPT_RECEIPTS = 4096
 
 @dataclass(frozen=True, slots=True)
 class Edit:
-    """Who asked for a new version of which deployment. `document` is the digest of the request."""
+    """Who asked for a new version of which deployment. The digests are those of its `Submission`."""
 
     deployment: str
     name: str
@@ -46,6 +46,13 @@ class Edit:
     read_s: float | None = None
     split_s: float | None = None
     message: str = ""
+    sent: str = ""
+    kept_log: str = ""
+
+    @property
+    def request(self) -> str:
+        """The digest by which a repeat is known."""
+        return self.sent or self.document
 
 
 def _forget_receipts(state: State) -> None:
@@ -123,7 +130,7 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     if reasons := _retarget(situation, deployment, edit.version, build, placement):
         return Refusal(reasons)
     situation.update_deployment(deployment, version=edit.version, stuck=(), stuck_release=None)
-    _remember(situation, edit, build.chain.metadata_bytes)
+    _remember(situation, edit, build)
     return state
 
 
@@ -156,8 +163,19 @@ def _faults(
     return gate(situation.fabric, release.chain, release.placement, others, serving=placed(after))
 
 
-def _remember(situation: Situation, edit: Edit, metadata_bytes: int) -> None:
-    state = situation.state
+def _forget_versions(state: State, deployment: Deployment) -> None:
+    """Keep the latest versions, and those that packets may still meet, as they do during a pause."""
+    generations = state.generations_of(deployment.id)
+    running = [*state.releases_of(deployment), *(state.release(each.release) for each in generations)]
+    in_use = {release.version for release in running if release}
+    for key, version in list(state.versions.items()):
+        is_old = version.deployment == deployment.id and version.number <= deployment.version - KEPT_VERSIONS
+        if is_old and version.number not in in_use:
+            del state.versions[key]
+
+
+def _remember(situation: Situation, edit: Edit, build: Build) -> None:
+    state, metadata_bytes = situation.state, build.chain.metadata_bytes
     state.versions[version_key(edit.deployment, edit.version)] = Version(
         edit.deployment,
         edit.version,
@@ -169,10 +187,11 @@ def _remember(situation: Situation, edit: Edit, metadata_bytes: int) -> None:
         read_s=edit.read_s,
         split_s=edit.split_s,
         message=edit.message,
+        started_from=(build.catalog, edit.kept_log) if edit.kept_log else (),
     )
-    state.versions.pop(version_key(edit.deployment, edit.version - KEPT_VERSIONS), None)
+    _forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:
-        receipt = Receipt(edit.document, edit.version, metadata_bytes, state.next_serial(), edit.restores)
+        receipt = Receipt(edit.request, edit.version, metadata_bytes, state.next_serial(), edit.restores)
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
         if len(state.receipts) > KEPT_RECEIPTS:
             _forget_receipts(state)

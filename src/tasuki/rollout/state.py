@@ -24,7 +24,8 @@ class Version:
     """One acknowledged deployment. `document` is the digest of the request as it was sent.
 
     The times are those at which its phases ended (see `phases.py`). `detoured` are the other deployments
-    whose traffic had to leave a switch for it.
+    whose traffic had to leave a switch for it. If it did not start from the entries in its document,
+    `started_from` has the digests of its catalog and of its log as that was then, for an undo to go back to.
     """
 
     deployment: str
@@ -42,6 +43,7 @@ class Version:
     flipped_s: float | None = None
     detoured: frozenset[str] = frozenset()
     message: str = ""
+    started_from: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,7 +77,7 @@ class CarriedOut:
 class Build:
     """A version compiled into segments. `source` is the hash of its program, and the rest name blobs.
 
-    `lineage` is the number of the last version that brought its own entries, whose writes this one meets.
+    `lineage` names the log of the writes that it meets (see `writes/log.py`).
     """
 
     chain: Chain

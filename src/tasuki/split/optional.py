@@ -5,7 +5,7 @@ entries ask for no clone, they are left out. Many programs have one for a featur
 to refuse them would help nobody. Those from egress go first, since they need most.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import replace
 
 from tasuki import p4
@@ -20,18 +20,19 @@ def split_with_what_fits(
     load: Callable[[tuple[str, ...]], tuple[p4.Program, p4.Entries]],
     split_program: Callable[[p4.Program], Split | Refusal],
     previous: Split | None,
+    needed: Container[str] = (),
 ) -> tuple[p4.Program, p4.Entries, Split] | Refusal:
     """`load` is given what to do without: whole envelopes, or tables of sessions.
 
     What `previous` did without is not tried again, so that an edit is split only once. But a session brings
-    back the clones.
+    back the clones. The tables of sessions that are `needed` are never left out: writes have filled them.
     """
     program, entries = load(())
     tables = program.tables()
     sessions = [name for name in _PIPELINES if name in tables]
     optional = [p4.WHOLE_ENVELOPES] if p4.EGRESS_SESSIONS in tables else []
     if not any(entries.of(name).rows for name in sessions):
-        optional += sessions
+        optional += [name for name in sessions if name not in needed]
     earlier = _warnings_by_subject(previous.warnings if previous else ())
     left_out = {name: earlier[name] for name in optional if name in earlier}
     refusal: Refusal | None = None

@@ -10,9 +10,9 @@ rates         how fast a tenant may write
 ```
 """
 
-from tasuki.writes.deployment import DeploymentWrites, Keeping, Kept, Write, Written
-from tasuki.writes.log import compact
+from tasuki.writes.deployment import DeploymentWrites, Kept, Write, Written
+from tasuki.writes.log import compact, origin_of
 from tasuki.writes.rates import Rates
 from tasuki.writes.writer import Writer
 
-__all__ = ["DeploymentWrites", "Keeping", "Kept", "Rates", "Write", "Writer", "Written", "compact"]
+__all__ = ["DeploymentWrites", "Kept", "Rates", "Write", "Writer", "Written", "compact", "origin_of"]

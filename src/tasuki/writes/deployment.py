@@ -5,6 +5,7 @@ from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from tasuki.entries import (
+    CarryOver,
     Catalog,
     Change,
     CheckedUpdate,
@@ -14,7 +15,7 @@ from tasuki.entries import (
     Schema,
     Space,
     View,
-    base_to_keep,
+    carry_over,
     misfits,
 )
 from tasuki.entries.items import decode_changes, encode
@@ -61,20 +62,13 @@ class Written:
 class Kept:
     """The entries that a version keeps: their lineage, and an encoded catalog with the base to start from.
 
-    With no catalog, the base is the entries in the version's own request.
+    With no catalog, the base is the entries in the version's own request. `clones` names the tables of
+    sessions that its split may not leave out, since the log has sessions or could get some.
     """
 
     lineage: int
     catalog: bytes | None
-
-
-@dataclass(frozen=True, slots=True)
-class Keeping:
-    """Whether a version that follows `version` can keep its entries. With `misfits` it cannot."""
-
-    version: int
-    kept: Kept | None
-    misfits: Sequence[str] = ()
+    clones: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True, slots=True)
@@ -95,6 +89,7 @@ class DeploymentWrites:
     def __init__(self, deployment: str, stored: Stored) -> None:
         self.id = deployment
         self.revision = stored.head.revision
+        self._lineages_in_use: set[int] = set()
         self.logs = stored.logs
         self.feeding = Feeding(stored.head.revision, stored.logs)
         self.releases: list[Release] = []
@@ -105,11 +100,13 @@ class DeploymentWrites:
         self._opened: dict[int, _Opened] = {}
         self._versions: list[Version] = []
         """Those of `releases`, the latest first, once they are open."""
-        self._guards: dict[object, Version] = {}
+        self._coming: tuple[int, Schema] | None = None
+        """The lineage and the schema of the version that is being admitted, if it does not start afresh."""
+        self._branches = stored.head.branches
         self._decided: dict[int, dict[Space, list[Change]]] = {}
         self._saving: tuple[int, dict[int, Record]] | None = None
         self._to_store: StoreChanges = {}
-        self._is_head_stored = bool(stored.head.revision)
+        self._is_head_stored = stored.head != Head()
         self.live_since: deque[tuple[float, int]] = deque()
         """Some times, and the revision that was live at each."""
 
@@ -125,17 +122,20 @@ class DeploymentWrites:
         if releases != self.releases:
             self.releases, self._versions = releases, []
         in_use = [*planned, *filter(None, (state.release(each.release) for each in generations))]
-        lineages = {release.build.lineage for release in in_use}
-        for lineage in (self.logs.keys() | self._opened.keys()) - lineages:
+        lineages = self._lineages_in_use = {release.build.lineage for release in in_use}
+        coming = {self._coming[0]} if self._coming else set()
+        for lineage in (self.logs.keys() | self._opened.keys()) - lineages - coming:
             self._drop(lineage)
-        for lineage in lineages - self.writes.keys():
-            self.writes[lineage] = 0
+        for origin in set(map(log.origin_of, lineages)) - self.writes.keys():
+            self.writes[origin] = 0
             for forgotten in sorted(self.writes)[:-_COUNTED_LINEAGES]:
                 del self.writes[forgotten]
         for digest in self.catalogs.keys() - {release.build.catalog for release in self.releases}:
             del self.catalogs[digest]
 
     def _drop(self, lineage: int) -> None:
+        if self._saving and (unsaved := self._saving[1].pop(lineage, None)):
+            self._to_store[log.record_key(self.id, lineage, unsaved.revision)] = None
         for record in self.logs.pop(lineage, log.Log()).records:
             self._to_store[log.record_key(self.id, lineage, record.revision)] = None
         self._opened.pop(lineage, None)
@@ -221,14 +221,89 @@ class DeploymentWrites:
 
     # Keeping entries through an edit
 
-    def guard(self, holder: object, schema: Schema) -> Generator[None, None, Keeping]:
-        """Name the entries that a coming version could not keep. If none, see to it that this stays so."""
-        version, lineage = self.latest.version, self.latest.build.lineage
-        catalog, contents = self._opened[lineage].catalog, self._opened[lineage].contents
-        if found := (yield from misfits(contents, catalog.schema, schema, most=MOST_MISFITS_NAMED)):
-            return Keeping(version, None, found)
-        self._guards[holder] = Version("the version that is being admitted", schema, lineage, contents)
-        return Keeping(version, Kept(lineage, base_to_keep(catalog, contents, schema).encode()))
+    def misfits(self, schema: Schema) -> Generator[None, None, list[str]]:
+        """Name some of the present entries that a version with this schema could not keep."""
+        opened = self._opened[self.latest.build.lineage]
+        return misfits(opened.contents, opened.catalog.schema, schema, most=MOST_MISFITS_NAMED)
+
+    @property
+    def has_sessions(self) -> bool:
+        """Whether the latest version has a clone session."""
+        contents = self._opened[self.latest.build.lineage].contents
+        return any(contents.spaces[space] for space in self.schema.session_spaces)
+
+    def carry_over(self, schema: Schema) -> Generator[None, None, Kept]:
+        """Work out what a version with no `misfits` starts from. Nothing changes."""
+        lineage = self.latest.build.lineage
+        carried = yield from carry_over(self._opened[lineage].catalog, self._opened[lineage].contents, schema)
+        return Kept(lineage, carried.catalog.encode())
+
+    def keep_for(self, schema: Schema) -> Generator[None, None, Kept]:
+        """Give the present entries to a coming version with no `misfits`, and every write from now on too.
+
+        All that is decided must be durable. A write must fit that version as well, until `end_admission`.
+        """
+        lineage = self.latest.build.lineage
+        old, contents, records = (
+            self._opened[lineage].catalog,
+            self._opened[lineage].contents,
+            self._log_of(lineage),
+        )
+        past = set(self.logs[lineage].last_changed)
+        for version in self._versions:
+            if version.lineage == lineage:
+                past.update(version.schema.tables)
+        carried = yield from carry_over(old, contents, schema)
+        if carried.needs_a_branch(past):
+            lineage = self._branch(lineage, schema, _still_true(records, carried))
+            self._opened[lineage] = _Opened(carried.catalog, Contents())
+            self._rewrite(lineage, carried.rewritten)
+            self._opened[lineage] = _Opened(
+                carried.catalog, (yield from self._replay(lineage, carried.catalog))
+            )
+        self._coming = lineage, schema
+        return Kept(lineage, carried.catalog.encode())
+
+    def restore_for(self, version: int, schema: Schema, records: list[Record]) -> int:
+        """Return a lineage for a coming version, with the log that an earlier version started from."""
+        return self._branch(version, schema, records)
+
+    def refuse_sessions(self) -> None:
+        """Note that the coming version may leave its clones out, and so could not keep a session."""
+        if self._coming:
+            self._coming = self._coming[0], self._coming[1].without_sessions()
+
+    def end_admission(self) -> None:
+        """The coming version is among `releases` by now, or never will be."""
+        coming, self._coming = self._coming, None
+        if coming and coming[0] not in self._lineages_in_use:
+            self._drop(coming[0])
+
+    def snapshot(self, lineage: int) -> bytes:
+        """Encode a lineage's whole log, for `restore_for`."""
+        return log.encode_records(self._log_of(lineage))
+
+    def _log_of(self, lineage: int) -> list[Record]:
+        return [record for record in self._all_records(lineage) if record.changes]
+
+    def _branch(self, lineage: int, schema: Schema, records: list[Record]) -> int:
+        """Begin a lineage with these records. No version may name it before the next save has returned."""
+        self._branches += 1
+        branch = log.branch_number(lineage, self._branches)
+        self._coming = branch, schema
+        self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
+        for record in records:
+            self.logs[branch].append(record)
+            self._to_store[log.record_key(self.id, branch, record.revision)] = encode(record)
+        return branch
+
+    def _rewrite(self, lineage: int, spaces: Mapping[Space, Mapping[bytes, bytes]]) -> None:
+        changes = {}
+        for space, held in spaces.items():
+            if held:
+                changes[space] = [Change(key, value) for key, value in held.items()]
+        if changes:
+            self._note(self._next_revision(), {lineage: changes})
 
     @property
     def has_writes(self) -> bool:
@@ -250,9 +325,6 @@ class DeploymentWrites:
         earlier = [lineage for lineage in self.writes if lineage < version]
         return self.writes[max(earlier)] if earlier else 0
 
-    def unguard(self, holder: object) -> None:
-        self._guards.pop(holder, None)
-
     # Deciding
 
     def decide(self, write: Write) -> Generator[None, None, Written]:
@@ -264,7 +336,7 @@ class DeploymentWrites:
         if self.feeding.is_ahead:
             raise UnavailableError("A switch has seen later writes than the store holds. Nothing may change.")
         latest, transaction = self.latest, self._transaction()
-        revision = self.revision + (1 if (self.revision + 1) % REVISIONS else 2)  # To a packet, that is none.
+        revision = self._next_revision()
         rejections: dict[int, Rejection] = {}
         try:
             for index, update in enumerate(write.updates):
@@ -282,17 +354,22 @@ class DeploymentWrites:
             raise
         if changes := transaction.changes():
             self._note(revision, changes)
-            self.writes[latest.build.lineage] += 1
+            self.writes[log.origin_of(latest.build.lineage)] += 1
             if write.key:
                 receipt = Receipt(write.request, latest.version, revision, rejections)
                 self._receipts[write.key] = receipt
                 self._to_store[log.receipt_key(self.id, write.key)] = encode(receipt)
         return Written(latest.version, self.revision, rejections)
 
+    def _next_revision(self) -> int:
+        return self.revision + (1 if (self.revision + 1) % REVISIONS else 2)  # To a packet, that is none.
+
     def _transaction(self) -> JointTransaction:
-        latest, *older = self._versions
-        guards = [guard for guard in self._guards.values() if guard.lineage == latest.lineage]
-        return JointTransaction(latest, older + guards)
+        latest, *others = self._versions
+        if self._coming and (opened := self._opened.get(self._coming[0])):
+            lineage, schema = self._coming
+            others.append(Version("the version that is being admitted", schema, lineage, opened.contents))
+        return JointTransaction(latest, others)
 
     def _note(self, revision: int, changes: Mapping[int, Mapping[Space, list[Change]]]) -> None:
         self.revision = revision
@@ -312,7 +389,9 @@ class DeploymentWrites:
             changes[log.record_key(self.id, lineage, record.revision)] = encode(record)
         if changes or self.revision > self.feeding.revision:
             floors = {lineage: each.floor for lineage, each in self.logs.items() if each.floor}
-            changes[log.head_key(self.id)] = encode(Head(self.revision, floors, dict(self.writes)))
+            changes[log.head_key(self.id)] = encode(
+                Head(self.revision, floors, dict(self.writes), self._branches)
+            )
             self._is_head_stored = True
         return changes
 
@@ -335,3 +414,13 @@ class DeploymentWrites:
             if self._receipts[key].revision <= floor:
                 del self._receipts[key]
                 self._to_store[log.receipt_key(self.id, key)] = None
+
+
+def _still_true(records: list[Record], carried: CarryOver) -> list[Record]:
+    """Return a log without its changes to the spaces that a version is cut off from."""
+    kept = []
+    for record in records:
+        changes = {space: each for space, each in record.changes.items() if space not in carried.cut_off}
+        if changes:
+            kept.append(Record(record.revision, changes))
+    return kept

@@ -2,6 +2,9 @@
 
 A *lineage* begins with a version that brings its own entries, and goes on through those that keep them. Its
 present entries are that version's, with the log applied. The log is also what a new host catches up from.
+
+A lineage has the number of the version that began it. A version that keeps the entries but cannot share the
+log (see `entries/keeping.py`) gets a *branch*, which is a lineage with a number that was never used before.
 """
 
 from bisect import bisect_right
@@ -21,10 +24,29 @@ RECORD_OVERHEAD_BYTES = 128
 _LEAST_COMPACTED_BYTES = 4 << 10
 _MERGED_CHANGES = 2000
 _revision_of = attrgetter("revision")
+_VERSION_BITS = 32
+
+
+def branch_number(lineage: int, count: int) -> int:
+    """Number a deployment's branch, which is its `count`th, so that `origin_of` it is that of `lineage`."""
+    return origin_of(lineage) | count << _VERSION_BITS
+
+
+def origin_of(lineage: int) -> int:
+    """Return the number of the version that brought a lineage's entries."""
+    return lineage % (1 << _VERSION_BITS)
 
 
 def record_of(revision: int, changes: Changes) -> Record:
     return Record(revision, {space: encode(each) for space, each in changes.items() if each})
+
+
+def encode_records(records: Sequence[Record]) -> bytes:
+    return encode(records)
+
+
+def decode_records(blob: bytes) -> list[Record]:
+    return msgspec.msgpack.decode(blob, type=list[Record])
 
 
 def tables_in(record: Record) -> set[str]:
@@ -116,11 +138,15 @@ PREFIX = "entries:"
 
 
 class Head(msgspec.Struct, frozen=True):
-    """A deployment's last revision, and each lineage's floor and number of writes while it was the latest."""
+    """A deployment's last revision, each lineage's floor, and how many branches have been made.
+
+    `writes` counts those made to the latest version, by the origin of its lineage.
+    """
 
     revision: int = 0
     floors: Mapping[int, int] = {}
     writes: Mapping[int, int] = {}
+    branches: int = 0
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):

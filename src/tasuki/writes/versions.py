@@ -9,12 +9,13 @@ from tasuki.entries import (
     CheckedUpdate,
     Code,
     Contents,
+    Kind,
     Rejection,
     Schema,
     Space,
     Transaction,
 )
-from tasuki.entries.items import body_in, order_in, value_of
+from tasuki.entries.items import SESSION_SPACES, body_in, order_in, value_of
 
 _ITEMS_IN_A_STEP = 500
 _MOST_ITEMS = 2 * MOST_UPDATES
@@ -52,6 +53,8 @@ class JointTransaction:
         marks = [len(transaction.steps) for transaction in self._transactions.values()]
         done = len(own.steps)
         rejection = own.apply(update, self._latest.schema, order)
+        if rejection is None and update.space in SESSION_SPACES:
+            self._log_in_both_pipelines(update)
         while rejection is None:
             rejection = self._repeat(own.steps[done:]) if self._others else None
             done = len(own.steps)
@@ -73,10 +76,21 @@ class JointTransaction:
         """Return what has changed, by lineage."""
         return {lineage: each.changes() for lineage, each in self._transactions.items() if each.steps}
 
+    def _log_in_both_pipelines(self, update: CheckedUpdate) -> None:
+        """Write a session to the pipeline that makes no clones too, since it may in another version."""
+        value = self._own.contents.get(update.space, update.key)
+        for space in SESSION_SPACES:
+            if space not in self._latest.schema.session_spaces:
+                self._own.put(space, update.key, value)
+
     def _repeat(self, steps: Iterable[tuple[Space, bytes, bytes | None, bytes | None]]) -> Rejection | None:
         for space, key, _, value in steps:
-            for transaction in self._transactions.values():
-                if transaction is not self._own:
+            passed_over = self._with_other_rows(space) if value is None else {}
+            if (version := passed_over.get(self._latest.lineage)) is not None:
+                why = f"it does not fit {version.label}: the table has other keys, or const entries"
+                return Rejection(Code.FAILED_PRECONDITION, why)
+            for lineage, transaction in self._transactions.items():
+                if transaction is not self._own and lineage not in passed_over:
                     old = transaction.contents.get(space, key)
                     in_old_order = value_of(order_in(old), body_in(value)) if old and value else value
                     transaction.put(space, key, in_old_order)
@@ -85,8 +99,24 @@ class JointTransaction:
                     return rejection
         return None
 
+    def _with_other_rows(self, space: Space) -> dict[int, Version]:
+        """Find, by lineage, the versions in which a row's key would name some other row, or a const one."""
+        found = {}
+        for version in self._others if space.kind is Kind.ROW and space not in SESSION_SPACES else ():
+            schema = version.schema
+            if space.name in schema.tables and not schema.has_the_rows_of(self._latest.schema, space.name):
+                found[version.lineage] = version
+        return found
+
     def _why_unfit(self, version: Version, space: Space, key: bytes, value: bytes) -> Rejection | None:
         origin, schema = self._latest.schema, version.schema
+        if space in SESSION_SPACES:
+            if not schema.session_spaces:
+                return Rejection(
+                    Code.FAILED_PRECONDITION, f"it does not fit {version.label}: it has no clones"
+                )
+            if space not in origin.session_spaces or space not in schema.session_spaces:
+                return None
         if (version, space) not in self._differs:
             self._differs[version, space] = not schema.allows_all_of(origin, space)
         if self._differs[version, space] and (why := schema.why_unfit(origin, space, key, body_in(value))):

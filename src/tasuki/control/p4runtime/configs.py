@@ -15,6 +15,7 @@ from tasuki.control.http.routes import submissions
 from tasuki.control.inspection import arrays
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pipeline_configs import program_in, with_config, with_settings
+from tasuki.digests import digest
 from tasuki.errors import ConflictError
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import intent
@@ -68,8 +69,9 @@ async def _submit(switch: Switch, request: p4r.SetForwardingPipelineConfigReques
     if request.action == _Set.VERIFY_AND_SAVE:
         await _set_paused(switch, paused=True)
     if request.action != _Set.VERIFY:
+        sent = digest(b"%d %b" % (request.action, request.config.SerializeToString()))
         await submissions.submit_version(
-            context, before.name, body, key or None, before.version, message=_MESSAGE
+            context, before.name, body, key or None, before.version, message=_MESSAGE, of=before.id, sent=sent
         )
 
 
@@ -86,7 +88,7 @@ async def add_settings(switch: Switch, settings: p4.Settings) -> None:
         if body is not None:
             _require_unpaused(switch)
             await submissions.submit_version(
-                context, before.name, body, None, before.version, message=_SETTINGS_MESSAGE
+                context, before.name, body, None, before.version, message=_SETTINGS_MESSAGE, of=before.id
             )
         version = switch.deployment.version
         while leader.entries.oldest_version(before.id) < version:

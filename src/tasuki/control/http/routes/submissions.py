@@ -4,7 +4,6 @@ import asyncio
 import secrets
 import time
 from dataclasses import replace
-from functools import partial
 from typing import Annotated
 
 from fastapi import APIRouter, Header, Path, Query, Request, Response
@@ -14,12 +13,11 @@ from tasuki.control import views
 from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
 from tasuki.control.http.openapi import DEPLOYMENT_BODY
 from tasuki.control.leader import Document
-from tasuki.control.pipeline_configs import with_settings_kept
 from tasuki.control.request import check_deliveries
-from tasuki.control.submitting import submit
+from tasuki.control.submitting import dry_run, submit
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
-from tasuki.rollout import Deployment, Submission, intent, reconciler, version_key
+from tasuki.rollout import Submission, intent, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=SubmissionRoute)
 
@@ -74,7 +72,14 @@ async def restore_version(
         body = await context.leader.blobs.get(version.document)
         message = f"Back to version {number}."
         return await submit_version(
-            context, name, body, idempotency_key, base_version, message=message, restores=number
+            context,
+            name,
+            body,
+            idempotency_key,
+            base_version,
+            message=message,
+            restores=number,
+            of=deployment.id,
         )
     # To restore the oldest version that is kept pushes it out, and the request must still be safe to repeat.
     key = _own_key(context, idempotency_key) if 0 < number < deployment.version else None
@@ -88,7 +93,7 @@ async def restore_version(
 async def plan_deployment(name: Name, request: Request, context: Context) -> api.Plan:
     """What submitting this would do, or every reason why it would be refused. Nothing changes."""
     wanted, document = await _read(context, name, await request.body())
-    tried = await submit(context.leader, reconciler.DryRun, wanted, document)
+    tried = await dry_run(context.leader, wanted, document)
     plan = await asyncio.to_thread(views.plan, context.situation, wanted.name, tried.outcome, context.tenant)
     return plan.model_copy(update={"discarded_writes": tried.discarded_writes})
 
@@ -96,7 +101,7 @@ async def plan_deployment(name: Name, request: Request, context: Context) -> api
 async def verify(context: RequestContext, name: str, body: bytes) -> None:
     """Raise what submitting this would raise, and change nothing."""
     wanted, document = await _read(context, name, body)
-    outcome = (await submit(context.leader, reconciler.DryRun, wanted, document)).outcome
+    outcome = (await dry_run(context.leader, wanted, document)).outcome
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)
         raise api.RefusedError(f"{wanted.name} would be refused. {reasons[0].message}", reasons)
@@ -106,8 +111,6 @@ async def _read(context: RequestContext, name: str, body: bytes) -> tuple[Submis
     """Parse a document, and check the addresses in it. All other checks are the reconciler's."""
     name, caller = context.full_name(name), context.caller
     document = await context.leader.read(name, body, caller.tenant)
-    if document.request.keep_entries and (known := context.state.named(name)):
-        document = await _with_settings_kept(context, known, body) or document
     service = document.request.service
     check_endpoints(service, context.situation.fabric)
     receivers = context.server.settings.deliver_to_networks
@@ -117,17 +120,6 @@ async def _read(context: RequestContext, name: str, body: bytes) -> tuple[Submis
     fresh_id = f"{name}@{secrets.token_hex(4)}"
     wanted = Submission(name, service, document.request.digest, caller, fresh_id, arrived_s=context.arrived_s)
     return wanted, document
-
-
-async def _with_settings_kept(context: RequestContext, known: Deployment, body: bytes) -> Document | None:
-    """Read a document again with the settings that its kept entries need, if it lacks any."""
-    leader, tenant = context.leader, context.tenant
-    latest = context.state.versions.get(version_key(known.id, known.version))
-    if latest is None or tenant not in (None, known.tenant):
-        return None
-    earlier = await leader.blobs.get(latest.document)
-    extended = await leader.workers.run(partial(with_settings_kept, earlier, body), tenant)
-    return await leader.read(known.name, extended, tenant) if extended else None
 
 
 def _own_key(context: RequestContext, key: str | None) -> str | None:
@@ -144,8 +136,14 @@ async def submit_version(
     *,
     message: str,
     restores: int | None = None,
+    of: str | None = None,
+    sent: str | None = None,
 ) -> api.Acknowledgement:
-    """Return once the version is durable. A refusal is raised."""
+    """Return once the version is durable. A refusal is raised.
+
+    If the body was made from a deployment's own, `of` is that deployment's id, and `sent` may be the digest
+    of what the caller sent instead.
+    """
     (wanted, document), caller = await _read(context, name, body), context.caller
     wanted = replace(
         wanted,
@@ -153,8 +151,9 @@ async def submit_version(
         base_version=base_version,
         restores=restores,
         message=message,
+        sent=sent or wanted.document,
     )
-    submitted = await submit(context.leader, reconciler.Submit, wanted, document)
+    submitted = await submit(context.leader, wanted, document, of=of)
     outcome = submitted.outcome
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)

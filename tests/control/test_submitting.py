@@ -1,0 +1,225 @@
+"""Writes, edits, undos and deletions that race each other, put in order by holding a compile back."""
+
+import asyncio
+import contextlib
+import json
+from dataclasses import dataclass, replace
+
+import httpx
+import pytest
+
+from tasuki import p4
+from tasuki.control.builds import compile_version
+from tasuki.control.http.context import ServerContext
+from tasuki.control.http.server import create_app
+from tasuki.control.leader import Leader
+from tasuki.control.settings import OrchestratorSettings
+from tasuki.control.workers import Workers
+from tasuki.entries import TableEntry, Update, Verb
+from tasuki.fabric import Refusal
+from tasuki.place import Network, first_limits
+from tasuki.rollout import CompileJob, State
+from tasuki.store import campaign, open_store
+from tasuki.wire.directory import Address, Directory
+from tests.control.test_leader import ASLEEP
+from tests.support import externs
+from tests.support.cluster import FABRIC
+from tests.support.keyrings import keyring
+from tests.support.p4runtime import document
+from tests.support.programs import replicating, samples
+from tests.support.programs.lab import OLD_RULE, Shape, route, rule
+from tests.support.waiting import until
+
+PATH = "/v1/deployments/app"
+PLAIN, NO_OLD_RULE = Shape(), Shape(has_old_rule=False)
+
+
+class HeldWorkers(Workers):
+    """While it `holds`, a compile waits before it begins."""
+
+    def __init__(self) -> None:
+        super().__init__(FABRIC, preload=[], splitters=2)
+        self.holds, self.held = False, 0
+
+    async def run(self, job, tenant, **options):
+        if getattr(job, "func", None) is compile_version:
+            self.held += 1
+            await until(lambda: not self.holds)
+            self.held -= 1
+        return await super().run(job, tenant, **options)
+
+
+@dataclass
+class App:
+    """A leader with no nodes, so that versions are acknowledged and never go live."""
+
+    leader: Leader
+    http: httpx.AsyncClient
+
+    async def put(self, keys: dict, *, path: str = PATH, method: str = "PUT", key: str | None = None):
+        headers = {"Idempotency-Key": key} if key else {}
+        return await self.http.request(method, path, content=document(100, **keys), headers=headers)
+
+    async def write(self, *, key: str | None = None, **sections) -> httpx.Response:
+        headers = {"Idempotency-Key": key} if key else {}
+        return await self.http.post(f"{PATH}/entries", json=sections, headers=headers)
+
+    async def rows(self) -> list[dict]:
+        return (await self.http.get(f"{PATH}/entries")).json()["table_entries"]
+
+    async def begin(self, request) -> asyncio.Task:
+        """Start a request, and return once it is about to be compiled."""
+        self.leader.workers.holds = True
+        task = asyncio.create_task(request)
+        await until(lambda: self.leader.workers.held)
+        return task
+
+    async def let_in(self, request) -> asyncio.Task:
+        """Start a request, and give it the time to get as far as it can. It may have to wait."""
+        task = asyncio.create_task(request)
+        await asyncio.wait([task], timeout=1)
+        return task
+
+    def go_on(self) -> None:
+        self.leader.workers.holds = False
+
+    async def write_session(self):
+        (row,) = p4.rows_for(p4.CloneSession(1, (p4.Replica(2),)), [p4.INGRESS_SESSIONS]).values()
+        entry = TableEntry(p4.INGRESS_SESSIONS, row.match, calls=row.calls)
+        return await self.leader.entries.write("app", [Update(Verb.INSERT, entry)], atomic=True)
+
+
+@pytest.fixture
+async def app(tmp_path):
+    directory = Directory({}, {"c": Address("127.0.0.1", 1)}, {"a": Address("127.0.0.1", 2)}, keyring())
+    settings = OrchestratorSettings("a", FABRIC, directory, f"sqlite:{tmp_path / 'db'}", repr)
+    async with open_store(settings.store_url) as store:
+        term = await campaign(store, "a", "127.0.0.1:2", timing=ASLEEP)
+        with contextlib.closing(HeldWorkers()) as workers:
+            context = ServerContext(settings, store)
+            context.leader = Leader(term, Network(FABRIC), settings, workers, State(), {})
+            running = asyncio.create_task(context.leader.run())
+            transport, headers = httpx.ASGITransport(create_app(context)), {"Authorization": "Bearer token"}
+            async with httpx.AsyncClient(transport=transport, base_url="http://a", headers=headers) as http:
+                yield App(context.leader, http)
+            running.cancel()
+            await asyncio.gather(running, return_exceptions=True)
+        await term.resign()
+
+
+def cloning(wide_bits: int, **keys) -> dict:
+    """Return a program whose clone from ingress must keep so many bits, and whose ingress must be cut."""
+    wide = p4.Field("wide", "bits")
+    ingress = [p4.Assign(p4.EGRESS_SPEC, p4.Const(2)), replicating.request(replicating.CLONE)]
+    egress = [p4.Assign(samples.OUT, wide), replicating.request(replicating.CLONE)]
+    source = replicating.simple_program(ingress, egress)
+    headers = {**source.headers, "wide": samples.header("wide", bits=wide_bits)}
+    program = json.loads(replicating.document(replace(source, headers=headers)))
+    return {"program": program, "p4info": None, "cpu_port": None, **keys}
+
+
+def special_kinds(*members: int) -> dict:
+    return {"value_set_entries": [{"value_set": "Parse.special_kinds", "members": members}]}
+
+
+async def test_the_first_write_since_an_edit_outlasts_an_undo_that_it_races(app):
+    await app.put(PLAIN.keys(route(1, 11)))
+    await app.put(NO_OLD_RULE.keys(route(1, 66)))
+    undoing = await app.begin(app.http.post(f"{PATH}/versions/1/restore"))
+    writing = await app.let_in(app.write(insert=[route(2, 22)]))
+    app.go_on()
+    assert ((await undoing).status_code, (await writing).status_code) == (200, 200)
+    assert await app.rows() == [route(1, 11), route(2, 22)]
+
+
+async def test_an_undo_that_waited_behind_a_deletion_does_not_bring_the_deployment_back(app):
+    await app.put(PLAIN.keys())
+    editing = await app.begin(app.put(NO_OLD_RULE.keys()))
+    undoing = await app.let_in(app.http.post(f"{PATH}/versions/1/restore"))
+    assert (await app.http.delete(PATH)).status_code == 204
+    app.go_on()
+    await editing
+    assert (await undoing).status_code == 404
+    assert app.leader.state.named("app") is None
+
+
+async def test_an_edit_keeps_the_value_set_that_the_edit_ahead_of_it_fills(app):
+    await app.put(externs.KEYS | {"entries": special_kinds(1)})
+    filling = await app.begin(app.put(externs.KEYS | {"entries": special_kinds(2), "keep_entries": True}))
+    keeping = await app.let_in(app.put(externs.KEYS | {"keep_entries": True}))
+    app.go_on()
+    assert [(await each).json()["version"] for each in (filling, keeping)] == [2, 3]
+    body = await app.leader.blobs.get(list(app.leader.state.versions.values())[-1].document)
+    assert json.loads(body)["entries"]["value_set_entries"][0]["members"] == [2]
+
+
+async def test_a_write_must_fit_an_edit_whose_caller_has_given_up(app):
+    await app.put(PLAIN.keys())
+    editing = await app.begin(app.put(NO_OLD_RULE.keys(keep_entries=True)))
+    editing.cancel()
+    await asyncio.wait([editing])
+    assert (await app.write(insert=[rule(1, OLD_RULE)])).status_code == 409
+    app.go_on()
+    await until(lambda: app.leader.state.named("app").version == 2)
+
+
+async def test_a_write_beside_an_edit_that_takes_a_branch_is_kept(app):
+    await app.put(PLAIN.keys(route(1, 5), rule(1, 7)))
+    await app.write(delete=[route(1)])
+    editing = await app.begin(app.put(Shape(has_const_routes=True).keys(keep_entries=True)))
+    assert (await app.write(insert=[rule(2, 8)], modify=[rule(1, 9)])).status_code == 200
+    app.go_on()
+    assert (await editing).status_code == 200
+    assert await app.rows() == [rule(1, 9), rule(2, 8)]
+
+
+async def test_a_dry_run_refuses_no_write(app):
+    await app.put(PLAIN.keys())
+    planning = await app.begin(
+        app.put(NO_OLD_RULE.keys(keep_entries=True), path=f"{PATH}/plan", method="POST")
+    )
+    assert (await app.write(insert=[rule(1, OLD_RULE)])).status_code == 200
+    app.go_on()
+    await planning
+
+
+@pytest.mark.parametrize("is_racing", [False, True])
+async def test_an_edit_is_refused_rather_than_leave_out_the_clones_of_a_written_session(app, is_racing):
+    await app.put(cloning(8))
+    if not is_racing:
+        await app.write_session()
+    editing = await app.begin(app.put(cloning(4096, keep_entries=True)))
+    if is_racing:
+        assert not (await app.write_session()).rejections
+    app.go_on()
+    assert (await editing).status_code == 409
+
+
+async def test_a_version_that_is_split_again_keeps_its_clones(app):
+    await app.put(cloning(8))
+    state = app.leader.state
+    build, (version,) = state.target(state.named("app")).build, state.versions.values()
+    limits = replace(first_limits(app.leader.network, build.chain.service), carried_budget_bytes=0)
+    job = CompileJob(
+        version.deployment, "app", 1, version.document, limits, (build,), 0.2, may_keep_split=False
+    )
+    outcome = await app.leader._compile(job, None, None)
+    assert isinstance(outcome, Refusal)
+
+
+async def test_a_repeated_edit_is_known_by_what_was_sent(app):
+    await app.put(externs.KEYS)
+    keeping = externs.KEYS | {"keep_entries": True}
+    first = await app.put(keeping, key="k")
+    await app.put(keeping | {"entries": special_kinds(5)})
+    assert (await app.put(keeping, key="k")).json() == first.json()
+
+
+@pytest.mark.xfail(reason="A write is checked before its receipt is sought.", strict=True)
+async def test_a_repeated_write_is_known_though_it_no_longer_fits(app):
+    await app.put(PLAIN.keys())
+    first = await app.write(insert=[rule(1, OLD_RULE)], key="k")
+    await app.write(delete=[rule(1)])
+    await app.put(NO_OLD_RULE.keys(keep_entries=True))
+    assert (await app.write(insert=[rule(1, OLD_RULE)], key="k")).json() == first.json()
+    assert (await app.write(insert=[rule(2, 5)], key="k")).status_code == 422

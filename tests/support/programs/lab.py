@@ -1,0 +1,86 @@
+"""A program whose packets show which rows they met, in the shapes that edits give it."""
+
+import json
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+from tasuki import p4
+from tasuki.p4 import Assign, Const, Param, op
+from tests.support.programs import replicating, samples
+from tests.support.programs.replicating import CLONE, RID, SESSION, request
+from tests.support.programs.samples import OUT, SUM, A, B
+
+CONST_ROUTES = {1: 11, 2: 22}
+OLD_RULE = 0xDEAD
+NO_CLONE, INGRESS_CLONE, EGRESS_CLONE = range(3)
+
+
+@dataclass(frozen=True)
+class Shape:
+    """`routes` is exact, and `rules` ternary. With a `rules_size` of 0 there is no such table.
+
+    A frame's `b` asks for a clone to session 1, from ingress or egress, if the program has it in `clones`.
+    """
+
+    has_const_routes: bool = False
+    route_mask: int | None = None
+    rules_size: int = 8
+    has_old_rule: bool = True
+    clones: tuple[int, ...] = ()
+
+    def program(self) -> dict:
+        value = (p4.Parameter("value", 16),)
+        const = [p4.Entry((p4.Masked(k, 0xFF),), (p4.Call("route", (v,)),)) for k, v in CONST_ROUTES.items()]
+        routes = p4.Table(
+            "routes",
+            (p4.Key("a", A, "exact", self.route_mask),),
+            (p4.Action("route", value, (Assign(OUT, Param(0)),)),),
+            None,
+            "rules" if self.rules_size else "leave",
+            max_size=8,
+            const_entries=tuple(const if self.has_const_routes else ()),
+        )
+        actions = [p4.Action("rule", value, (Assign(SUM, Param(0)),))]
+        actions += [p4.Action("old_rule", (), (Assign(SUM, Const(OLD_RULE)),))] * self.has_old_rule
+        rules = p4.Table(
+            "rules", (p4.Key("a", A, "ternary"),), tuple(actions), None, "leave", self.rules_size
+        )
+        leave: list[p4.Statement] = [Assign(p4.EGRESS_SPEC, Const(2))]
+        egress: list[p4.Statement] = [Assign(samples.S, RID), Assign(SESSION, Const(1))]
+        if INGRESS_CLONE in self.clones:
+            leave += [Assign(SESSION, Const(1)), p4.If(op("==", B, INGRESS_CLONE), (request(CLONE),))]
+        if EGRESS_CLONE in self.clones:
+            is_asked = op("and", op("==", B, EGRESS_CLONE), op("==", p4.INSTANCE_TYPE, 0))
+            egress.append(p4.If(is_asked, (request(CLONE),)))
+        ingress = samples.pipeline(routes, *[rules] * bool(self.rules_size), samples.step("leave", *leave))
+        program = replace(replicating.simple_program([], egress), ingress=ingress, arrays={})
+        return json.loads(replicating.document(program))
+
+    def keys(self, *rows: dict, **keys) -> dict:
+        """Return the keys of a deployment's document that run this program with these rows."""
+        entries = {"table_entries": list(rows), **keys.pop("entries", {})}
+        return {"program": self.program(), "entries": entries, "p4info": None, "cpu_port": None, **keys}
+
+
+class Met(NamedTuple):
+    """`instance` is a clone's, and 0 for the packet itself."""
+
+    route: int
+    rule: int
+    instance: int = 0
+
+
+def met_by(frame: bytes) -> Met:
+    return Met(int.from_bytes(frame[5:13]), int.from_bytes(frame[13:15]), frame[3])
+
+
+def route(key: int, value: int = 0) -> dict:
+    return {"table": "routes", "match": {"a": key}, "action_name": "route", "action_params": {"value": value}}
+
+
+def rule(key: int, value: int = 0, *, mask: int = 0xFF) -> dict:
+    """All have one priority, so that the earlier of two wins."""
+    call = {"action_name": "rule", "action_params": {"value": value}}
+    if value == OLD_RULE:
+        call = {"action_name": "old_rule", "action_params": {}}
+    return {"table": "rules", "match": {"a": [key, mask]}, "priority": 1, **call}
