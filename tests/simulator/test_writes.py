@@ -94,3 +94,23 @@ def test_a_dead_rack_holds_writes_up_only_if_it_could_run_the_whole_program_by_i
         world.tick(lambda value=value: world.leader.write(deployment.id, {("repeated", 0): value}))
     could_be_running = all(uplinks.intersection(copies) for copies in hosts)
     assert world.promises.answered[deployment.id] > 40 or could_be_running
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_write_is_answered_while_a_rack_that_is_cut_off_could_stamp_the_old_entries(seed):
+    world = WritingWorld(seed, Weather(edits=0, maintenance=0))
+    world.settle()
+    world.tick(world._edit)
+    world.settle()
+    [deployment] = world.leader.state.deployments.values()
+    [route, *_] = [each for each in world.leader.state.current(deployment.id).routing.routes if each.share]
+    ports = world.leader.state.target(deployment).chain.service.ports
+    side = {port.endpoint for port in ports if port.port == route.from_port}.union(route.path[: route.runs[0] + 1])
+    world.out_of_reach |= side
+    world.wiring.cut |= {frozenset((a, b)) for a in side for b in world.fabric.neighbours[a] if b not in side}
+    for value in range(1, 80):
+        world.tick(world.send_packets)
+        world.tick(lambda value=value: world.leader.write(deployment.id, {("repeated", 0): value}))
+    world.out_of_reach.clear()
+    world.wiring.cut.clear()
+    world.settle()  # Each packet is checked as it is delivered.

@@ -29,7 +29,7 @@ from tasuki.rollout import forecast, intent, reconciler, restoring, stopping, te
 from tasuki.rollout.accounts import add_cells, owner_of, packet_counts
 from tasuki.rollout.admission import Caller, Proposal, Submission
 from tasuki.rollout.freshness import Freshness
-from tasuki.rollout.generations import admits_packets
+from tasuki.rollout.generations import admits_packets, still_carrying
 from tasuki.rollout.jobs import (
     CallJob,
     Compiled,
@@ -128,6 +128,7 @@ __all__ = [
     "phases_of",
     "reconciler",
     "restoring",
+    "still_carrying",
     "stopping",
     "tenancy",
     "version_key",

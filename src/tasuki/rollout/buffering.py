@@ -275,11 +275,10 @@ def _may_wait_in_vain(situation: Situation, generation: Generation, group: _Grou
 
 
 def _silent_switches(situation: Situation) -> frozenset[str]:
-    """Return the switches that have lately fallen silent, and would carry traffic if they woke."""
+    """Return the switches that are silent, and would carry traffic if they woke."""
     leaving = situation.state.may_drop().union(situation.switches_in(AdminState.DRAINED))
-    recently_s = situation.now_s - situation.policy.wait_for_silent_s
-    silent = {name for name, since_s in situation.observed.down.items() if since_s > recently_s}
-    return frozenset(silent.intersection(situation.fabric.switches) - leaving - situation.observed.dead)
+    silent = situation.observed.down.keys() & situation.fabric.switches.keys()
+    return frozenset(silent - leaving - situation.observed.dead)
 
 
 class _Outlook:
@@ -296,6 +295,7 @@ class _Outlook:
         # A switch that is being drained is recalled only once the others are back, and it completes a route.
         self._returning = situation.reprogramming().union(filter(situation.up, situation.recallable()))
         self._wanted = wanted_segments(situation.state)
+        self._state = situation.state
 
     def has_route_now(self, wait: Wait) -> bool:
         return self._has_route(wait, frozenset(), self._outage.links)
@@ -336,8 +336,13 @@ class _Outlook:
         yield [endpoints[goal.in_port]] if _is_new(goal) else list(endpoints.values())
         for segment, hosts in zip(self._chain.segments, self._hosts, strict=True):
             owners = [self._holders[each.id][0] for each in segment.registers if each.id in self._holders]
-            coming = [switch for switch in returning if segment.id in self._wanted.get(switch, ())]
+            coming = [switch for switch in returning if self._will_have(switch, segment.id)]
             yield owners or [*hosts, *coming]
+
+    def _will_have(self, switch: str, segment: str) -> bool:
+        """A silent switch wakes with what it has loaded, even if an edit is to evict that."""
+        has_loaded = switch in self._silent and segment in self._state.node(switch).segments
+        return has_loaded or segment in self._wanted.get(switch, ())
 
 
 # Giving up

@@ -7,6 +7,7 @@ they send nothing into it before they have got it from a switch. See docs/forwar
 
 from collections.abc import Collection
 
+from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
 from tasuki.rollout import accounts, losses
 from tasuki.rollout.phases import note_moments
@@ -100,16 +101,17 @@ def _without_a_standby(state: State, generation: Generation) -> set[str]:
 
 def _has_all_traffic(situation: Situation, current: Generation, older: list[Generation]) -> bool:
     """Say whether no packet can enter an older generation any more, or find its new port unknown."""
-    if any(
-        not _can_learn_of(situation, current, endpoint)
-        for endpoint in _new_endpoints(situation, current, older)
-    ):
-        return False
+    for port in _ports_of(situation.state, current):
+        is_known = any(_has_had_port(situation, old, port) for old in older)
+        if not (is_known or _can_learn_of(situation, current, port.endpoint)):
+            return False
     for endpoint in situation.endpoints_of(current):
         is_awake = situation.reached(endpoint, current, Phase.AWAKE)
         if situation.up(endpoint) and (not is_awake or endpoint in situation.yet_to_join(current)):
             return False
-    return not any(admits_packets(situation, old) for old in older)
+    if any(admits_packets(situation, old) for old in older):
+        return False
+    return not _has_a_vni_in_other_hands(situation, current)
 
 
 def _has_reached_its_racks(situation: Situation, current: Generation) -> bool:
@@ -119,11 +121,32 @@ def _has_reached_its_racks(situation: Situation, current: Generation) -> bool:
     return are_awake and in_reach.isdisjoint(situation.yet_to_join(current))
 
 
-def _new_endpoints(situation: Situation, current: Generation, older: list[Generation]) -> set[str]:
-    """Return the endpoints that have a port in a generation, and were in none before it."""
-    release = situation.state.release(current.release)
-    endpoints = {port.endpoint for port in release.chain.service.ports} if release else set()
-    return endpoints.difference(*(old.routing.entries for old in older))
+def _ports_of(state: State, generation: Generation) -> tuple[Port, ...]:
+    release = state.release(generation.release)
+    return release.chain.service.ports if release else ()
+
+
+def _has_had_port(situation: Situation, old: Generation, port: Port) -> bool:
+    """Say whether an older generation has given an endpoint this VNI. An invitation may never have come."""
+    if port.endpoint not in old.routing.entries or port.endpoint in situation.yet_to_join(old):
+        return False
+    return any((each.endpoint, each.vni) == (port.endpoint, port.vni) for each in _ports_of(situation.state, old))
+
+
+def _has_a_vni_in_other_hands(situation: Situation, current: Generation) -> bool:
+    """Say whether an endpoint may still give one of these ports' packets to the VNI's last user.
+
+    That one's routes have closed wherever the leader can see, but a rack that is cut off has not heard.
+    """
+    state = situation.state
+    places = {(port.endpoint, port.vni) for port in _ports_of(state, current) if not port.is_cpu}
+    for other in state.generations.values():
+        if other.deployment == current.deployment or other.stage is not Stage.CLOSED:
+            continue
+        for port in _ports_of(state, other):
+            if (port.endpoint, port.vni) in places and not _admits_nothing(situation, port.endpoint, other):
+                return True
+    return False
 
 
 def _can_learn_of(situation: Situation, current: Generation, endpoint: str) -> bool:
@@ -144,9 +167,50 @@ def admits_packets(situation: Situation, old: Generation) -> bool:
 def _admits_nothing(situation: Situation, endpoint: str, old: Generation) -> bool:
     if situation.up(endpoint):
         return situation.reached(endpoint, old, Phase.SUPERSEDED)
+    if endpoint in situation.observed.dead:
+        return True
     # An endpoint out of reach may still be stamping old tags, unless its switches have shut it out.
     uplinks = old.routing.entries.keys() & situation.fabric.endpoints[endpoint].switches
-    return all(situation.reached(switch, old, Phase.CLOSED) for switch in uplinks)
+    return all(_passes_nothing(situation, switch, old) for switch in uplinks)
+
+
+def _passes_nothing(situation: Situation, node: str, old: Generation) -> bool:
+    return node in situation.observed.dead or situation.reached(node, old, Phase.CLOSED)
+
+
+def still_carrying(situation: Situation, old: Generation) -> set[str]:
+    """Return the nodes that a packet could cross if it entered a superseded generation now.
+
+    A generation is closed once it has closed on the nodes in reach. A rack that is cut off along with some
+    switches has not heard of that, and goes on sending through them.
+    """
+    ahead = [name for name in situation.endpoints_of(old) if not _admits_nothing(situation, name, old)]
+    carrying = set(ahead)
+    while ahead:
+        for neighbour in losses.neighbours_in(old).get(ahead.pop(), ()):
+            if neighbour not in carrying and not _passes_nothing(situation, neighbour, old):
+                carrying.add(neighbour)
+                ahead.append(neighbour)
+    return carrying
+
+
+def _unheard_traffic(situation: Situation, nodes: Collection[str]) -> Generation | None:
+    """Find a closed generation whose packets may still be crossing all of these nodes."""
+    for old in situation.state.generations.values():
+        is_suspect = old.stage is Stage.CLOSED and old.unheard.issuperset(nodes)
+        if is_suspect and still_carrying(situation, old).issuperset(nodes):
+            return old
+    return None
+
+
+def out_of_reach(situation: Situation, *nodes: str) -> tuple[Reason, ...]:
+    """Say why a switch, or the link between two nodes, may be in use although no present routes cross it."""
+    if (old := _unheard_traffic(situation, nodes)) is None:
+        return ()
+    name = situation.state.deployments[old.deployment].name
+    message = f"Packets of {name} may still cross {' and '.join(nodes)}, out of reach along with a rack."
+    remedy = "Wait until they answer again, or allow drops."
+    return (Reason("out_of_reach", message, subjects=(name, *nodes), remedy=remedy),)
 
 
 def _mark_live(situation: Situation, deployment: Deployment, number: int) -> None:

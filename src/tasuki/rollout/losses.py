@@ -86,7 +86,7 @@ def _read_dead_links(situation: Situation, generation: Generation) -> int | None
     if not silent.isdisjoint(situation.fabric.endpoints) or not silent.isdisjoint(generation.routing.copiers):
         return None
     for node in (*live, *silent):
-        far_ends = live[node].severed if node in live else _neighbours(generation).get(node, ())
+        far_ends = live[node].severed if node in live else neighbours_in(generation).get(node, ())
         if any(other in live and node not in live[other].severed for other in far_ends):
             return None
     sent = sum(sum(progress.severed.values()) for progress in live.values())
@@ -97,7 +97,8 @@ def _read_dead_links(situation: Situation, generation: Generation) -> int | None
 
 
 @cached_while_alive
-def _neighbours(generation: Generation) -> Mapping[str, Set[str]]:
+def neighbours_in(generation: Generation) -> Mapping[str, Set[str]]:
+    """Return the nodes with which each node shares an edge of a generation."""
     neighbours = defaultdict(set)
     for node, entries in generation.routing.entries.items():
         for entry in entries:
@@ -153,13 +154,14 @@ def unseen_entries(situation: Situation, closed: Generation) -> int:
     """
     state, nodes = situation.state, closed.routing.entries
     heard = (situation.heard(node, closed) for node in nodes)
-    if not any(progress and progress.cut for progress in heard):
+    copiers = _failed_copiers(situation, closed)
+    # A copier's neighbours may be out of reach, and then nobody who is heard has seen a link die.
+    if not copiers and not any(progress and progress.cut for progress in heard):
         return 0
     silent = {node for node in nodes if not situation.holds(node, closed)}
     witnesses = {name: situation.fabric.endpoints[name].switches for name in situation.endpoints_of(closed)}
-    copiers = _failed_copiers(situation, closed)
     for copier in copiers:
-        neighbours = _neighbours(closed).get(copier, ())
+        neighbours = neighbours_in(closed).get(copier, ())
         witnesses[copier] = tuple(name for name in neighbours if not _left_in_order(situation, name, closed))
     most = 0
     for source, names in witnesses.items():
@@ -199,7 +201,7 @@ def is_final(situation: Situation, endpoint: str, closed: Generation) -> bool:
 def _has_joined(situation: Situation, endpoint: str, generation: Generation) -> bool | None:
     """Say whether an invited endpoint has answered any of its switches, or None if they cannot all tell."""
     is_known = True
-    for switch in _neighbours(generation).get(endpoint, ()):
+    for switch in neighbours_in(generation).get(endpoint, ()):
         tally, progress = situation.state.tallies[switch], situation.heard(switch, generation)
         if endpoint in (progress.admitted if progress else tally.admitted.get(generation.number, {})):
             return True

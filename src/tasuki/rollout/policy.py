@@ -38,8 +38,6 @@ class Policy:
     """Buffered packets that no new routes take are swept this often. The second sweep drops them."""
     sweep_for_silent_every_s: float = 1.5
     """The same for those that wait for a silent switch. It may be dead, and they must be counted in time."""
-    wait_for_silent_s: float = 60.0
-    """Nothing waits any more for a switch that has been silent this long, since buffering is slow."""
     rebuild_after_s: float = 8.0
     """Copies move off a switch that is down this long. One that is back sooner is reloaded with its own."""
 

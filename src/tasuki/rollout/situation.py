@@ -38,7 +38,7 @@ class Observed:
     down: Mapping[str, float] = field(default_factory=dict)
     """Since when each of these nodes has been out of reach."""
     dead: frozenset[str] = frozenset()
-    """Those of them that are known not to be just silent. They will come back empty."""
+    """Those of them whose process has ended, by the word of its supervisor. They will come back empty."""
     back: Mapping[str, float] = field(default_factory=dict)
     """For how long each of these nodes was out of reach, the last time."""
     before_restart: Mapping[str, NodeReport] = field(default_factory=dict)

@@ -9,6 +9,7 @@ from tasuki.rollout.hardware import changes
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
 from tasuki.rollout.state import Deployment, Maintenance, Release
+from tasuki.rollout.switches import may_carry_unheard
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,6 +46,8 @@ def _progress_of_switches(situation: Situation, request: Maintenance) -> Mainten
             blocked[switch] = node.recalled
         elif node.admin_state is AdminState.IN_SERVICE and _is_lasting(node.blocked, request):
             blocked[switch] = node.blocked
+        elif reasons := may_carry_unheard(situation, switch):
+            blocked[switch] = reasons
     if len(drained) == len(request.switches):
         return MaintenanceProgress("ready", tuple(drained), {})
     is_decided = len(drained) + len(blocked) == len(request.switches)

@@ -13,7 +13,7 @@ from typing import NamedTuple
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase, Pipeline
 from tasuki.place import Routing
-from tasuki.rollout import buffering, fairness, rehearsal, rest
+from tasuki.rollout import buffering, fairness, generations, rehearsal, rest
 from tasuki.rollout.hardware import restarts
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
@@ -108,7 +108,14 @@ def _is_empty(situation: Situation, switch: str) -> bool:
                 return False
         elif situation.up(switch) and not has_closed:
             return False
-    return True
+    return not may_carry_unheard(situation, switch)
+
+
+def may_carry_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
+    """Say why a switch that is out of reach is not taken for empty. Leave to drop packets overrules that."""
+    if situation.up(switch) or switch in situation.state.may_drop():
+        return ()
+    return generations.out_of_reach(situation, switch)
 
 
 def _start_loading(situation: Situation, switch: str, cause: Cause) -> None:
@@ -161,8 +168,8 @@ def _end_loading(situation: Situation, switch: str) -> None:
 
 def _are_flows_waiting(situation: Situation) -> bool:
     """Say whether packets are buffered until a switch that is being reprogrammed returns."""
-    generations = situation.state.generations.values()
-    return any(g.waits and g.routing.stranded for g in generations) and bool(situation.reprogramming())
+    laid = situation.state.generations.values()
+    return any(g.waits and g.routing.stranded for g in laid) and bool(situation.reprogramming())
 
 
 # Claiming more of them

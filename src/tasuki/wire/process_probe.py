@@ -2,7 +2,10 @@
 
 On the wire both are silent. So each machine's supervisor keeps a *process probe*, which answers with
 the state of a node's process. Whoever finds a node silent asks, and is patient for as long as that process
-is only short of a core. Nothing else depends on an answer: without one, silence is judged by time alone.
+is only short of a core. Without an answer, silence is judged by time alone.
+
+The probe is also the only proof that a node is dead. A connection that is refused or reset proves nothing,
+since a firewall does the same while the node behind it runs on.
 """
 
 import asyncio
@@ -34,6 +37,8 @@ class ProcessState(enum.IntEnum):
     UNKNOWN = 0
     WORKING = 1
     STOPPED = 2
+    GONE = 3
+    """It has no process. Only an asker that names this state in its question is told so: 0.3.0 lacks it."""
 
 
 # By the letters of proc(5). A process that sleeps with a probe unanswered may be hung, so it gets no word.
@@ -56,10 +61,11 @@ class ProcessProbe:
 
     def _answer(self) -> None:
         seen: dict[int, ProcessState] = {}
-        for (device_id, asked_at, _), asker in _receive(self._socket, self._keyring, b"asks"):
+        # All are read before any process is looked at, so that no answer is older than its question.
+        for (device_id, asked_at, known), asker in list(_receive(self._socket, self._keyring, b"asks")):
             if device_id not in seen:
                 seen[device_id] = _look_at(self._pid_of(device_id))
-            report = _REPORT.pack(device_id, asked_at, seen[device_id])
+            report = _REPORT.pack(device_id, asked_at, min(seen[device_id], max(known, ProcessState.STOPPED)))
             _send(self._socket, self._keyring, b"answers", report, asker)
 
 
@@ -85,8 +91,8 @@ class ProcessStates:
             if seen and self._latest.get(device_id, (-math.inf,))[0] < asked_at <= now:
                 self._latest[device_id] = asked_at, ProcessState(seen)
         asked_at, process_state = self._latest.get(addresses.device_id, (-math.inf, ProcessState.UNKNOWN))
-        if now - asked_at > _ASK_AGAIN_S or process_state is ProcessState.STOPPED:
-            question = _REPORT.pack(addresses.device_id, now, ProcessState.UNKNOWN)
+        if now - asked_at > _ASK_AGAIN_S or process_state >= ProcessState.STOPPED:
+            question = _REPORT.pack(addresses.device_id, now, ProcessState.GONE)
             _send(
                 self._socket,
                 self.directory.keyring,
@@ -96,11 +102,17 @@ class ProcessStates:
             )
         return process_state if now - asked_at < _GOOD_FOR_S else ProcessState.UNKNOWN
 
+    def has_died(self, node: str, *, after_s: float) -> bool:
+        """Say whether a node was found with no process, when asked after that time on the monotonic clock."""
+        self.of(node)
+        latest = self._latest.get(self.directory.nodes[node].device_id)
+        return latest is not None and latest[0] > after_s and latest[1] is ProcessState.GONE
+
 
 def _look_at(pid: int | None) -> ProcessState:
     """Any thread counts, since the event loop may sleep until one that is starved gives up the GIL."""
     if pid is None:
-        return ProcessState.STOPPED
+        return ProcessState.GONE
     with contextlib.suppress(OSError):
         for thread in Path(f"/proc/{pid}/task").iterdir():
             state = (thread / "stat").read_bytes().rpartition(b")")[2][1:2].decode()

@@ -202,7 +202,10 @@ class Leader:
         self.history = defaultdict(list)
         self.configs = {}
         self.fetched = []
-        self.fleet = Fleet(FABRIC, directory, epoch=epoch, blob=self._blob, on_report=self._note)
+        self.deaths = set()
+        self.fleet = Fleet(
+            FABRIC, directory, epoch=epoch, blob=self._blob, on_report=self._note, on_death=self.deaths.add
+        )
 
     async def __aenter__(self):
         self._running = asyncio.create_task(self.fleet.run())

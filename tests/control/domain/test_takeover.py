@@ -168,3 +168,15 @@ async def test_nodes_end_at_their_latest_config_however_controllers_fail(rig, le
         assert await leader.outcome(node) is None
         assert set(leader[node].generations) == {200}
         assert all(a.revision <= b.revision for a, b in itertools.pairwise(leader.history[node]))
+
+
+async def test_a_node_is_dead_only_by_the_word_of_its_supervisor(rig, leader):
+    with process_probe_of(rig.directory) as pids:
+        rig.kill("s0")  # Its connections are refused, as by a firewall, and the probe still sees a process.
+        await until(lambda: leader["s0"] is None)
+        pids["s1"] = None
+        rig.kill("s1")
+        await until(lambda: "s1" in leader.deaths)
+        assert "s0" not in leader.deaths
+        pids["s0"] = None
+        await until(lambda: "s0" in leader.deaths)

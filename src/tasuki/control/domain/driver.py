@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
@@ -81,12 +82,15 @@ class Driver:
         clock = asyncio.get_running_loop().time
         wait_s = _FIRST_REDIAL_S
         said_dead: bool | None = None
+        lost_s = time.monotonic()
         while not self._outranked:
             dialled_at = clock()
             try:
                 await self._session()
             except* (TasukiError, OSError) as failures:
-                is_dead = isinstance(failures.exceptions[0].__cause__, ConnectionRefusedError)
+                if self._client is not None:
+                    lost_s = time.monotonic()  # An earlier word may be of the process before this one.
+                is_dead = self._around.process_states.has_died(self._node, after_s=lost_s)
                 if self._client is not None or is_dead != said_dead:
                     log.info("node unreachable", node=self._node, why=repr(failures.exceptions[0]))
                     self._report(None, is_dead=is_dead)

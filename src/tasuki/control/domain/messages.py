@@ -89,7 +89,7 @@ class Beat(_Message, frozen=True):
 class Report(_Message, frozen=True):
     """An encoded `NodeReport`, or None if the node cannot be reached.
 
-    It `is_dead`, and not just silent, if its machine says that nothing listens at its address.
+    It `is_dead`, and not just silent, if its supervisor says that it has no process.
     """
 
     node: str

@@ -9,6 +9,7 @@ from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS
 from tasuki.rollout import (
     Damage,
     Deployment,
+    Release,
     Situation,
     State,
     Totals,
@@ -49,6 +50,8 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
     packets = counts.get(shown.id, Counter())
     is_serving = shown.serving is not None and not shown.is_starting
     is_live = shown.live_version == shown.version and is_serving
+    # Hosts go by this MTU, so it must pass whichever version a packet meets.
+    most_metadata_bytes = max(release.chain.metadata_bytes for release in _may_serve(state, shown))
     return api.Deployment(
         name=shown.name,
         tenant=shown.tenant or None,
@@ -59,7 +62,7 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         waiting_for=waiting_for(situation, shown, naming_others=tenant is None),
         acknowledged_s=state.versions[version_key(shown.id, shown.version)].acknowledged_s,
         metadata_bytes=target.chain.metadata_bytes,
-        tenant_mtu_bytes=situation.fabric.mtu_bytes - target.chain.metadata_bytes,
+        tenant_mtu_bytes=situation.fabric.mtu_bytes - most_metadata_bytes,
         segments=len(target.chain.segments),
         hosts=tuple(hosts_of(situation, shown)),
         lost_copies=lost_copies(situation, shown),
@@ -71,6 +74,14 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         stranded=reasons(current.routing.stranded if current else ()),
         warnings=reasons((*target.chain.warnings, *target.placement.warnings, *shown.stuck)),
     )
+
+
+def _may_serve(state: State, shown: Deployment) -> Iterator[Release]:
+    """Yield the releases that a packet may meet, from now until the latest version is live."""
+    yield from state.releases_of(shown)
+    for generation in state.generations_of(shown.id) if shown.live_version != shown.version else ():
+        if release := state.release(generation.release):
+            yield release
 
 
 def _dropped(packets: Counter[str]) -> dict[str, int]:

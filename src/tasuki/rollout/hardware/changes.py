@@ -20,7 +20,7 @@ from typing import Any
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.fabric.changes import Difference, Ends, difference, links_of, share_out, with_old_models
-from tasuki.rollout import accounts, intent, losses
+from tasuki.rollout import accounts, generations, intent, losses
 from tasuki.rollout.hardware.misfits import conflicts, crowded_switches, is_outdated, misfits, overloads
 from tasuki.rollout.hardware.records import RETIREMENT, FabricChange, Home, Step, Topology, pack, unpack
 from tasuki.rollout.lifecycle import AdminState
@@ -248,10 +248,21 @@ def waiting_for_traffic(situation: Situation) -> Wait | None:
             moving.append(state.deployments[generation.deployment].name)
     if moving:
         return Wait(f"new routes for {_few(moving)}")
+    if unheard := tuple(_links_in_unheard_use(situation)):
+        return Wait("nodes that are out of reach to answer", unheard)
     if full := tuple(overloads(situation)):
         is_at_rest = len(state.generations) <= len(state.deployments) and not situation.reprogramming()
         return Wait("detours to leave the slowed links", full if is_at_rest else ())
     return None
+
+
+def _links_in_unheard_use(situation: Situation) -> Iterator[Reason]:
+    """Yield why links that the planner has given up may still carry the packets of a rack that is cut off."""
+    state = situation.state
+    may_drop = {frozenset(link) for each in state.maintenance.values() if each.allow_drops for link in each.links}
+    for link in sorted(situation.fabric.drained_links - may_drop, key=sorted):
+        if link.isdisjoint(state.may_drop()):
+            yield from generations.out_of_reach(situation, *sorted(link))
 
 
 def _cannot_leave(situation: Situation, release: Release) -> bool:
@@ -294,6 +305,8 @@ def lasting_blocks(situation: Situation, switches: list[str]) -> Iterator[Reason
     for name in switches:
         node = situation.state.node(name)
         asked_s = [each.created_s for each in situation.state.maintenance.values() if name in each.switches]
+        if name not in situation.state.may_drop():
+            yield from generations.out_of_reach(situation, name)
         if asked_s and situation.now_s > max(node.blocked_s, *asked_s) + situation.policy.blocked_after_s:
             for reason in node.blocked:
                 yield replace(reason, message=f"{name}: {reason.message}")

@@ -1,0 +1,161 @@
+"""What is out of reach may be running, and what is dead is not: no status may confuse the two."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki.control.views import deployments as views
+from tasuki.forwarding import Ingress
+from tasuki.rollout import Generation, Stage, intent, maintenance_progress
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_returning import cluster_with_silent_uplinks, elect_and_check_accounts, wake_with_no_leader
+
+RACKS = sorted(small_clos(pods=3).endpoints)
+
+
+def cut_off(cluster: Scenario, side: set[str]) -> None:
+    """These nodes run on, out of reach of all others and of the control plane."""
+    cluster.out_of_reach |= side
+    for node in side:
+        cluster.wiring.cut |= {frozenset((node, n)) for n in cluster.fabric.neighbours[node] if n not in side}
+
+
+def heal(cluster: Scenario) -> None:
+    cluster.out_of_reach.clear()
+    cluster.wiring.cut.clear()
+
+
+def whole_rack(cluster: Scenario, rack: str) -> set[str]:
+    return {rack, *cluster.fabric.neighbours[rack]}
+
+
+def first_switch(generation: Generation, rack: str) -> str:
+    [ingress] = [entry for entry in generation.routing.entries[rack] if isinstance(entry.action, Ingress)]
+    return ingress.groups[0][0].node
+
+
+def idle(cluster: Scenario, seconds: float) -> None:
+    for _ in range(round(seconds / cluster.tick_s)):
+        cluster.tick(lambda: None)
+
+
+def is_live(cluster: Scenario, name: str) -> bool:
+    return cluster.deployment(name).live_version == cluster.deployment(name).version
+
+
+@pytest.mark.parametrize("dead_uplinks", [1, 2])
+def test_an_edit_goes_live_while_a_rack_is_dead(dead_uplinks):
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2, 4))
+    for node in (RACKS[4], *cluster.fabric.neighbours[RACKS[4]][:dead_uplinks]):
+        cluster.wiring.kill(node)
+    cluster.wait(10)
+    assert cluster.submit("a", "y", racks=(0, 2)) is None
+    cluster.until(lambda: is_live(cluster, "a"))
+
+
+def test_no_version_is_live_while_a_silent_rack_cannot_learn_its_port():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2))
+    cluster.wiring.kill(RACKS[2])
+    cut_off(cluster, whole_rack(cluster, RACKS[4]))
+    cluster.wait(10)
+    for segments in "xy":
+        assert cluster.submit("a", segments, racks=(0, 4)) is None
+        cluster.wait(6)
+        assert cluster.deployment("a").serving == cluster.deployment("a").target
+        assert cluster.deployment("a").live_version == 1
+    heal(cluster)
+    cluster.until(lambda: is_live(cluster, "a"))
+
+
+def test_a_version_is_not_live_while_a_rack_may_give_its_vni_to_the_last_user():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 4))
+    cluster.deploy("b", "x", racks=(0, 2))
+    taken_over = cluster.leader.state.target(cluster.deployment("a")).chain.service.ports[1]
+    # The rack's other switch is in reach, so the new routes have a way to invite it.
+    cut_off(cluster, {RACKS[4], first_switch(cluster.leader.state.current("a"), RACKS[4])})
+    cluster.wiring.kill(RACKS[2])
+    cluster.wait(10)
+    del cluster.promises.acknowledged["a"]
+    cluster.change(intent.delete, "a", "tenant")
+    build = cluster.build("b", "x", racks=(0, 4))
+    service = replace(build.chain.service, ports=(build.chain.service.ports[0], taken_over))
+    cluster.answer(cluster.send_version("b", replace(build, chain=replace(build.chain, service=service))))
+    cluster.until(lambda: cluster.deployment("b").serving == cluster.deployment("b").target)
+    cluster.wait(5)
+    assert (cluster.deployment("b").live_version, cluster.deployment("b").version) == (1, 2)
+    heal(cluster)
+    cluster.until(lambda: is_live(cluster, "b"))
+
+
+def cluster_with_a_rack_cut_off() -> tuple[Scenario, str]:
+    """Returns it with a switch that the rack still sends to, in a generation that has closed elsewhere."""
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2, 4))
+    old = cluster.leader.state.current("a")
+    cut_off(cluster, whole_rack(cluster, RACKS[2]))
+    cluster.until(lambda: cluster.leader.state.generations[old.number].stage is Stage.CLOSED)
+    return cluster, first_switch(old, RACKS[2])
+
+
+def progress(cluster: Scenario):
+    return maintenance_progress(cluster.situation, cluster.leader.state.maintenance["m"])
+
+
+@pytest.mark.parametrize("way_out", ["healing", "death", "leave to drop"])
+def test_a_switch_that_is_cut_off_with_its_traffic_is_not_drained(way_out):
+    cluster, switch = cluster_with_a_rack_cut_off()
+    cluster.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
+    cluster.wait(15)
+    assert progress(cluster).state == "blocked"
+    assert [reason.code for reason in progress(cluster).blocked[switch]] == ["out_of_reach"]
+    if way_out == "healing":
+        heal(cluster)
+    elif way_out == "death":
+        cluster.wiring.kill(switch)
+    else:
+        cluster.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=True)
+    cluster.until(lambda: progress(cluster).state == "ready")
+
+
+def test_the_status_shows_the_mtu_that_every_version_which_may_serve_takes():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    cluster.change(intent.pause, "a", "tenant", paused=True)
+    build = cluster.build("a", "y")
+    cluster.answer(cluster.send_version("a", replace(build, chain=replace(build.chain, metadata_bytes=2))))
+
+    def shown_mtu_bytes() -> int:
+        return views.deployment(cluster.situation, cluster.deployment("a"), {}, None).tenant_mtu_bytes
+
+    assert shown_mtu_bytes() == cluster.fabric.mtu_bytes - 4
+    cluster.change(intent.pause, "a", "tenant", paused=False)
+    cluster.settle()
+    assert shown_mtu_bytes() == cluster.fabric.mtu_bytes - 2
+
+
+def test_packets_wait_for_silent_switches_however_long_the_silence():
+    cluster, nodes = cluster_with_silent_uplinks(1)
+    cluster.wait(70)
+    sent = wake_with_no_leader(cluster, nodes, sending_s=2)
+    elect_and_check_accounts(cluster)
+    assert all(packet.delivered for packet in sent)
+
+
+def test_packets_wait_for_a_silent_copy_that_an_edit_is_to_evict():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", blocks=9)
+    [[dead, silent]] = cluster.leader.state.current("a").hosts
+    cluster.wiring.kill(dead)
+    cluster.wiring.processes[silent].paused = True
+    cluster.until(lambda: cluster.leader.state.current("a").silent_waits)
+    build = cluster.build("a", "y", blocks=9, copies=1)
+    others = frozenset(cluster.fabric.switches) - {silent}
+    cluster.acknowledge("a", build, cluster.propose("a", build, avoid=others))
+    cluster.wait(2)
+    sent = wake_with_no_leader(cluster, [silent], sending_s=2)
+    cluster.wiring.start(dead)
+    elect_and_check_accounts(cluster)
+    assert all(packet.delivered for packet in sent)
