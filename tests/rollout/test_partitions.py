@@ -146,14 +146,14 @@ def test_packets_wait_for_silent_switches_however_long_the_silence():
 
 def test_packets_wait_for_a_silent_copy_that_an_edit_is_to_evict():
     cluster = Scenario(small_clos(pods=3))
-    cluster.deploy("a", "x", blocks=9)
+    cluster.deploy("a", "x")
     [[dead, silent]] = cluster.leader.state.current("a").hosts
     cluster.wiring.kill(dead)
     cluster.wiring.processes[silent].paused = True
     cluster.until(lambda: cluster.leader.state.current("a").silent_waits)
-    build = cluster.build("a", "y", blocks=9, copies=1)
-    others = frozenset(cluster.fabric.switches) - {silent}
-    cluster.acknowledge("a", build, cluster.propose("a", build, avoid=others))
+    placement = cluster.leader.state.target(cluster.deployment("a")).placement
+    copies = [replace(copy, evicts=frozenset(["a:x0"]), late=copy.switch == dead) for copy in placement.copies[0]]
+    cluster.acknowledge("a", cluster.build("a", "y"), replace(placement, copies=(tuple(copies),)))
     cluster.wait(2)
     sent = wake_with_no_leader(cluster, [silent], sending_s=2)
     cluster.wiring.start(dead)

@@ -110,7 +110,8 @@ class Process:
         if not self.stirred and not even_if_unchanged:
             return None
         self.stirred = False
-        content = self.revision, bool(self.loading), self.machine.progress(), self.machine.counts()
+        machine = self.machine
+        content = self.revision, bool(self.loading), machine.progress(), machine.counts(), machine.probed()
         if content == self._last_report and not even_if_unchanged:
             return None
         self._last_report, self._sequence = content, self._sequence + 1
@@ -122,6 +123,7 @@ class Process:
             reprogramming=bool(self.loading),
             generations=content[2],
             counts=content[3],
+            probed=content[4],
             once_admitted=self.machine.once_admitted(),
         )
 

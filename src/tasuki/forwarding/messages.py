@@ -89,6 +89,14 @@ class Writes(_Message, frozen=True):
     replace: bool
 
 
+class Ping(_Message, frozen=True):
+    """The sender probes this link, and asks for a `Pong`."""
+
+
+class Pong(_Message, frozen=True):
+    """A `Ping` has come on this session."""
+
+
 class Goodbye(_Message, frozen=True):
     """Nothing more follows on this session. A node that is about to end says so, and is answered alike.
 
@@ -96,4 +104,5 @@ class Goodbye(_Message, frozen=True):
     """
 
 
-Message = Bind | Unbind | Recall | Invite | Rebind | Claim | Commit | Close | Confirm | Writes
+GenerationMessage = Bind | Unbind | Recall | Invite | Rebind | Claim | Close | Confirm | Writes
+Message = GenerationMessage | Commit | Ping | Pong

@@ -113,6 +113,8 @@ class NodeConfig:
     senders: tuple[SenderRule, ...] = ()
     invited: Mapping[int, frozenset[str]] = field(default_factory=dict)
     sweeps: Mapping[str, int] = field(default_factory=dict)
+    probes: frozenset[str] = frozenset()
+    """The neighbours that it is to probe, with or without traffic."""
 
 
 class Phase(enum.IntEnum):
@@ -183,3 +185,5 @@ class NodeReport:
     rejected: str | None = None
     rejected_revision: int = 0
     once_admitted: Mapping[int, Mapping[str, int]] = field(default_factory=dict)
+    probed: Mapping[str, bool] = field(default_factory=dict)
+    """Whether each neighbour that it is to probe answers. One of which that is not known yet is left out."""

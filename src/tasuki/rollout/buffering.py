@@ -7,10 +7,10 @@ Sometimes the only route left leads through a switch that is being reprogrammed,
 generation goes ahead all the same, so that no other flow waits, and the groups that lack a route get a
 `Wait`: they go on buffering.
 
-Groups that would have a route if silent switches woke wait too, since the leader may be slow or gone when
-they do. But those switches may as well be dead. So such a wait holds nothing else back, and the leader keeps
-*sweeping* its packets, to count them in time. Nothing else makes packets expire, so they outlast any time
-with no leader.
+Groups that would have a route if silent switches woke, or dead links healed, wait too, since the leader may be
+slow or gone when they do. But those may as well be out for good. So such a wait holds nothing else back, and
+the leader keeps *sweeping* its packets, to count them in time. Nothing else makes packets expire, so they
+outlast any time with no leader.
 """
 
 import math
@@ -204,8 +204,9 @@ def find_waits(
     Returns those that will have a route soon, and those that wait for silent switches.
     """
     candidates = list(_groups_without_hops(release, routing, resumed))
-    is_any_returning = bool(situation.reprogramming() or situation.state.hold_downs)
-    if not candidates or not (is_any_returning or _silent_switches(situation)):
+    dead_links = situation.dead_links()
+    is_any_returning = bool(situation.reprogramming()) or len(situation.state.hold_downs) > len(dead_links)
+    if not candidates or not (is_any_returning or dead_links or _silent_switches(situation)):
         return (), ()
     outlook, waits, silent_waits = _Outlook(situation, release, routing), [], []
     for wait in candidates:
@@ -291,6 +292,7 @@ class _Outlook:
         self._outage = situation.outage()
         self._invited = situation.silent_endpoints()
         self._silent = _silent_switches(situation)
+        self._dead_links = situation.dead_links()
         self._hosts = situation.hosts(release)
         # A switch that is being drained is recalled only once the others are back, and it completes a route.
         self._returning = situation.reprogramming().union(filter(situation.up, situation.recallable()))
@@ -303,8 +305,8 @@ class _Outlook:
     def has_route_soon(self, wait: Wait) -> bool:
         # A switch cannot empty while it holds packets, so one that is draining waits for no other that is.
         if wait.node in self._outage.draining:
-            return self._has_route(wait, self._returning - self._outage.draining)
-        return self._has_route(wait, self._returning)
+            return self._has_route(wait, self._returning - self._outage.draining, self._dead_links)
+        return self._has_route(wait, self._returning, self._dead_links)
 
     def has_route_if_silent_wake(self, wait: Wait) -> bool:
         can_hold_packets = wait.node not in self._outage.draining

@@ -43,6 +43,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
             senders=senders if name in fabric.endpoints else (),
             invited=_invited(state, deployments),
             sweeps=node.sweeps,
+            probes=node.probes,
         )
     return configs
 
@@ -83,7 +84,7 @@ def changed_nodes(before: State, after: State) -> set[str]:
         old = before.node(name)
         if (old.boot, old.admin_state, old.pipeline) != (new.boot, new.admin_state, new.pipeline):
             changed.add(name)
-        if old.sweeps != new.sweeps:
+        if (old.sweeps, old.probes) != (new.sweeps, new.probes):
             changed.add(name)
     for number in before.generations.keys() | after.generations.keys():
         was, now = before.generations.get(number), after.generations.get(number)

@@ -12,13 +12,13 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from tasuki.forwarding import Pipeline
-from tasuki.rollout import accounts, buffering, generations, losses, routes, stopping, switches, upkeep
+from tasuki.rollout import accounts, buffering, generations, links, losses, routes, stopping, switches, upkeep
 from tasuki.rollout.hardware import changes, machines, restarts
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.routes import Need
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Generation, Stage, State, link_ends, link_name
+from tasuki.rollout.state import Stage, State, link_ends
 
 
 def step(given: Situation) -> Procedure[State]:
@@ -27,7 +27,7 @@ def step(given: Situation) -> Procedure[State]:
         return stopping.resume(given) if stopping.has_restarted(given) else given.state
     situation = given.draft()
     _take_in_reports(situation, before=given.state)
-    _hold_down_broken_links(situation)
+    links.advance(situation)
     for deployment in situation.in_focus():
         with situation.containing_faults(deployment.id):
             generations.advance(situation, deployment)
@@ -105,61 +105,6 @@ def _admit_boot(situation: Situation, name: str, boot: str) -> None:
         is_endpoint = name in situation.fabric.endpoints
         loss = "What its hosts sent meanwhile was lost." if is_endpoint else "It is empty."
         situation.record("restarted", f"{name} has restarted{gap}. {loss}", switches=(name,))
-
-
-def _hold_down_broken_links(situation: Situation) -> None:
-    """Keep new routes off a link that broke between two live nodes, and try it again after a while."""
-    state, policy = situation.state, situation.policy
-    needed = _needed_links(situation) if state.hold_downs else ()
-    for link, failed_s in list(state.hold_downs.items()):
-        hold_down_s = policy.urgent_hold_down_s if link in needed else policy.hold_down_s
-        if situation.now_s >= failed_s + hold_down_s:
-            del state.hold_downs[link]
-    broken: set[str] = set()
-    restored: set[str] = set()
-    for number in sorted(situation.observed.troubled & state.generations.keys()):
-        generation = state.generations[number]
-        if generation.stage is Stage.PENDING or generation is state.current(generation.deployment):
-            broken.update(_broken_links(situation, generation))
-            restored.update(_restored_links(situation, generation))
-    for link in sorted(broken - restored):
-        state.hold_downs.setdefault(link, situation.now_s)
-    for link in restored:
-        state.hold_downs.pop(link, None)
-
-
-def _restored_links(situation: Situation, generation: Generation) -> Iterator[str]:
-    """Yield the links that broke, and by the word of both ends carry packets again."""
-    for node in generation.routing.entries:
-        progress = situation.heard(node, generation)
-        for neighbour in progress.restored if progress else ():
-            far_end = situation.heard(neighbour, generation)
-            if far_end and node in far_end.restored:
-                yield link_name(node, neighbour)
-
-
-def _broken_links(situation: Situation, generation: Generation) -> Iterator[str]:
-    for node in generation.routing.entries:
-        progress = situation.progress(node, generation)
-        for neighbour in sorted(progress.down) if progress and progress.cut else ():
-            has_restarted = generation.stage is Stage.COMMITTED and not situation.holds(neighbour, generation)
-            if situation.up(neighbour) and not has_restarted:
-                yield link_name(node, neighbour)
-
-
-def _needed_links(situation: Situation) -> set[str]:
-    """Return the links in hold-down that may be all that keeps a flow stranded, or packets buffered."""
-    state, needed = situation.state, set[str]()
-    if any(generation.waits for generation in state.generations.values()):
-        return set(state.hold_downs)
-    for deployment in state.deployments:
-        with situation.containing_faults(deployment):
-            if buffering.needs_pickup(situation, deployment):
-                return set(state.hold_downs)
-        current = state.current(deployment)
-        if current and current.routing.stranded:
-            needed |= current.missing
-    return needed
 
 
 def _has_urgent_news(before: Situation, after: State) -> bool:

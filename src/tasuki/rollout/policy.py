@@ -31,15 +31,17 @@ class Policy:
     right_of_way_s: float = 5.0
     """Other work waits this long, at most, for damaged generations to close or stranded flows to flow."""
     hold_down_s: float = 5.0
-    """New routes keep off a link that has broken for this long."""
+    """New routes keep off a link that has broken until its ends reach each other, and at least this long."""
     urgent_hold_down_s: float = 0.5
     """The same, while flows have no other path."""
+    probe_after_s: float = 0.25
+    """Its neighbours probe a node that is out of reach this long. Most often its death is known by then."""
     sweep_every_s: float = 10.0
     """Buffered packets that no new routes take are swept this often. The second sweep drops them."""
     sweep_for_silent_every_s: float = 1.5
     """The same for those that wait for a silent switch. It may be dead, and they must be counted in time."""
     rebuild_after_s: float = 8.0
-    """Copies move off a switch that is down this long. One that is back sooner is reloaded with its own."""
+    """Copies move off a switch that is down or isolated this long. One that is back sooner keeps its own."""
 
     # Rollouts
 

@@ -201,6 +201,8 @@ class Observer:
 def _goes_well(earlier: NodeReport | None, report: NodeReport | None) -> bool:
     if earlier is None or report is None or earlier.boot != report.boot or report.rejected:
         return False
+    if earlier.probed != report.probed:
+        return False
     for each in (*earlier.generations.values(), *report.generations.values()):
         if each.cut or each.buffered or each.took_over or each.incomplete:
             return False
@@ -218,7 +220,7 @@ def _standing(report: NodeReport) -> object:
     for number, each in report.generations.items():
         down = each.cut and each.down
         progress[number] = each.phase, each.cut, down, each.took_over, each.incomplete, each.buffered
-    return report.boot, report.pipeline, report.reprogramming, report.rejected, progress
+    return report.boot, report.pipeline, report.reprogramming, report.rejected, progress, report.probed
 
 
 @dataclass(frozen=True, slots=True)
@@ -318,12 +320,47 @@ class Situation:
         return frozenset(self.switches_in(AdminState.DRAINING)) - self.state.may_drop()
 
     def switches_to_avoid(self) -> frozenset[str]:
-        """Return the switches that no copy should be on: those under maintenance, and those long dead."""
-        avoid = set(self.state.requested())
+        """Return the switches that no copy should be on: those under maintenance, long dead or isolated."""
+        avoid = self.isolated_switches().union(self.state.requested())
         for name, since_s in self.observed.down.items():
             if name in self.fabric.switches and self.now_s >= since_s + self.policy.rebuild_after_s:
                 avoid.add(name)
         return frozenset(avoid)
+
+    def dead_links(self) -> frozenset[frozenset[str]]:
+        """Return the links in hold-down that an end has probed in vain. They may be out for good."""
+        dead = set()
+        for a, b in map(link_ends, self.state.hold_downs):
+            for end, other in ((a, b), (b, a)):
+                if self.up(end) and self.observed.reports[end].probed.get(other) is False:
+                    dead.add(frozenset((a, b)))
+        return frozenset(dead)
+
+    def isolated_switches(self) -> set[str]:
+        """Return the switches that links long broken have left with no other switch, or with no rack."""
+        long_ago_s = self.now_s - self.policy.rebuild_after_s
+        broken = {link_ends(link) for link, at_s in self.state.hold_downs.items() if at_s <= long_ago_s}
+        isolated: set[str] = set()
+        for switch in self.fabric.switches.keys() & frozenset[str]().union(*broken) if broken else ():
+            isolated |= self._useless_island(switch, broken)
+        return isolated
+
+    def _useless_island(self, start: str, broken: Collection[frozenset[str]]) -> set[str]:
+        """Return the switches that are joined to this one, or none once they prove to be of some use."""
+        island, ahead, has_a_rack = {start}, [start], False
+        while ahead:
+            switch = ahead.pop()
+            for neighbour in self.fabric.neighbours[switch]:
+                if neighbour in island or frozenset((switch, neighbour)) in broken:
+                    continue
+                if neighbour in self.fabric.endpoints:
+                    has_a_rack = True
+                elif neighbour not in self.observed.down:
+                    island.add(neighbour)
+                    ahead.append(neighbour)
+            if has_a_rack and len(island) > 1:
+                return set()
+        return island
 
     def outage(self) -> Outage:
         """Return what new routes must do without."""

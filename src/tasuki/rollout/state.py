@@ -247,6 +247,8 @@ class Node:
     stopped: bool = False
     sweeps: Mapping[str, int] = field(default_factory=dict)
     ended_boot: str | None = None
+    probes: frozenset[str] = frozenset()
+    """The neighbours that it is to probe: see `links.py`."""
 
     @property
     def is_restarting(self) -> bool:
@@ -382,6 +384,10 @@ class Nodes(IndexedTable[str, Node]):
     @cached_property
     def blocked(self) -> Mapping[str, Node]:
         return {name: node for name, node in sorted(self._unusual.items()) if node.blocked}
+
+    @cached_property
+    def probing(self) -> frozenset[str]:
+        return frozenset(name for name, node in self.items() if node.probes)
 
     @cached_property
     def restarting(self) -> Mapping[str, Node]:

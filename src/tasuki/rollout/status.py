@@ -71,8 +71,10 @@ def lost_copies(situation: Situation, deployment: Deployment) -> int:
     if situation.state.lacks_routes(deployment):
         return 0
     serving, lost = situation.state.release(deployment.serving), 0
+    isolated = situation.isolated_switches()
     for segment, copy in serving.copies() if serving else ():
-        is_there = situation.up(copy.switch) and segment.id in situation.loaded(copy.switch)
+        is_usable = situation.up(copy.switch) and copy.switch not in isolated
+        is_there = is_usable and segment.id in situation.loaded(copy.switch)
         lost += not is_there and situation.admin_state(copy.switch) is AdminState.IN_SERVICE
     return lost
 

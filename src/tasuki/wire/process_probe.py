@@ -38,7 +38,6 @@ class ProcessState(enum.IntEnum):
     WORKING = 1
     STOPPED = 2
     GONE = 3
-    """It has no process. Only an asker that names this state in its question is told so: 0.3.0 lacks it."""
 
 
 # By the letters of proc(5). A process that sleeps with a probe unanswered may be hung, so it gets no word.
@@ -62,10 +61,10 @@ class ProcessProbe:
     def _answer(self) -> None:
         seen: dict[int, ProcessState] = {}
         # All are read before any process is looked at, so that no answer is older than its question.
-        for (device_id, asked_at, known), asker in list(_receive(self._socket, self._keyring, b"asks")):
+        for (device_id, asked_at, _), asker in list(_receive(self._socket, self._keyring, b"asks")):
             if device_id not in seen:
                 seen[device_id] = _look_at(self._pid_of(device_id))
-            report = _REPORT.pack(device_id, asked_at, min(seen[device_id], max(known, ProcessState.STOPPED)))
+            report = _REPORT.pack(device_id, asked_at, seen[device_id])
             _send(self._socket, self._keyring, b"answers", report, asker)
 
 
@@ -92,7 +91,7 @@ class ProcessStates:
                 self._latest[device_id] = asked_at, ProcessState(seen)
         asked_at, process_state = self._latest.get(addresses.device_id, (-math.inf, ProcessState.UNKNOWN))
         if now - asked_at > _ASK_AGAIN_S or process_state >= ProcessState.STOPPED:
-            question = _REPORT.pack(addresses.device_id, now, ProcessState.GONE)
+            question = _REPORT.pack(addresses.device_id, now, ProcessState.UNKNOWN)
             _send(
                 self._socket,
                 self.directory.keyring,

@@ -144,6 +144,7 @@ class Assignments:
             senders=config.senders,
             invited=config.invited,
             sweeps=config.sweeps,
+            probes=config.probes,
         )
         self._send(assignment.controller, message)
 

@@ -55,6 +55,7 @@ class Holdings:
             senders=config.senders,
             invited=config.invited,
             sweeps=config.sweeps,
+            probes=config.probes,
         )
 
     def note_written(self, config: Configure, routes: Routes) -> None:

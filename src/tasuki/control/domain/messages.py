@@ -60,6 +60,7 @@ class Configure(_Message, frozen=True):
     senders: tuple[SenderRule, ...] = ()
     invited: Mapping[int, frozenset[str]] = {}
     sweeps: Mapping[str, int] = {}
+    probes: frozenset[str] = frozenset()
 
 
 class Blob(_Message, frozen=True):

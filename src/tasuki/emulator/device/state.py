@@ -121,6 +121,7 @@ class Device:
             rejected=self._rejected,
             rejected_revision=self._rejected_revision,
             once_admitted=self.node.once_admitted(),
+            probed=self.node.probed(),
         )
 
     def newest_entries(self, segment: str) -> bytes | None:

@@ -179,6 +179,10 @@ class Node:
         with self.exclusive():
             self._machine.sweep(deployment, number)
 
+    def probe(self, neighbours: frozenset[str]) -> None:
+        with self.exclusive():
+            self._machine.probe(neighbours)
+
     def forget(self, deployment: str) -> None:
         self._machine.forget(deployment)
 
@@ -244,6 +248,9 @@ class Node:
     def progress(self) -> dict[int, Progress]:
         with self.exclusive():
             return self._machine.progress()
+
+    def probed(self) -> dict[str, bool]:
+        return self._machine.probed()
 
     def once_admitted(self) -> dict[int, Mapping[str, int]]:
         return self._machine.once_admitted()

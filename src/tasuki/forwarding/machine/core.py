@@ -20,6 +20,7 @@ from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.registers import Cells, Registers
 from tasuki.forwarding.machine.traffic import Delivery, TooBig, Traffic
@@ -29,8 +30,11 @@ from tasuki.forwarding.messages import (
     Close,
     Commit,
     Confirm,
+    GenerationMessage,
     Invite,
     Message,
+    Ping,
+    Pong,
     Rebind,
     Recall,
     Unbind,
@@ -89,6 +93,7 @@ class NodeMachine:
         self._closing = Closing(self._traffic, self._registers)
         self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
         self._invitations = Invitations()
+        self._probes = Probes(self._traffic)
         self._notices: list[HangUp | Invited] = []
         self._awaited: frozenset[str] | None = None
         self._needs_retry = False
@@ -173,6 +178,12 @@ class NodeMachine:
         """Drops, as `no_path`, those of a deployment's buffered packets that the last sweep found."""
         self._traffic.sweep(deployment, number)
 
+    def probe(self, neighbours: frozenset[str]) -> None:
+        """Probes these neighbours from now on, and no others."""
+        if neighbours != self._probes.neighbours:
+            self._probes.follow(neighbours)
+            self._note_change()
+
     def forget(self, deployment: str) -> None:
         """Drops all that is left of a deleted deployment, whose id is never used again."""
         self._traffic.counts.pop(deployment, None)
@@ -181,6 +192,7 @@ class NodeMachine:
 
     def reset(self) -> None:
         """Ends every session, and forgets all but the counts."""
+        self.probe(frozenset())
         for number in list(self._generations):
             self.remove(number)
         for neighbour in self._traffic.links:
@@ -214,7 +226,14 @@ class NodeMachine:
         """A message that fits no open edge is ignored: its generation may just have been removed."""
         if isinstance(message, Commit):
             self.commit(message.deployment, message.generations, message.invited)
-            return
+        elif isinstance(message, Ping):
+            self._traffic.send(neighbour, Pong())
+        elif isinstance(message, Pong):
+            self._closing.changed |= self._probes.hear_answer(neighbour)
+        else:
+            self._receive_for_generation(neighbour, message)
+
+    def _receive_for_generation(self, neighbour: str, message: GenerationMessage) -> None:
         if isinstance(message, Invite) and self._may_accept(neighbour, message):
             self._accept(message.routes)
         generation = self._generations.get(message.generation)
@@ -237,6 +256,8 @@ class NodeMachine:
         for generation in self._generations.values():
             self._rebinding.lose(generation, neighbour)
             self._needs_retry |= neighbour in generation.recovering
+        self._closing.changed |= self._probes.end_session(neighbour)
+        self._needs_retry |= neighbour in self._probes.neighbours
         self._awaited = None
         self._traffic.take_backups(neighbour)
         self._closing.examine(self._closing.behind_packets)
@@ -245,6 +266,7 @@ class NodeMachine:
         """Asks lost neighbours to come back. To be called a few times a second while `needs_retry`."""
         for generation in self._generations.values():
             self._rebinding.recall(generation)
+        self._probes.ping()
         self._awaited, self._needs_retry = None, False
 
     def tick(self) -> None:
@@ -349,12 +371,15 @@ class NodeMachine:
     def awaited(self) -> frozenset[str]:
         """The neighbours to probe even while idle."""
         if self._awaited is None:
-            self._awaited = frozenset(n for g in self._generations.values() for n in g.awaited())
+            self._awaited = self._probes.neighbours.union(*(g.awaited() for g in self._generations.values()))
         return self._awaited
 
     def progress(self) -> dict[int, Progress]:
         self._closing.account()
         return {number: generation.progress() for number, generation in self._generations.items()}
+
+    def probed(self) -> dict[str, bool]:
+        return dict(self._probes.outcomes)
 
     def once_admitted(self) -> dict[int, Mapping[str, int]]:
         return dict(self._once_admitted)

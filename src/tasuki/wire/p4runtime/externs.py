@@ -32,6 +32,7 @@ class Extern(enum.IntEnum):
     SENDERS = 0x86
     INVITATION = 0x87
     SWEEP = 0x88
+    PROBE = 0x8A
 
     @property
     def instance_id(self) -> int:
@@ -69,7 +70,7 @@ class Change:
     """One Write. It is void for any other boot, and after a higher revision.
 
     Each of `add_routes` is an encoded `NodeRoutes`, which a controller has no need to open.
-    `senders` replaces all the rules that the node had. `invited` and `sweeps` are those of a `NodeConfig`.
+    `senders` replaces all the rules that the node had. What follows it is as in a `NodeConfig`.
     """
 
     boot: str
@@ -83,6 +84,7 @@ class Change:
     senders: tuple[SenderRule, ...] = ()
     invited: Mapping[int, frozenset[str]] = field(default_factory=dict)
     sweeps: Mapping[str, int] = field(default_factory=dict)
+    probes: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True, slots=True)
@@ -234,6 +236,7 @@ def encode_change(change: Change) -> list[p4r.Update]:
         *((modify, Extern.SENDERS, pack(rule)) for rule in change.senders),
         *((modify, Extern.INVITATION, pack(invited)) for invited in change.invited.items()),
         *((modify, Extern.SWEEP, pack(sweep)) for sweep in change.sweeps.items()),
+        *((modify, Extern.PROBE, pack(neighbour)) for neighbour in change.probes),
     ]
     return [p4r.Update(type=verb, entity=extern.entity(value)) for verb, extern, value in steps]
 
@@ -263,6 +266,7 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
         senders=tuple(take(p4r.Update.MODIFY, Extern.SENDERS, SenderRule)),
         invited=dict(take(p4r.Update.MODIFY, Extern.INVITATION, tuple[int, frozenset[str]])),
         sweeps=dict(take(p4r.Update.MODIFY, Extern.SWEEP, tuple[str, int])),
+        probes=frozenset(take(p4r.Update.MODIFY, Extern.PROBE, str)),
     )
     if values:
         raise InputError("Only routes, banks, commits and senders can be written. Entries go in a bank.")

@@ -1,0 +1,138 @@
+"""Which links new routes may cross, and which links the nodes are to probe.
+
+The leader believes only a link's own ends. An idle link has no heartbeat, so they are told to probe it
+wherever the leader has a doubt:
+
+- A link that broke between two live nodes is in *hold-down*. It stays there until both ends have reached each
+  other again, and a little longer, in case it flaps. While their probes fail it is *dead*.
+- A switch with several dead links may have lost more. It probes all of them at once, since routes would
+  find them out one by one, and take seconds over each.
+- A node that is out of the leader's reach may or may not be forwarding. Its neighbours probe the links that
+  routes cross, so that those fail if it is not, whether or not there is any traffic.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from tasuki.rollout import buffering, losses
+from tasuki.rollout.situation import Situation
+from tasuki.rollout.state import Generation, Stage, link_ends, link_name
+
+
+def advance(situation: Situation) -> None:
+    """Bring the hold-downs and the nodes' probes up to date with the reports."""
+    _end_hold_downs(situation)
+    _hold_down_broken_links(situation)
+    suspects = _with_several_dead_links(situation)
+    for switch in suspects:
+        for neighbour, has_answered in situation.observed.reports[switch].probed.items():
+            if not has_answered and situation.in_service(neighbour):
+                situation.state.hold_downs.setdefault(link_name(switch, neighbour), situation.now_s)
+    _order_probes(situation, suspects)
+
+
+# Hold-downs
+
+
+def _end_hold_downs(situation: Situation) -> None:
+    state, policy = situation.state, situation.policy
+    may_end = [link for link in state.hold_downs if _may_end(situation, link)]
+    needed = _needed_links(situation) if may_end else ()
+    for link in may_end:
+        hold_down_s = policy.urgent_hold_down_s if link in needed else policy.hold_down_s
+        if situation.now_s >= state.hold_downs[link] + hold_down_s:
+            del state.hold_downs[link]
+
+
+def _may_end(situation: Situation, link: str) -> bool:
+    """Say whether both ends have reached each other, or else the fault seems to be a node's after all."""
+    a, b = link_ends(link)
+    if not (situation.up(a) and situation.up(b)):
+        return True
+    reports = situation.observed.reports
+    return reports[a].probed.get(b, False) and reports[b].probed.get(a, False)
+
+
+def _hold_down_broken_links(situation: Situation) -> None:
+    """Keep new routes off a link that broke between two live nodes, unless its ends have restored it."""
+    state = situation.state
+    broken: set[str] = set()
+    restored: set[str] = set()
+    for number in sorted(situation.observed.troubled & state.generations.keys()):
+        generation = state.generations[number]
+        if generation.stage is Stage.PENDING or generation is state.current(generation.deployment):
+            broken.update(_broken_links(situation, generation))
+            restored.update(_restored_links(situation, generation))
+    for link in sorted(broken - restored):
+        state.hold_downs.setdefault(link, situation.now_s)
+    for link in restored:
+        state.hold_downs.pop(link, None)
+
+
+def _restored_links(situation: Situation, generation: Generation) -> Iterator[str]:
+    """Yield the links that broke, and by the word of both ends carry packets again."""
+    for node in generation.routing.entries:
+        progress = situation.heard(node, generation)
+        for neighbour in progress.restored if progress else ():
+            far_end = situation.heard(neighbour, generation)
+            if far_end and node in far_end.restored:
+                yield link_name(node, neighbour)
+
+
+def _broken_links(situation: Situation, generation: Generation) -> Iterator[str]:
+    for node in generation.routing.entries:
+        progress = situation.progress(node, generation)
+        for neighbour in sorted(progress.down) if progress and progress.cut else ():
+            has_restarted = generation.stage is Stage.COMMITTED and not situation.holds(neighbour, generation)
+            if situation.up(neighbour) and not has_restarted:
+                yield link_name(node, neighbour)
+
+
+def _needed_links(situation: Situation) -> set[str]:
+    """Return the links in hold-down that may be all that keeps a flow stranded, or packets buffered."""
+    state, needed = situation.state, set[str]()
+    if any(generation.waits for generation in state.generations.values()):
+        return set(state.hold_downs)
+    for deployment in state.deployments:
+        with situation.containing_faults(deployment):
+            if buffering.needs_pickup(situation, deployment):
+                return set(state.hold_downs)
+        current = state.current(deployment)
+        if current and current.routing.stranded:
+            needed |= current.missing
+    return needed
+
+
+# Probes
+
+
+def _with_several_dead_links(situation: Situation) -> list[str]:
+    dead_links = Counter(end for ends in situation.dead_links() for end in ends)
+    return sorted(node for node, count in dead_links.items() if count > 1 and situation.in_service(node))
+
+
+def _order_probes(situation: Situation, suspects: list[str]) -> None:
+    state = situation.state
+    probes: dict[str, set[str]] = defaultdict(set)
+    for a, b in map(link_ends, state.hold_downs):
+        probes[a].add(b)
+        probes[b].add(a)
+    for switch in suspects:
+        probes[switch].update(filter(situation.in_service, situation.fabric.neighbours[switch]))
+    for neighbour, silent in _links_to_silent_nodes(situation):
+        probes[neighbour].add(silent)
+    for node in sorted(probes.keys() | state.nodes.probing):
+        if probes[node] != state.node(node).probes:
+            situation.update_node(node, probes=frozenset(probes[node]))
+
+
+def _links_to_silent_nodes(situation: Situation) -> Iterator[tuple[str, str]]:
+    """Yield each node in reach with each silent neighbour that its present routes lead to, or come from."""
+    observed, long_ago_s = situation.observed, situation.now_s - situation.policy.probe_after_s
+    silent = {name for name, since_s in observed.down.items() if since_s <= long_ago_s} - observed.dead
+    for generation in situation.state.generations.values() if silent else ():
+        if generation.stage is not Stage.COMMITTED:
+            continue
+        for node in generation.routing.entries.keys() & (silent - generation.invited):
+            for neighbour in filter(situation.up, losses.neighbours_in(generation).get(node, ())):
+                yield neighbour, node

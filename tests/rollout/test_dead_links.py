@@ -1,0 +1,105 @@
+"""Links that stay dead, and nodes that fall silent while nothing is sent to them."""
+
+import pytest
+
+from tasuki.rollout import hosts_of, intent, lost_copies, packet_counts
+from tasuki.rollout.state import link_name
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_partitions import RACKS, first_switch, idle, is_live, progress
+
+
+def cut_links(cluster: Scenario, switch: str, neighbours) -> None:
+    cluster.nodes_failed = True
+    cluster.wiring.cut |= {frozenset((switch, neighbour)) for neighbour in neighbours}
+
+
+def all_arrive(cluster: Scenario) -> bool:
+    first = len(cluster.promises.packets)
+    cluster.wait(2)
+    idle(cluster, 1)
+    return all(packet.delivered for packet in cluster.promises.packets[first:])
+
+
+def is_all_counted(cluster: Scenario) -> bool:
+    counts = packet_counts(cluster.leader.state)["a"]
+    lost = sum(not packet.delivered for packet in cluster.promises.packets)
+    return counts["no_path"] + counts["switch_failure"] >= lost > 0
+
+
+@pytest.mark.parametrize("uplinks", [2, 8, 16])
+def test_a_leaf_that_has_lost_its_uplinks_is_routed_round_for_good(uplinks):
+    cluster = Scenario(small_clos(planes=uplinks))
+    cluster.deploy("a", "x")
+    leaf = first_switch(cluster.leader.state.current("a"), RACKS[0])
+    cut_links(cluster, leaf, set(cluster.fabric.neighbours[leaf]) - {RACKS[0]})
+    cluster.wait(8)
+    assert all_arrive(cluster)
+    assert cluster.submit("a", "y") is None
+    cluster.until(lambda: is_live(cluster, "a"))
+    idle(cluster, 5)
+    assert is_all_counted(cluster)
+
+
+def test_a_dead_link_stays_in_hold_down_until_its_ends_have_reached_each_other():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    leaf = first_switch(cluster.leader.state.current("a"), RACKS[0])
+    cut_links(cluster, leaf, [RACKS[0]])
+    cluster.until(lambda: cluster.leader.state.hold_downs)
+    began = dict(cluster.leader.state.hold_downs)
+    cluster.wait(20)
+    assert cluster.leader.state.hold_downs == began
+    assert list(began) == [link_name(leaf, RACKS[0])]
+    cluster.wiring.cut.clear()
+    cluster.settle()
+    assert not any(node.probes for node in cluster.leader.state.nodes.values())
+
+
+def test_packets_whose_only_links_stay_dead_are_counted_in_time():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    cut_links(cluster, RACKS[0], cluster.fabric.neighbours[RACKS[0]])
+    cluster.wait(20)
+    idle(cluster, 5)
+    assert is_all_counted(cluster)
+
+
+def test_copies_move_off_a_switch_that_has_lost_all_its_links():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", copies=1)
+    [host] = hosts_of(cluster.situation, cluster.deployment("a"))
+    cut_links(cluster, host, cluster.fabric.neighbours[host])
+    cluster.until(lambda: lost_copies(cluster.situation, cluster.deployment("a")))
+    cluster.until(lambda: host not in hosts_of(cluster.situation, cluster.deployment("a")))
+    cluster.wait(2)
+    assert all_arrive(cluster)
+
+
+def test_an_idle_rack_that_freezes_stops_no_edit_and_no_drain():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2, 4))
+    [[host, _]] = cluster.leader.state.current("a").hosts
+    cluster.wiring.processes[RACKS[4]].paused = True
+    idle(cluster, 3)
+    assert cluster.submit("a", "y", racks=(0, 2, 4)) is None
+    cluster.change(intent.request_maintenance, "m", (host,), "operator", allow_drops=False)
+    idle(cluster, 20)
+    assert is_live(cluster, "a")
+    assert progress(cluster).state == "ready"
+
+
+def test_an_idle_rack_that_freezes_hides_no_losses():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2, 4))
+    cluster.wiring.processes[RACKS[4]].paused = True
+    idle(cluster, 5)
+    current = cluster.leader.state.current("a")
+    host = next(each.path[each.runs[0]] for each in current.routing.routes if each.share)
+    port = cluster.leader.state.release(current.release).chain.service.ports[0]
+    cluster.wiring.processes[host].paused = True
+    for _ in range(20):
+        cluster.wiring.processes[port.endpoint].datagrams.append(cluster.promises.datagram("a", port, 2))
+    idle(cluster, 0.3)
+    cluster.wiring.kill(host)
+    idle(cluster, 5)
+    assert is_all_counted(cluster)
