@@ -8,7 +8,11 @@ from tasuki.control.views import deployments as views
 from tasuki.forwarding import Ingress
 from tasuki.rollout import Generation, Stage, intent, maintenance_progress
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_returning import cluster_with_silent_uplinks, elect_and_check_accounts, wake_with_no_leader
+from tests.rollout.test_returning import (
+    cluster_with_silent_uplinks,
+    elect_and_check_accounts,
+    wake_with_no_leader,
+)
 
 RACKS = sorted(small_clos(pods=3).endpoints)
 
@@ -152,7 +156,9 @@ def test_packets_wait_for_a_silent_copy_that_an_edit_is_to_evict():
     cluster.wiring.processes[silent].paused = True
     cluster.until(lambda: cluster.leader.state.current("a").silent_waits)
     placement = cluster.leader.state.target(cluster.deployment("a")).placement
-    copies = [replace(copy, evicts=frozenset(["a:x0"]), late=copy.switch == dead) for copy in placement.copies[0]]
+    copies = [
+        replace(copy, evicts=frozenset(["a:x0"]), late=copy.switch == dead) for copy in placement.copies[0]
+    ]
     cluster.acknowledge("a", cluster.build("a", "y"), replace(placement, copies=(tuple(copies),)))
     cluster.wait(2)
     sent = wake_with_no_leader(cluster, [silent], sending_s=2)

@@ -105,7 +105,9 @@ def test_no_write_is_answered_while_a_rack_that_is_cut_off_could_stamp_the_old_e
     [deployment] = world.leader.state.deployments.values()
     [route, *_] = [each for each in world.leader.state.current(deployment.id).routing.routes if each.share]
     ports = world.leader.state.target(deployment).chain.service.ports
-    side = {port.endpoint for port in ports if port.port == route.from_port}.union(route.path[: route.runs[0] + 1])
+    side = {port.endpoint for port in ports if port.port == route.from_port}.union(
+        route.path[: route.runs[0] + 1]
+    )
     world.out_of_reach |= side
     world.wiring.cut |= {frozenset((a, b)) for a in side for b in world.fabric.neighbours[a] if b not in side}
     for value in range(1, 80):

@@ -20,6 +20,7 @@ from tasuki.store import (
     write_backup,
 )
 from tasuki.store.backends.interface import KeyRange
+from tests.support.waiting import until
 
 QUICK = Timing(heartbeat_s=0.02, poll_s=0.02, silence_s=0.2)
 SILENT = Timing(heartbeat_s=3600, give_up_s=0)
@@ -361,3 +362,23 @@ async def test_a_damaged_backup_is_refused(store, tmp_path):
         with pytest.raises(DamagedError, match="damaged"):
             await restore(store, read_backup(file))
         await term.confirm()
+
+
+async def test_a_leader_that_asks_for_relief_is_replaced_only_by_one_that_can_do_better(store):
+    patient = Timing(heartbeat_s=0.02, poll_s=0.02, silence_s=3600, relief_after_s=0)
+    times_asked, is_able = 0, False
+
+    async def can_relieve():
+        nonlocal times_asked
+        times_asked += 1
+        return is_able
+
+    async with leading(store, timing=patient) as first:
+        first.ask_for_relief(is_needed=True)
+        other = asyncio.create_task(campaign(store, "b", "http://b", timing=patient, can_relieve=can_relieve))
+        await until(lambda: times_asked > 2)
+        await first.confirm()
+        is_able = True
+        second = await other
+        await first.lost()
+        await second.resign()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import sys
+from functools import partial
 
 import structlog
 import uvloop
@@ -11,6 +12,7 @@ import uvloop
 from tasuki.addresses import host_and_port
 from tasuki.control import ledger, schema
 from tasuki.control.builds import compile_version
+from tasuki.control.domain.fleet import reaches_a_controller
 from tasuki.control.health import Health
 from tasuki.control.http import serve
 from tasuki.control.http.context import ServerContext
@@ -28,6 +30,7 @@ from tasuki.wire.directory import Address, NodeAddresses
 
 REPORTS_DUE_S = 5.0
 PROBE_TIMEOUT_S = 0.1
+LOOK_FOR_CONTROLLERS_S = 1.0
 
 log = structlog.get_logger()
 
@@ -68,6 +71,7 @@ class _Solvers:
 async def _run(settings: OrchestratorSettings) -> None:
     solvers = _Solvers(settings)
     address = str(settings.directory.orchestrators[settings.name])
+    can_relieve = partial(reaches_a_controller, settings.directory)
     try:
         async with (
             open_store(settings.store_url, tls=settings.directory.tls) as store,
@@ -76,7 +80,9 @@ async def _run(settings: OrchestratorSettings) -> None:
             server = ServerContext(settings, store)
             tasks.create_task(serve(server, P4RuntimeServer(server).new_connection))
             while True:
-                term = await campaign(store, settings.name, address, is_gone=refuses_connections)
+                term = await campaign(
+                    store, settings.name, address, is_gone=refuses_connections, can_relieve=can_relieve
+                )
                 await _serve_term(server, term, solvers)
                 gc.collect()  # A term's parts refer to each other, and hold a whole state.
     finally:
@@ -126,6 +132,7 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers) -> None:
     del stored  # It would keep every record that is compacted later.
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())
+        tasks.create_task(_ask_for_relief_while_cut_off(leader))
         # It answers once the nodes have reported, unless no controller is left.
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
@@ -133,6 +140,13 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers) -> None:
         tasks.create_task(server.health.run())
         await term.lost()
         raise DeposedError("Another orchestrator leads.")
+
+
+async def _ask_for_relief_while_cut_off(leader: Leader) -> None:
+    """With no controller it can change nothing on the fabric, though it still reaches the store."""
+    while True:
+        await asyncio.sleep(LOOK_FOR_CONTROLLERS_S)
+        leader.term.ask_for_relief(is_needed=not any(each.alive for each in leader.fleet.controllers()))
 
 
 def _addresses(home: Home) -> NodeAddresses:

@@ -7,9 +7,9 @@ Sometimes the only route left leads through a switch that is being reprogrammed,
 generation goes ahead all the same, so that no other flow waits, and the groups that lack a route get a
 `Wait`: they go on buffering.
 
-Groups that would have a route if silent switches woke, or dead links healed, wait too, since the leader may be
-slow or gone when they do. But those may as well be out for good. So such a wait holds nothing else back, and
-the leader keeps *sweeping* its packets, to count them in time. Nothing else makes packets expire, so they
+Groups that would have a route if silent switches woke, or dead links healed, wait too, since the leader may
+be slow or gone when they do. But those may as well be out for good. So such a wait holds nothing else back,
+and the leader keeps *sweeping* its packets, to count them in time. Nothing else makes packets expire, so they
 outlast any time with no leader.
 """
 

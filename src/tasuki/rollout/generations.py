@@ -130,7 +130,9 @@ def _has_had_port(situation: Situation, old: Generation, port: Port) -> bool:
     """Say whether an older generation has given an endpoint this VNI. An invitation may never have come."""
     if port.endpoint not in old.routing.entries or port.endpoint in situation.yet_to_join(old):
         return False
-    return any((each.endpoint, each.vni) == (port.endpoint, port.vni) for each in _ports_of(situation.state, old))
+    return any(
+        (each.endpoint, each.vni) == (port.endpoint, port.vni) for each in _ports_of(situation.state, old)
+    )
 
 
 def _has_a_vni_in_other_hands(situation: Situation, current: Generation) -> bool:

@@ -3,6 +3,9 @@
 A leader writes several times a second. The others poll, and bid once the head has stood still for a
 while. A bid swaps the very value that stood still, so it fails if the leader has written since.
 The while is short if the leader's machine says that its process is gone.
+
+A leader that reaches the store and no controller writes on, but asks for relief. Another then bids if it does
+reach one. So the lead goes where it is of use, and stays put while no controller is left for anyone.
 """
 
 import asyncio
@@ -31,6 +34,8 @@ class Timing:
     """A leader that writes nothing for this long, while the store answers others, is replaced."""
     silence_when_gone_s: float = 0.3
     """The same, for one that is known to have died. Its silence is still awaited, since that may be wrong."""
+    relief_after_s: float = 2.0
+    """A leader that asks for relief gets this long to recover, once another finds that it could take over."""
     give_up_s: float = 10.0
     """A leader that cannot reach the store for this long ends its term."""
 
@@ -39,6 +44,8 @@ DEFAULT_TIMING = Timing()
 
 IsGone = Callable[[str], Awaitable[bool]]
 """Says whether the process at an address is known to have died."""
+CanRelieve = Callable[[], Awaitable[bool]]
+"""Says whether this process could do the work of a leader that asks for relief."""
 
 
 async def current_leader(store: Store) -> str | None:
@@ -48,13 +55,19 @@ async def current_leader(store: Store) -> str | None:
 
 
 async def campaign(
-    store: Store, name: str, address: str, *, timing: Timing = DEFAULT_TIMING, is_gone: IsGone | None = None
+    store: Store,
+    name: str,
+    address: str,
+    *,
+    timing: Timing = DEFAULT_TIMING,
+    is_gone: IsGone | None = None,
+    can_relieve: CanRelieve | None = None,
 ) -> Term:
     """Wait until this process leads. It does not wait for a former self, which has the same `name`."""
     last_error = ""
     while True:
         try:
-            vacant = await _wait_for_vacancy(store, name, timing, is_gone)
+            vacant = await _wait_for_vacancy(store, name, timing, is_gone, can_relieve)
             if term := await bid(store, vacant, name, address, timing=timing):
                 return term
         except UnavailableError as error:
@@ -82,7 +95,9 @@ async def bid(
     return term
 
 
-async def _wait_for_vacancy(store: Store, name: str, timing: Timing, is_gone: IsGone | None) -> bytes | None:
+async def _wait_for_vacancy(
+    store: Store, name: str, timing: Timing, is_gone: IsGone | None, can_relieve: CanRelieve | None
+) -> bytes | None:
     seen, silent_s = None, 0.0
     while True:
         asked_at = time.monotonic()
@@ -91,6 +106,11 @@ async def _wait_for_vacancy(store: Store, name: str, timing: Timing, is_gone: Is
             return value
         if value != seen:
             seen, silent_s = value, 0.0
+            if head.needs_relief and can_relieve and await can_relieve():
+                await asyncio.sleep(timing.relief_after_s)
+                latest = await store.get(HEAD_KEY)
+                if latest and (still := Head.decode(latest)).needs_relief and still.nonce == head.nonce:
+                    return latest
         if silent_s >= timing.silence_s:
             return value
         if is_gone and silent_s >= timing.silence_when_gone_s and await is_gone(head.address):

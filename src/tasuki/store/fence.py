@@ -29,13 +29,17 @@ _RETRY_PAUSE_S = 0.05
 
 @dataclass(frozen=True, slots=True)
 class Head:
-    """`address` is None once the leader has resigned. `nonce` tells apart two who bid for one epoch."""
+    """`address` is None once the leader has resigned. `nonce` tells apart two who bid for one epoch.
+
+    A leader that `needs_relief` cannot do its work, and asks any other that could to take the lead.
+    """
 
     epoch: int
     name: str
     address: str | None
     nonce: str
     writes: int = 0
+    needs_relief: bool = False
 
     def encode(self) -> bytes:
         return msgspec.json.encode(self)
@@ -51,6 +55,7 @@ class Fence:
     def __init__(self, store: Store, head: Head, *, give_up_s: float) -> None:
         self.epoch = head.epoch
         self.ended = asyncio.Event()
+        self.needs_relief = False
         self._store = store
         self._head = head
         self._give_up_s = give_up_s
@@ -59,7 +64,8 @@ class Fence:
 
     async def write(self, write: Write) -> None:
         async with self._turn:
-            await self._advance(replace(self._head, writes=self._head.writes + 1), write)
+            head = replace(self._head, writes=self._head.writes + 1, needs_relief=self.needs_relief)
+            await self._advance(head, write)
 
     async def scan(self, keys: KeyRange, *, keys_only: bool = False) -> dict[str, bytes]:
         return await self._persist(lambda: self._store.scan(keys, keys_only=keys_only))

@@ -71,6 +71,10 @@ class Term:
         self._callers += 1
         await asyncio.shield(self._next_confirmation)
 
+    def ask_for_relief(self, *, is_needed: bool) -> None:
+        """Tell the others with each write from now on whether one that is better placed should take over."""
+        self._fence.needs_relief = is_needed
+
     async def resign(self) -> None:
         """End the term, so that the next leader need not wait. Never raises."""
         with suppress(DeposedError, TimeoutError):

@@ -15,7 +15,7 @@ import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
-from tasuki.forwarding import Phase, Run
+from tasuki.forwarding import Run
 from tasuki.forwarding.feeds import Fed, Feed, Record
 from tasuki.rollout import Generation, Situation, Stage, admits_packets, still_carrying
 from tasuki.writes.log import RECORD_OVERHEAD_BYTES, Log, tables_in
@@ -234,8 +234,8 @@ def _can_carry_new_packets(situation: Situation, old: Generation) -> bool:
     """Say whether a packet that entered now could be delivered by a generation that has been superseded.
 
     A rack that is wholly out of reach may still admit packets. But once the generation has closed on all
-    nodes in reach, they meet no entries unless the first segment also has a copy out there. If it has, they are
-    stamped there, and are delivered at once or when the rack is joined again.
+    nodes in reach, they meet no entries unless the first segment also has a copy out there. If it has, they
+    are stamped there, and are delivered at once or when the rack is joined again.
     """
     if not admits_packets(situation, old):
         return False

@@ -4,6 +4,10 @@ Each handing of a node to a controller has a higher *assignment* number than the
 controller bids for the node with (epoch, assignment). So the node obeys only its latest controller, and
 the leader heeds only reports that bear the node's present assignment. Those were all made after any
 that it heeded before, which keeps a node's reports in order across takeovers.
+
+That a controller cannot reach a node says nothing of the other controllers. So such a node is *offered* to
+each of them in turn, and goes to the first that reaches it. It is then offered to its home, until that does
+again.
 """
 
 import math
@@ -16,6 +20,20 @@ from tasuki.control.domain import messages
 from tasuki.control.domain.messages import FromLeader, PackedRoutes
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig
+
+_OFFER_EVERY_S = 0.5
+# For a node that is dead, or that works and is only away from home.
+_OFFER_RARELY_S = 5.0
+
+
+@dataclass(slots=True)
+class _Offers:
+    """The offers of one node: how often they are made, how many there have been, and when the last was."""
+
+    every_s: float
+    is_silent: bool
+    made: int = 0
+    last_s: float = -math.inf
 
 
 @dataclass(slots=True)
@@ -48,6 +66,7 @@ class Assignments:
         self._heard_s: dict[str, float] = {}
         self._configs: dict[str, NodeConfig] = {}
         self._assigned: dict[str, _Assignment] = {}
+        self._offers: dict[str, _Offers] = {}
         self._unreported_since_s = dict.fromkeys(self._homes, -math.inf)
 
     # Controllers
@@ -66,6 +85,7 @@ class Assignments:
         for node, assignment in list(self._assigned.items()):
             if assignment.controller == controller:
                 del self._assigned[node]
+                self._offers.pop(node, None)
                 self._unreported_since_s.setdefault(node, heard_s)
         self._share_out()
 
@@ -101,6 +121,44 @@ class Assignments:
         self._unreported_since_s.pop(report.node, None)
         return True
 
+    def note_reach(self, report: messages.Report) -> None:
+        """Begin or end a node's offers, after a report that is heeded."""
+        node, earlier = report.node, self._offers.get(report.node)
+        if report.encoded is None:
+            self._offers[node] = _Offers(
+                _OFFER_RARELY_S if report.is_dead else _OFFER_EVERY_S, is_silent=True
+            )
+        elif earlier and self.controller_of(node) == self._homes[node]:
+            del self._offers[node]
+        elif earlier:
+            earlier.every_s, earlier.is_silent = _OFFER_RARELY_S, False
+
+    def make_offers(self, now_s: float) -> None:
+        """Make those that are due. To be called a few times a second."""
+        for node, offers in self._offers.items():
+            assignment = self._assigned[node]
+            wanted = self._heard_s.keys() if offers.is_silent else self._heard_s.keys() & {self._homes[node]}
+            others = sorted(wanted - {assignment.controller})
+            if others and now_s >= offers.last_s + offers.every_s:
+                turn = zlib.crc32(node.encode()) + offers.made
+                self._send(others[turn % len(others)], messages.Offer(node, assignment.number))
+                offers.made, offers.last_s = offers.made + 1, now_s
+
+    def hand_over(self, node: str, assignment: int, controller: str) -> None:
+        """Give a node to a controller that has reached it, unless the offer no longer stands."""
+        offers, present = self._offers.get(node), self._assigned.get(node)
+        if (
+            offers is None
+            or present is None
+            or present.number != assignment
+            or controller not in self._heard_s
+        ):
+            return
+        if offers.is_silent or controller == self._homes[node]:
+            self._send(present.controller, messages.Release((node,)))
+            self._unreported_since_s.setdefault(node, self._heard_s[present.controller])
+            self._assign(controller, [node])
+
     def _share_out(self) -> None:
         """Send nodes home where they can go. Any other stays where it is, or gets a stand-in."""
         alive = sorted(self._heard_s)
@@ -110,19 +168,22 @@ class Assignments:
             present = self.controller_of(node)
             if present is None and alive and home not in self._starting:
                 moves[home if home in alive else stand_in(node, alive)].append(node)
-            elif present is not None and present != home and home in alive:
+            elif present is not None and present != home and home in alive and node not in self._offers:
                 releases[present].append(node)
                 moves[home].append(node)
                 self._unreported_since_s.setdefault(node, self._heard_s[present])
         for controller, nodes in releases.items():
             self._send(controller, messages.Release(tuple(nodes)))
         for controller, nodes in moves.items():
-            self.latest += 1
-            cabling = {node: self._cabled.cabling(node) for node in nodes} if self._cabled else {}
-            self._send(controller, messages.Assign(self.latest, tuple(nodes), cabling))
-            for node in nodes:
-                self._assigned[node] = _Assignment(controller, self.latest)
-                self._send_config(node)
+            self._assign(controller, nodes)
+
+    def _assign(self, controller: str, nodes: list[str]) -> None:
+        self.latest += 1
+        cabling = {node: self._cabled.cabling(node) for node in nodes} if self._cabled else {}
+        self._send(controller, messages.Assign(self.latest, tuple(nodes), cabling))
+        for node in nodes:
+            self._assigned[node] = _Assignment(controller, self.latest)
+            self._send_config(node)
 
     def _send_config(self, node: str) -> None:
         config, assignment = self._configs.get(node), self._assigned.get(node)

@@ -16,6 +16,7 @@ from tasuki.fabric import Cabling, Fabric
 from tasuki.wire.channel import Channel, accept
 from tasuki.wire.directory import Directory
 from tasuki.wire.listener import Listener, tcp_listener
+from tasuki.wire.p4runtime.client import NodeClient
 from tasuki.wire.p4runtime.externs import RecableOrder
 from tasuki.wire.p4runtime.service import ElectionId, status_of
 from tasuki.wire.peers import Origin
@@ -23,6 +24,7 @@ from tasuki.wire.process_probe import ProcessStates
 from tasuki.wire.watchdog import TICK_S, Watchdog
 
 _MOST_STRANGERS = 32
+_OFFER_TIMEOUT_S = 1.5
 
 _LeaderChannel = Channel[FromLeader, FromController]
 
@@ -134,6 +136,8 @@ class _Share:
                 for node in nodes:
                     del self._drivers[node]
                     self._running.pop(node).cancel()
+            case messages.Offer():
+                self._tasks.create_task(self._try_to_reach(message))
             case messages.Ask():
                 self._tasks.create_task(self._answer(message))
 
@@ -144,6 +148,11 @@ class _Share:
         return RecableOrder(
             cabling, {n: at for n, at in self._added.items() if at.vxlan or n in cabling.mbps}
         )
+
+    async def _try_to_reach(self, offer: messages.Offer) -> None:
+        client = NodeClient(offer.node, self._around.directory, ElectionId(self._epoch, 0))
+        if await client.answers(within_s=_OFFER_TIMEOUT_S):
+            self._around.tell_leader(messages.Reached(offer.node, offer.assignment))
 
     async def _answer(self, ask: messages.Ask) -> None:
         try:

@@ -28,13 +28,14 @@ from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs
 from tasuki.wire.p4runtime.externs import CapturedPacket, Counters, Query
 from tasuki.wire.p4runtime.service import ElectionId, error_of
-from tasuki.wire.watchdog import Watchdog
+from tasuki.wire.watchdog import TICK_S, Watchdog
 
 _REDIAL_S = 0.2
 _START_GRACE_S = 1.0
 _ANSWER_TIMEOUT_S = 10.0
 _FETCH_WAIT_S = 0.5
 _STORM_S = 15.0
+_HANDSHAKE_TIMEOUT_S = 1.5
 _DEAD_INTERVAL_WHEN_DIALLING = 4
 
 _ControllerChannel = Channel[FromController, FromLeader]
@@ -64,6 +65,21 @@ class _Connection:
     def give_up(self) -> None:
         for number in self.answers:
             self.settle(number, None)
+
+
+async def reaches_a_controller(directory: Directory) -> bool:
+    """Say whether any controller completes a handshake. None is led, so this disturbs no leader."""
+
+    async def reaches(controller: str) -> bool:
+        try:
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+                channel = await dial(controller, directory.controllers[controller], directory, FromController)
+        except OSError:
+            return False
+        channel.close()
+        return True
+
+    return any(await asyncio.gather(*map(reaches, directory.controllers)))
 
 
 class Fleet:
@@ -110,6 +126,7 @@ class Fleet:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._watchdog.run())
                 tasks.create_task(self._end_grace())
+                tasks.create_task(self._make_offers())
                 for controller in self._directory.controllers:
                     tasks.create_task(self._keep_up(controller))
         finally:
@@ -205,6 +222,11 @@ class Fleet:
         await asyncio.sleep(_START_GRACE_S)
         self._assignments.end_grace()
 
+    async def _make_offers(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_S)
+            self._assignments.make_offers(time.monotonic())
+
     async def _keep_up(self, controller: str) -> None:
         while True:
             try:
@@ -250,6 +272,8 @@ class Fleet:
                         case messages.Beat() if controller not in self._connections:
                             self._connections[controller] = connection
                             self._assignments.join(controller, time.monotonic())
+                        case messages.Reached(node, assignment):
+                            self._assignments.hand_over(node, assignment, controller)
                         case messages.Fetch(digest):
                             fetches.create_task(self._send_blob(channel, digest))
                         case messages.Answer(number):
@@ -259,6 +283,7 @@ class Fleet:
 
     def _heed(self, report: messages.Report) -> None:
         if self._assignments.heeds(report):
+            self._assignments.note_reach(report)
             self._on_report(report.node, None if report.encoded is None else _decode_report(report.encoded))
             if report.is_dead:
                 self._on_death(report.node)

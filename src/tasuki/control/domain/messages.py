@@ -47,6 +47,13 @@ class Release(_Message, frozen=True):
     nodes: tuple[str, ...]
 
 
+class Offer(_Message, frozen=True):
+    """Asks a controller to try a node that another has, by this `assignment`. It answers only if it can."""
+
+    node: str
+    assignment: int
+
+
 class Configure(_Message, frozen=True):
     """A `NodeConfig`. Routes that were in the last one of this assignment are given by generation alone."""
 
@@ -99,6 +106,13 @@ class Report(_Message, frozen=True):
     is_dead: bool = False
 
 
+class Reached(_Message, frozen=True):
+    """The node of an `Offer` has answered this controller."""
+
+    node: str
+    assignment: int
+
+
 class Outranked(_Message, frozen=True):
     """The controller, or one of its nodes, has seen this higher election id."""
 
@@ -117,5 +131,5 @@ class Answer(_Message, frozen=True):
     content: bytes
 
 
-FromLeader = Lead | Assign | Release | Configure | Blob | Ask | Relay
-FromController = Beat | Report | Outranked | Fetch | Answer | Relay
+FromLeader = Lead | Assign | Release | Offer | Configure | Blob | Ask | Relay
+FromController = Beat | Report | Reached | Outranked | Fetch | Answer | Relay

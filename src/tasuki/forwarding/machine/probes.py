@@ -44,7 +44,7 @@ class Probes:
         return True
 
     def end_session(self, neighbour: str) -> bool:
-        """Says whether that is news. A session may end for other reasons, so only a lost ping is a failure."""
+        """Says whether that is news. Sessions end for many reasons, so only a lost ping is a failure."""
         before = self.outcomes.get(neighbour)
         if neighbour in self._pinged:
             self._pinged.remove(neighbour)

@@ -259,7 +259,9 @@ def waiting_for_traffic(situation: Situation) -> Wait | None:
 def _links_in_unheard_use(situation: Situation) -> Iterator[Reason]:
     """Yield why links that the planner has given up may still carry the packets of a rack that is cut off."""
     state = situation.state
-    may_drop = {frozenset(link) for each in state.maintenance.values() if each.allow_drops for link in each.links}
+    may_drop = {
+        frozenset(link) for each in state.maintenance.values() if each.allow_drops for link in each.links
+    }
     for link in sorted(situation.fabric.drained_links - may_drop, key=sorted):
         if link.isdisjoint(state.may_drop()):
             yield from generations.out_of_reach(situation, *sorted(link))

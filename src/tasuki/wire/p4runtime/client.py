@@ -12,7 +12,7 @@ from google.protobuf import any_pb2
 from grpclib.client import Stream
 from grpclib.exceptions import GRPCError
 
-from tasuki.errors import UnavailableError
+from tasuki.errors import TasukiError, UnavailableError
 from tasuki.grpc_channel import CONNECTION_FAILURES, GrpcChannel
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs, service
@@ -111,6 +111,13 @@ class NodeClient:
 
     async def inventory(self) -> Inventory:
         return msgspec.json.decode(await self.ask(InventoryQuery()), type=Inventory)
+
+    async def answers(self, *, within_s: float) -> bool:
+        """Say whether the node answers a question, and hang up. It makes no bid, so the primary stays."""
+        with contextlib.closing(self._channel), contextlib.suppress(TasukiError, OSError):
+            await asyncio.wait_for(self.inventory(), within_s)
+            return True
+        return False
 
     def _request(self, method: Method) -> Stream[Any, Any]:
         return self._channel.request(
