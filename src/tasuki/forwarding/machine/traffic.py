@@ -12,7 +12,7 @@ from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
-from tasuki.forwarding.messages import Commit, Message
+from tasuki.forwarding.messages import Commit, Message, Ping, Pong
 from tasuki.forwarding.packets import (
     EXCESS,
     ORIGIN_BYTES,
@@ -102,7 +102,7 @@ class Traffic:
             vertex = self.vertices.get(item.place[0])
             generation = vertex.generation if vertex else None
         else:
-            generation = self.generations.get(item.generation)
+            generation = None if isinstance(item, Ping | Pong) else self.generations.get(item.generation)
         if generation is None:
             outbox.put(NO_DEPLOYMENT, item)
         else:
