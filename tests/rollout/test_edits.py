@@ -166,36 +166,6 @@ def test_a_killed_host_is_rebuilt_and_its_losses_are_counted():
     assert cluster.leader.state.totals["a"].register_losses
 
 
-def test_counts_do_not_wait_for_the_planner_and_lose_nothing_to_a_restart():
-    cluster = Scenario()
-    cluster.deploy("a", "xy")
-    stalled, entered = cluster.leader.state, len(cluster.promises.packets)
-    for port in cluster.build("a", "xy").chain.service.ports:
-        cluster.wiring.kill(port.endpoint)
-        cluster.wiring.start(port.endpoint)
-    cluster.settle()
-    cluster.wait(2)
-    cluster.settle()
-    counts = packet_counts(stalled, cluster.situation.observed)
-    assert counts == packet_counts(cluster.leader.state)
-    assert counts["a"]["entered"] == len(cluster.promises.packets) > entered
-
-
-def test_counts_once_shown_do_not_go_back_when_a_node_restarts_before_the_planners_next_step():
-    cluster = Scenario()
-    cluster.deploy("a", "xy")
-    with cluster.stalled():
-        cluster.wait(2)
-        shown = packet_counts(cluster.leader.state, cluster.situation.observed)["a"]
-        for port in cluster.build("a", "xy").chain.service.ports:
-            cluster.wiring.kill(port.endpoint)
-            cluster.wiring.start(port.endpoint)
-        cluster.wait(1)
-        assert packet_counts(cluster.leader.state, cluster.situation.observed)["a"] >= shown
-    cluster.settle()
-    assert packet_counts(cluster.leader.state)["a"] >= shown
-
-
 def test_a_killed_endpoint_does_not_hide_what_a_switch_lost():
     cluster = Scenario()
     cluster.deploy("a", "Xy")

@@ -42,7 +42,7 @@ def test_the_dead_links_give_the_figure_that_the_books_give_later(cluster, segme
     run_without_planning(cluster, 10)
     assert not Damage(cluster.situation).has_uncounted_losses()
     [lost] = Damage(cluster.situation).known_losses().values()
-    assert PacketCounts().of(cluster.situation)["a"]["switch_failure"] == lost > 0
+    assert PacketCounts().of(cluster.situation, cluster.leader.state)["a"]["switch_failure"] == lost > 0
     cluster.settle()
     counts = packet_counts(cluster.leader.state)["a"]
     assert counts["switch_failure"] == lost
@@ -67,7 +67,7 @@ def test_nothing_is_known_until_every_live_end_has_reported_and_what_was_known_s
     cluster.leader.work()
     partial = replace(partial, state=cluster.leader.state)
     assert Damage(partial).has_uncounted_losses()
-    assert PacketCounts().of(partial)["a"]["switch_failure"] == lost > 0
+    assert PacketCounts().of(partial, partial.state)["a"]["switch_failure"] == lost > 0
 
 
 def test_a_dead_endpoint_leaves_the_losses_to_the_books(cluster):

@@ -148,6 +148,11 @@ class Leader:
         return self._reconciler.state
 
     @property
+    def stored(self) -> State:
+        """The state in force, but with only those counts that no crash can take back."""
+        return self._reconciler.stored
+
+    @property
     def frozen(self) -> str | None:
         """Why nothing may change, if the store has fallen behind the nodes."""
         return self._reconciler.frozen
@@ -272,9 +277,9 @@ class Leader:
                     ticket = self._tickets.pop(number, _Ticket())
                     _settle(ticket, outcome)
                     ticket.ended.set()
-                case reconciler.Planned(began_s, hit):
+                case reconciler.Planned(began_s, hit, counted_s):
                     self._tried_to_repair, now_s, took_s = hit, time.monotonic(), time.time() - began_s
-                    self._freshness.note_step(now_s - took_s, now_s, self._damage())
+                    self._freshness.note_step(now_s - (time.time() - counted_s), now_s, self._damage())
                     if took_s > SLOW_STEP_S:
                         log.warning("slow step", took_s=round(took_s, 2))
                     self.informed.set()

@@ -70,6 +70,28 @@ def absorb(state: State, node: str, report: NodeReport, before_restart: NodeRepo
     )
 
 
+def with_latest_counts(given: State, observed: Observed) -> State:
+    """Bring the tallies' packet counts up to date, and no more. `absorb` takes the same reports later."""
+    state = replace(given, tallies=given.tallies.copy())
+    for node, tally in given.tallies.items():
+        for report in (observed.reports.get(node), observed.before_restart.get(node)):
+            if report and report.boot == tally.boot and report.sequence > tally.sequence:
+                kept = {name: counts for name, counts in report.counts.items() if _is_kept(state, name)}
+                state.tallies[node] = replace(tally, counts=kept)
+    return state
+
+
+def have_tallies_moved(before: State, after: State) -> bool:
+    """Say whether any tally differs in more than its sequence. An idle rack reports only to show the time."""
+    if before.tallies.keys() != after.tallies.keys():
+        return True
+    for node, tally in after.tallies.items() if after.tallies.stamp is not before.tallies.stamp else ():
+        earlier = before.tallies[node]
+        if tally is not earlier and replace(tally, sequence=earlier.sequence) != earlier:
+            return True
+    return False
+
+
 def retire_node(state: State, node: str) -> None:
     """Move the last counts of a node that has left the fabric to the totals."""
     tally = state.tallies[node]
@@ -148,28 +170,19 @@ def set_counters(
     return state
 
 
-def packet_counts(
-    state: State, observed: Observed | None = None, losses: Mapping[int, int] | None = None
-) -> dict[str, Counter[str]]:
+def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict[str, Counter[str]]:
     """Add up each deployment's packets since its first version: entered, delivered, and dropped by reason.
 
     Packets that no deployment claimed, such as those of a VNI unknown to their endpoint, are under
-    NO_DEPLOYMENT. What is `observed` counts too, and so do the generations' `losses`, whether or not the
-    planner has stored them yet.
+    NO_DEPLOYMENT. The generations' `losses` count too, whether or not the planner has stored them yet.
     """
-    observed, losses = observed or Observed(), losses or {}
+    losses = losses or {}
     counts = {}
     for name in (*state.deployments, NO_DEPLOYMENT):
         counts[name] = Counter(state.totals.get(name, Totals()).counts)
 
-    by_boot = {}
-    for node, tally in state.tallies.items():
-        if tally.counts or node in observed.before_restart:
-            by_boot[node, tally.boot] = _last_counts(tally, observed.before_restart.get(node))
-    for node, report in observed.reports.items():
-        by_boot[node, report.boot] = report.counts
-    for counted in by_boot.values():
-        for name, by_reason in counted.items():
+    for tally in state.tallies.values():
+        for name, by_reason in tally.counts.items():
             if (total := counts.get(name)) is not None:
                 for reason, packets in by_reason.items():
                     total[reason] += packets

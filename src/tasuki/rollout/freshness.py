@@ -1,8 +1,9 @@
 """Whether a leader's counts may be shown.
 
-They are read from the nodes' latest reports, so a slow planner does not age them. Two things do. The leader
-may not be hearing the nodes: it is new or was paused, or a controller is silent. Or a node may have failed,
-and what it took with it is not yet known. The dead links mostly tell, and otherwise the end of the repair.
+They are saved every second even while the planner is busy, so a slow planner does not age them. Two things
+do. The leader may not be hearing the nodes: it is new or was paused, or a controller is silent. Or a node may
+have failed, and what it took with it is not yet known. The dead links mostly tell, and otherwise the end of
+the repair.
 
 Such a loss is dated in one of two ways. A repair that is under way has an age. A failure that waits for a
 stalled planner has none, since a report does not say when a link was cut, so it dates from when all was last

@@ -13,8 +13,8 @@ class Policy:
 
     tick_s: float = 0.25
     """The planner looks this often even with no news, so that the other timers can expire."""
-    save_counts_every_s: float = 2.0
-    """A change to nothing but the nodes' counts waits this long for a save."""
+    save_counts_every_s: float = 1.0
+    """A change to nothing but the nodes' counts waits this long for a save, and is shown only then."""
     longest_batching_s: float = 0.5
     """While edits queue up, the planner stands back for as long as its last step took, up to this."""
     renewals_in_a_step: int = 16

@@ -7,8 +7,8 @@ Its safety rests on one rule: **nobody hears of a state before it is durable.** 
 time, and nothing else is decided meanwhile. Only `Saved` puts that state in force, sends the nodes their
 configs, and lets the requests in it be answered. So a new leader finds all that anyone was ever told.
 
-The one exception is a change to nothing but the nodes' counts. No config depends on those, and the nodes
-would report them again, so they may wait for a later save.
+The one exception is a change to nothing but the nodes' counts. No config depends on those, so they may
+wait for a later save. Clients are shown the counts in `stored`, since a node may die with the leader.
 """
 
 import itertools
@@ -21,11 +21,11 @@ from tasuki.errors import TasukiError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeConfig
 from tasuki.place import Network
-from tasuki.rollout import forecast, planner, stopping
+from tasuki.rollout import accounts, forecast, planner, stopping
 from tasuki.rollout.admission import Admission, Submission
 from tasuki.rollout.configs import changed_nodes, node_configs
 from tasuki.rollout.hardware import trial
-from tasuki.rollout.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit
+from tasuki.rollout.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit, until
 from tasuki.rollout.losses import Damage
 from tasuki.rollout.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.situation import Memory, Observed, Situation
@@ -172,10 +172,14 @@ class Answer:
 
 @dataclass(frozen=True, slots=True)
 class Planned:
-    """A step of the planner is in force. It saw what was known at `began_s`, when `hit` were damaged."""
+    """A step of the planner is in force. It saw what was known at `began_s`, when `hit` were damaged.
+
+    The counts that were known at `counted_s` are stored.
+    """
 
     began_s: float
     hit: frozenset[int]
+    counted_s: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -236,7 +240,7 @@ class Reconciler:
         self._own_tickets = itertools.count(-1, -1)
 
         self._write: _Write | None = None
-        self._counts_saved_s = -float("inf")
+        self._counts_saved_s = self._counted_s = -float("inf")
         self._has_told_all = False
         self._has_new_events = False
         self._has_put_off = False
@@ -246,6 +250,11 @@ class Reconciler:
 
     def situation(self) -> Situation:
         return Situation(self.network, self.state, self._observed, self._now_s, self.policy, self._memory)
+
+    @property
+    def stored(self) -> State:
+        """What a new leader would find. It differs from `state` only in the nodes' latest counts."""
+        return self._durable
 
     @property
     def is_idle(self) -> bool:
@@ -315,6 +324,7 @@ class Reconciler:
                 for procedure in self._upkeep.due():
                     self._start(next(self._own_tickets), procedure)
         self._run_procedures()
+        self._save_counts_during_a_step()
         # A decision may take long, and these outputs should not wait for it. But it is put off only once.
         is_planners_turn = is_step_due and self._timing.is_planners_turn
         self._has_put_off = bool(self._outputs) and not self._has_put_off
@@ -341,6 +351,7 @@ class Reconciler:
             return
         self._procedures.pop(ticket).close()
         self._runnable.pop(ticket, None)
+        self._sleeping.pop(ticket, None)
         self._step_ticket = None
         self._timing.note_dropped_step()
 
@@ -426,8 +437,28 @@ class Reconciler:
             situation = replace(situation, focus=planner.changing(situation))
         hit = self._hit_before_step = Damage(situation).hit
         state = yield from planner.step(situation)
+        yield from until(lambda: self._write is None)
+        if self.state is not situation.state:
+            state = accounts.with_latest_counts(state, self._observed)  # Some were saved meanwhile.
         if not self.frozen:
             self._begin_write(_Write(state, planned=Planned(situation.now_s, hit)))
+
+    def _save_counts_during_a_step(self) -> None:
+        """Keep the counts that clients are shown from ageing while the planner waits for a worker.
+
+        This takes no serial, since the step is giving those out.
+        """
+        if self._step_ticket is None or self._write or self.frozen or not self._are_counts_due():
+            return
+        if not self._timing.has_step_lasted(self._now_s, self.policy.tick_s):
+            return
+        state = accounts.with_latest_counts(self.state, self._observed)
+        if accounts.have_tallies_moved(self._durable, state):
+            self._write = _Write(state)
+            self._outputs.append(Save(self._durable, state))
+
+    def _are_counts_due(self) -> bool:
+        return not 0 <= self._now_s - self._counts_saved_s < self.policy.save_counts_every_s
 
     def _commit_all(self) -> None:
         """Decide every request that waits, each on the state that the last one left, and save them as one."""
@@ -450,8 +481,11 @@ class Reconciler:
     def _begin_write(self, write: _Write) -> None:
         self._write = write
         changed = write.state.changed_tables(self._durable)
-        are_counts_due = not 0 <= self._now_s - self._counts_saved_s < self.policy.save_counts_every_s
-        if changed - {"tallies"} or (changed and are_counts_due):
+        has_counts = bool(changed) and accounts.have_tallies_moved(self._durable, write.state)
+        is_to_be_saved = bool(changed - {"tallies"}) or (has_counts and self._are_counts_due())
+        if write.planned and (is_to_be_saved or not has_counts):
+            self._counted_s = write.planned.began_s
+        if is_to_be_saved:
             write.state = replace(write.state, serial=write.state.serial + 1)
             self._outputs.append(Save(self._durable, write.state))
         else:
@@ -476,7 +510,7 @@ class Reconciler:
         else:
             self._has_told_all = False
         if write.planned:
-            self._outputs.append(write.planned)
+            self._outputs.append(replace(write.planned, counted_s=self._counted_s))
         self._runnable.update(write.outcomes)
 
 
@@ -522,6 +556,9 @@ class _StepTiming:
             return False
         self._looked_at_all_s, self._seen_mishaps = situation.now_s, situation.observed.mishaps
         return True
+
+    def has_step_lasted(self, now_s: float, seconds: float) -> bool:
+        return now_s >= self._last_step_s + seconds
 
     def note_dropped_step(self) -> None:
         self._seen_news, self._seen_mishaps, self._not_before_s = None, None, -float("inf")

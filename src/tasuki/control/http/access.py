@@ -66,7 +66,7 @@ class RequestContext:
         return await self.leader.change(partial(repeats.once, self.keyed, decide))
 
     def packet_counts(self) -> Counts:
-        return self.server.packet_counts.of(self.situation)
+        return self.server.packet_counts.of(self.situation, self.leader.stored)
 
     def full_name(self, name: str) -> str:
         return tenancy.full_name(self.tenant, name)

@@ -35,11 +35,10 @@ class PacketCounts:
         self._counts: Counts = {}
         self._summed_s = 0.0
 
-    def of(self, situation: Situation) -> Counts:
+    def of(self, situation: Situation, stored: State) -> Counts:
+        """Only what is `stored` is shown, since a node and the leader may die together with the rest."""
         if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
-            self._counts = packet_counts(
-                situation.state, situation.observed, Damage(situation).known_losses()
-            )
+            self._counts = packet_counts(stored, Damage(situation).known_losses())
             self._summed_s = situation.now_s
         return self._counts
 

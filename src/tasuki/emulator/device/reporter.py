@@ -10,9 +10,14 @@ _MOST_LOOKS = 4
 
 
 class Reporter:
-    """Tells its listener that a report is due. With no traffic it keeps no timer."""
+    """Tells its listener that a report is due. With no traffic it keeps no timer, unless it `is_a_source`.
 
-    def __init__(self, count_drops: Callable[[], int]) -> None:
+    Packets enter at a source, or are copied there. If it dies, all that others have passed on since its last
+    report may count as lost. So it reports every few looks, traffic or none.
+    """
+
+    def __init__(self, count_drops: Callable[[], int], is_a_source: Callable[[], bool] = bool) -> None:
+        self._is_a_source = is_a_source
         self.listener: Callable[[], None] | None = None
         self._count_drops = count_drops
         self._drops = 0
@@ -24,6 +29,8 @@ class Reporter:
             self._timer = None
         if self.listener is not None:
             self.listener()
+        if self._is_a_source():
+            self.counts_changed()
 
     def counts_changed(self) -> None:
         if self._timer is None:

@@ -53,7 +53,7 @@ class Device:
         boot: str | None = None,
     ) -> None:
         self.name = name
-        self.reporter = Reporter(lambda: self.node.count_drops())
+        self.reporter = Reporter(lambda: self.node.count_drops(), self._is_a_source)
         self.readers = OneAtATime()
         self.tables = Tables()
         self.routes: dict[int, NodeRoutes] = {}
@@ -83,6 +83,9 @@ class Device:
         self._outage: asyncio.Task[None] | None = None
         self._reprogram_count = 0
         self._idle_counters: dict[str, Counters] = {}
+
+    def _is_a_source(self) -> bool:
+        return any(routes.ports or self.name in routes.copiers for routes in self.routes.values())
 
     def recable(self, cabling: Cabling, added: Mapping[str, NodeAddresses]) -> None:
         self._neighbours = tuple(cabling.mbps)

@@ -1,0 +1,69 @@
+"""A count that a client has been shown never falls, and a busy planner does not hold it back."""
+
+from collections import Counter
+
+import pytest
+
+from tasuki.control.views import PacketCounts
+from tasuki.rollout import RouteBatch
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_partitions import idle
+from tests.rollout.test_slow_workers import SlowJobs
+
+
+def shown(cluster: Scenario) -> Counter[str]:
+    return PacketCounts().of(cluster.situation, cluster.leader.reconciler.stored)["a"]
+
+
+def restart_the_racks(cluster: Scenario) -> None:
+    for port in cluster.build("a", "xy").chain.service.ports:
+        cluster.wiring.kill(port.endpoint)
+        cluster.wiring.start(port.endpoint)
+
+
+def cluster_with_a_planner_that_waits() -> tuple[Scenario, SlowJobs]:
+    cluster = Scenario()
+    cluster.deploy("a", "xy")
+    slow = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch))
+    cluster.send_version("b", cluster.build("b", "x"))
+    cluster.until(lambda: slow.held)
+    return cluster, slow
+
+
+@pytest.mark.parametrize("seconds", [2.0, 2.3, 2.6, 2.9])
+def test_counts_once_shown_outlive_the_leader_and_the_nodes_together(seconds):
+    cluster = Scenario()
+    cluster.deploy("a", "xy")
+    cluster.wait(seconds)
+    before = shown(cluster)
+    restart_the_racks(cluster)
+    cluster.leader = None
+    cluster.settle()
+    assert shown(cluster) >= before > Counter()
+
+
+def test_counts_do_not_wait_for_the_planner_and_do_not_fall_when_its_step_ends():
+    cluster, slow = cluster_with_a_planner_that_waits()
+    cluster.wait(3)
+    idle(cluster, 2)
+    assert slow.held
+    assert shown(cluster)["entered"] == len(cluster.promises.packets)
+    slow.finish()
+    for _ in range(20):
+        cluster.leader.work()
+        assert shown(cluster)["entered"] == len(cluster.promises.packets)
+        cluster.tick(lambda: None)
+
+
+def test_counts_lose_nothing_to_a_restart_before_the_planners_next_step():
+    cluster = Scenario()
+    cluster.deploy("a", "xy")
+    with cluster.stalled():
+        cluster.wait(2)
+        idle(cluster, 1)
+        restart_the_racks(cluster)
+        idle(cluster, 1)
+    cluster.settle()
+    cluster.wait(2)
+    idle(cluster, 2)
+    assert shown(cluster)["entered"] == len(cluster.promises.packets)
