@@ -21,6 +21,10 @@ class ForbiddenError(TasukiError):
     """The caller's token does not allow this."""
 
 
+class EndedTokenError(ForbiddenError):
+    """The caller's token was replaced, removed or rotated while the call was open."""
+
+
 class DamagedError(TasukiError):
     """Stored data is not what was saved. The operator must repair it, or restore a backup."""
 

@@ -1,6 +1,8 @@
 """grpclib's channel, as the clients of both etcd and the nodes need it."""
 
 import ssl
+from collections.abc import Callable
+from typing import Any
 
 from grpclib.client import Channel
 from grpclib.config import Configuration
@@ -9,13 +11,17 @@ from grpclib.encoding.proto import ProtoCodec
 from grpclib.exceptions import ProtocolError, StreamTerminatedError
 from grpclib.protocol import H2Protocol
 from h2.exceptions import H2Error
+from h2.settings import SettingCodes
 
 # uvloop raises RuntimeError on a write to a connection that has just closed.
 CONNECTION_FAILURES = (OSError, StreamTerminatedError, ProtocolError, H2Error, RuntimeError)
 
 
 class GrpcChannel(Channel):
-    """However a peer dies, a call raises one of `CONNECTION_FAILURES`."""
+    """However a peer dies, a call raises one of `CONNECTION_FAILURES`.
+
+    Without TLS, `check_peer` is given each new connection's socket before any call takes it, and may raise.
+    """
 
     def __init__(
         self,
@@ -26,12 +32,28 @@ class GrpcChannel(Channel):
         codec: CodecBase | None = None,
         details_codec: StatusDetailsCodecBase | None = None,
         config: Configuration | None = None,
+        check_peer: Callable[[Any], None] | None = None,
+        largest_headers_bytes: int | None = None,
     ) -> None:
+        self._largest_headers_bytes = largest_headers_bytes
+        self._check_peer = None if context else check_peer
         # Without an explicit codec, grpclib loads a status.proto that clashes with P4Runtime's.
         codec = codec or ProtoCodec()
         super().__init__(
             host, port, ssl=context, codec=codec, status_details_codec=details_codec, config=config
         )
+
+    async def _create_connection(self) -> H2Protocol:
+        protocol = await super()._create_connection()
+        if self._check_peer and not protocol.connection.is_closing():
+            try:
+                self._check_peer(protocol.connection._transport.get_extra_info("socket"))
+            except OSError:
+                protocol.processor.close()
+                raise
+        if self._largest_headers_bytes and not protocol.connection.is_closing():
+            _allow_headers(protocol, self._largest_headers_bytes)
+        return protocol
 
     async def __connect__(self) -> H2Protocol:
         """grpclib would use a connection that was reset as it opened, and raise AttributeError."""
@@ -39,3 +61,13 @@ class GrpcChannel(Channel):
         if protocol.connection.is_closing():
             raise ConnectionResetError("The connection has closed.")
         return protocol
+
+
+def _allow_headers(protocol: H2Protocol, largest_bytes: int) -> None:
+    """h2 takes 64 frames of headers at most, so the frames must be larger too."""
+    sizes = {
+        SettingCodes.MAX_HEADER_LIST_SIZE: largest_bytes,
+        SettingCodes.MAX_FRAME_SIZE: largest_bytes // 32,
+    }
+    protocol.connection._connection.update_settings(dict(sizes.items()))
+    protocol.connection.flush()

@@ -1,5 +1,6 @@
 """A tenant sees and changes what is its own, and learns nothing of the rest."""
 
+import json
 import re
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -8,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from tasuki import api
+from tasuki import api, p4
 from tasuki.control.http.queues import MOST_UNDER_WAY
 from tasuki.errors import ConflictError
-from tests.support.cluster import FABRIC, RACKS, body
+from tests.support.cluster import DEPTH, FABRIC, RACKS, body, deployment
 from tests.support.programs import samples
 from tests.support.waiting import eventually
 
@@ -252,3 +253,23 @@ def test_the_default_quotas_admit_sixteen_small_deployments(rig):
         rig.http(token).put(
             f"/v1/deployments/d{number}", content=body(90_000 + 2 * number)
         ).raise_for_status()
+
+
+@pytest.mark.parametrize("right", ["link_share", "most_port_pairs", "room_share"])
+def test_a_version_that_a_pause_keeps_serving_still_counts(rig, right):
+    vni, link_mbps = rig.vni(), max(FABRIC.capacity_mbps.values())
+    large = json.loads(demanding(vni, 0.3 * link_mbps))
+    large["ports"].append({"port": 3, "endpoint": RACKS[2], "vni": vni + 2})
+    small = deployment(vni, demand=[], program=json.loads(p4.dump_program(samples.running())), entries=None)
+    acme = rig.http(rig.add_tenant("acme", vni))
+    acme.put("/v1/deployments/a", json=large).raise_for_status()
+    rig.client.wait_until_live("acme.a", 1)
+    acme.post("/v1/deployments/a/pause").raise_for_status()
+    acme.put("/v1/deployments/a", json=small).raise_for_status()
+
+    model = next(iter(FABRIC.switches.values())).model
+    slots = len(FABRIC.switches) * model.stages * model.tables_per_stage
+    room_for_one = {"link_share": 0.1, "most_port_pairs": 9, "room_share": 3.2 * (DEPTH + 1) / slots}
+    rig.client.change_tenant("acme", api.TenantRequest(**{right: room_for_one[right]}))
+    over = acme.put("/v1/deployments/b", content=demanding(vni + 4, 0.3 * link_mbps))
+    assert (over.status_code, right in over.text) == (403, True)

@@ -1,14 +1,21 @@
 """A cluster's secrets and certificates are replaced under traffic, and the old ones are then refused."""
 
+import shutil
 import ssl
 from contextlib import closing
+from dataclasses import replace
+from functools import partial
 
 import httpx
 import pytest
 
+from tasuki import api
 from tasuki.client import Client
 from tasuki.cluster import Role, running_cluster
 from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.errors import UnavailableError
+from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
+from tests.cluster.store_members import once_available
 from tests.cluster.test_up import tasuki
 from tests.live.test_fabric_changes import pods
 from tests.live.test_upgrade import needs_etcd
@@ -91,3 +98,22 @@ def test_machines_change_over_once_all_have_the_new_file_and_lose_no_packet(tmp_
         old_token = {"Authorization": f"Bearer {old.operator_token}"}
         trusting = ssl.create_default_context(cadata=new.authority)
         assert httpx.get(status, headers=old_token, verify=trusting, follow_redirects=True).status_code == 401
+
+
+@needs_etcd
+async def test_one_machine_changes_the_key_of_its_etcd_too(tmp_path):
+    state = tmp_path / "state"
+    with running_cluster(pods(1), state, store="etcd") as cluster:
+        blueprint = Blueprint.read(cluster.state.blueprint_file)
+        stolen = shutil.copytree(cluster.state.tls_folder, tmp_path / "stolen")
+        own = blueprint.store_tls(cluster.state)
+        old = replace(own, certificate=stolen / own.certificate.name, key=stolen / own.key.name)
+        cluster.rotate_alone()
+        with Client.from_state(state) as client:
+            client.put_tenant("acme", api.TenantRequest(vnis=[api.VniRange(first=1, last=9)]))
+        for name in blueprint.names(Role.STORE):
+            address, request = str(blueprint.address(name, "client")), messages.StatusRequest()
+            with closing(EtcdConnection(address, own)) as member:
+                await once_available(partial(member.call, "Maintenance/Status", request, timeout_s=10))
+            with closing(EtcdConnection(address, old)) as member, pytest.raises(UnavailableError):
+                await member.call("Maintenance/Status", request, timeout_s=10)

@@ -10,6 +10,7 @@ from tasuki.cli import cluster, demo, generate, monitoring, place, remote, store
 from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote import hardware
 from tasuki.errors import TasukiError
+from tasuki.printable import printable
 
 
 class _Root(TyperGroup):
@@ -74,5 +75,5 @@ def main() -> None:
 
 
 def _fail(message: str) -> NoReturn:
-    typer.echo(f"{typer.style('error:', fg='red', bold=True)} {message}", err=True)
+    typer.echo(f"{typer.style('error:', fg='red', bold=True)} {printable(message)}", err=True)
     raise SystemExit(ExitCode.ERROR) from None

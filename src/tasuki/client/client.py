@@ -31,7 +31,10 @@ class _ClusterFile(pydantic.BaseModel):
 
 
 class Client:
-    """`urls` are all that may be given the token. For https, `authority` is whom to trust."""
+    """`urls` are all that may be given the token. For https, `authority` is whom to trust.
+
+    By plain http on this machine, the token goes only to our own user, to root, or to one of `users`.
+    """
 
     def __init__(
         self,
@@ -40,9 +43,11 @@ class Client:
         *,
         authority: Path | None = None,
         patience_s: float = PATIENCE_S,
+        users: Sequence[int] = (),
     ) -> None:
+        self.users = tuple(users)
         self.urls, self.token, self.authority = tuple(urls), token.strip(), authority
-        self._transport = Transport(urls, token, authority, patience_s)
+        self._transport = Transport(urls, token, authority, patience_s, self.users)
 
     @classmethod
     def from_state(cls, folder: Path, *, token: str | None = None) -> Self:
@@ -51,7 +56,8 @@ class Client:
             cluster = _ClusterFile.model_validate_json((folder / "cluster.json").read_bytes())
         except (FileNotFoundError, pydantic.ValidationError):
             raise NotFoundError(f"No cluster is up in {folder}. Start one with `tasuki up`.") from None
-        return cls(cluster.api, token or cluster.token, authority=cluster.authority)
+        owner = folder.stat().st_uid
+        return cls(cluster.api, token or cluster.token, authority=cluster.authority, users=[owner])
 
     def __enter__(self) -> Self:
         return self

@@ -9,7 +9,7 @@ import socket
 import ssl
 import time
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -17,6 +17,8 @@ import httpx
 import pydantic
 
 from tasuki import api, errors
+from tasuki.wire.peers import StrangerError
+from tasuki.wire.plain_http import checking_listeners
 
 CONNECT_TIMEOUT_S = 2.0
 RETRY_AFTER_S = 0.2
@@ -44,7 +46,14 @@ class Request:
 
 
 class Transport:
-    def __init__(self, urls: Sequence[str], token: str, authority: Path | None, patience_s: float) -> None:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        authority: Path | None,
+        patience_s: float,
+        users: Collection[int] = (),
+    ) -> None:
         self._origins = [_origin(url) for url in urls]
         self._leader = self._origins[0]
         self._patience_s = patience_s
@@ -59,7 +68,9 @@ class Transport:
         )
         headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
         connections = httpx.HTTPTransport(verify=context, trust_env=False, socket_options=_keepalive())
-        self._http = httpx.Client(headers=headers, transport=connections, trust_env=False)
+        self._http = httpx.Client(
+            headers=headers, transport=connections, trust_env=False, event_hooks=checking_listeners(users)
+        )
 
     def close(self) -> None:
         self._http.close()
@@ -75,6 +86,8 @@ class Transport:
             except httpx.TransportError as error:
                 maybe_done |= not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
                 trouble = f"{self._leader} did not answer: {error or 'timed out'}."
+                if isinstance(error.__cause__, StrangerError):
+                    trouble = f"{error} If that user runs the cluster, say so with --api-user."
             else:
                 if response.is_success:
                     return response.content

@@ -1,12 +1,14 @@
 """What an operator can ask of the supervisor on this machine, through the socket in its state folder."""
 
+import os
 import socket
 
 import msgspec
 
 from tasuki.cluster.state import StateFolder
-from tasuki.errors import NotFoundError, TasukiError
+from tasuki.errors import ForbiddenError, NotFoundError, TasukiError
 from tasuki.software import Software
+from tasuki.wire.peers import origin_of
 
 
 class StartProcess(msgspec.Struct, frozen=True, tag=True):
@@ -52,6 +54,8 @@ def ask(state: StateFolder, request: Request) -> None:
             raise NotFoundError(
                 f"No cluster is running in {state.path}. Start one with `tasuki up`."
             ) from None
+        if origin_of(connection) not in (os.geteuid(), state.path.stat().st_uid):
+            raise ForbiddenError(f"Another user listens in {state.path}, and is sent nothing.")
         connection.sendall(msgspec.json.encode(request))
         connection.shutdown(socket.SHUT_WR)
         with connection.makefile("rb") as stream:

@@ -64,12 +64,26 @@ class RunningCluster:
         if blueprint.authority:
             raise ConflictError("This cluster runs from a cluster file. Give that file, and --out.")
         self.rotate_to(rotated := with_new_secrets(blueprint))
-        deadline_s = time.monotonic() + _ROTATION_TIMEOUT_S
-        while Blueprint.read(self.state.blueprint_file).labels() != rotated.labels():
+        deadline_s = time.monotonic() + _ROTATION_TIMEOUT_S * (3 if blueprint.store_authority else 1)
+        while not self._has_only(rotated):
             if time.monotonic() > deadline_s:
-                raise UnavailableError("No orchestrator leads. The rotation goes on once one does.")
+                raise UnavailableError(
+                    "No orchestrator leads, or a store member is down. The rotation goes on after that."
+                )
             time.sleep(_POLL_S)
         self.token = rotated.operator_token
+
+    def _has_only(self, rotated: "Blueprint") -> bool:
+        """etcd's members trust the old certificate until each has been restarted."""
+        from tasuki.client import Client
+        from tasuki.cluster.layout.blueprint import Blueprint
+
+        if Blueprint.read(self.state.blueprint_file).labels() != rotated.labels():
+            return False
+        if not rotated.store_authority:
+            return True
+        with Client.from_state(self.state.path, token=rotated.operator_token) as client:
+            return all(tuple(machine.secrets) == rotated.labels() for machine in client.machines())
 
     def directory(self) -> "Directory":
         from tasuki.cluster.layout.blueprint import Blueprint

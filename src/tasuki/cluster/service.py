@@ -30,6 +30,7 @@ from tasuki.software import THIS_SOFTWARE
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keyring
 from tasuki.wire.overload import OverloadRelay
+from tasuki.wire.plain_http import checking_listeners_async
 from tasuki.wire.process_probe import ProcessProbe
 from tasuki.wire.trains import TrainGuard
 
@@ -271,7 +272,7 @@ def http_client(blueprint: Blueprint, state: StateFolder) -> httpx.AsyncClient:
     if tls := blueprint.tls(state):
         context.load_verify_locations(tls.authority)
         context.load_cert_chain(tls.certificate, tls.key)
-    return httpx.AsyncClient(verify=context, trust_env=False)
+    return httpx.AsyncClient(verify=context, trust_env=False, event_hooks=checking_listeners_async())
 
 
 async def _wait_until_ready(blueprint: Blueprint, state: StateFolder) -> None:

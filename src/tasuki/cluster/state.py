@@ -14,9 +14,11 @@ from urllib.parse import quote
 import msgspec
 
 from tasuki.errors import ConflictError, NotFoundError
+from tasuki.private_files import create_private
 
 _LONGEST_LOG_BYTES = 32 << 20
 _OWN_ENTRIES = ("blueprint.json", "keys.json", "store.db*", "disks", "logs", "tls", "lock")
+_OTHER_OWN_ENTRIES = ("machine-code", "store-*.json", "inheritance.json", "supervisor.sock")
 
 
 class Role(StrEnum):
@@ -117,13 +119,10 @@ class StateFolder:
 
         The folder itself stays readable if it was, since it may hold other things too.
         """
-        mode = stat.S_IMODE(self.path.stat().st_mode)
-        if mode & stat.S_IWOTH:
-            if mode & stat.S_ISVTX:
-                raise ConflictError(
-                    f"{self.path} is shared by all users. Give the cluster a folder of its own."
-                )
-            self.path.chmod(mode & ~stat.S_IWOTH)
+        self._shut_out_writers()
+        for pattern in (*_OWN_ENTRIES, *_OTHER_OWN_ENTRIES):
+            for entry in self.path.glob(pattern):
+                _require_ours(entry, entry.lstat().st_uid)
         for pattern in _OWN_ENTRIES:
             for entry in self.path.glob(pattern):
                 entry.chmod(entry.stat().st_mode & stat.S_IRWXU)
@@ -132,6 +131,18 @@ class StateFolder:
             yield
         finally:
             os.umask(earlier_umask)
+
+    def _shut_out_writers(self) -> None:
+        """Whoever may write to the folder could put a file of theirs in place of any of ours."""
+        status = self.path.stat()
+        mode = stat.S_IMODE(status.st_mode)
+        if mode & stat.S_IWOTH and mode & stat.S_ISVTX:
+            raise ConflictError(f"{self.path} is shared by all users. Give the cluster a folder of its own.")
+        _require_ours(self.path, status.st_uid)
+        # A group that root has given a folder of its own to is left to root.
+        writers = stat.S_IWOTH | (stat.S_IWGRP if status.st_uid == os.geteuid() else 0)
+        if mode & writers:
+            self.path.chmod(mode & ~writers)
 
     @contextmanager
     def socket_path(self) -> Iterator[str]:
@@ -143,11 +154,18 @@ class StateFolder:
             os.close(folder)
 
 
+def _require_ours(path: Path, owner: int) -> None:
+    if owner not in (os.geteuid(), 0):
+        raise ConflictError(
+            f"{path} belongs to user {owner}, who could read the cluster's secrets. "
+            "Run the cluster as that user, or give it a folder of its own."
+        )
+
+
 def replace_file(path: Path, content: bytes, *, durable: bool = True) -> None:
     """In one step, and readable only by its owner: most of these files hold secrets."""
     draft = path.with_name(f".{path.name}.partial")
-    draft.touch(mode=0o600)
-    with draft.open("wb") as file:
+    with create_private(draft) as file:
         file.write(content)
         if durable:
             file.flush()

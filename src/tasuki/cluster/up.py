@@ -11,13 +11,7 @@ import msgspec
 import structlog
 
 from tasuki.cluster.layout import drafting, rotation
-from tasuki.cluster.layout.blueprint import (
-    LOCAL_MACHINE,
-    PLAIN_PEER_PORT,
-    Blueprint,
-    Machine,
-    install_certificate,
-)
+from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, PLAIN_PEER_PORT, Blueprint, Machine
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims, is_free, take_first
 from tasuki.cluster.processes.messages import Inheritance
 from tasuki.cluster.service import Conduct, Service
@@ -50,7 +44,7 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
         else:
             blueprint = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, choices.store or "sqlite")
         if blueprint.store == "etcd":
-            blueprint = _with_store_tls(blueprint, state, ports)
+            blueprint = _with_store_tls(blueprint, ports)
         blueprint = _as_chosen(blueprint, choices)
         count = choices.orchestrators or len(blueprint.names(Role.ORCHESTRATOR)) or 1
         blueprint = drafting.with_control(blueprint, fabric, [LOCAL_MACHINE], ports.take, orchestrators=count)
@@ -85,7 +79,9 @@ def up_again(state: StateFolder, conduct: Conduct) -> None:
             for port in process.ports.values():
                 ports.reclaim(port)
         take_port = ports.take if is_alone else _later_ports(blueprint, machine)
-        Service(machine, state, conduct, take_port).run(blueprint, inheritance)
+        Service(machine, state, conduct, take_port).run(
+            _with_running_store_tls(blueprint, state), inheritance
+        )
 
 
 def _later_ports(blueprint: Blueprint, machine: str) -> Callable[[], int]:
@@ -95,14 +91,24 @@ def _later_ports(blueprint: Blueprint, machine: str) -> Callable[[], int]:
     return partial(take_first, (port for port in range(last + 1, 1 << 16) if is_free(port, host)))
 
 
-def _with_store_tls(blueprint: Blueprint, state: StateFolder, ports: PortClaims) -> Blueprint:
+def _with_store_tls(blueprint: Blueprint, ports: PortClaims) -> Blueprint:
     """The certificate is made afresh at each start, since all who must know it start then too."""
     from tasuki.cluster.etcd import upgrade
     from tasuki.cluster.layout.machines import Authority
 
     authority = Authority()
-    install_certificate(state, authority.pem, authority.certify(LOCAL_MACHINE, LOOPBACK))
+    machines = {LOCAL_MACHINE: authority.certify(LOCAL_MACHINE, LOOPBACK)}
+    blueprint = replace(blueprint, machines=machines, store_authority=authority.pem)
     return blueprint if blueprint.local_store_tls else upgrade.begin(blueprint, ports.take)
+
+
+def _with_running_store_tls(blueprint: Blueprint, state: StateFolder) -> Blueprint:
+    """An earlier version kept the store's certificate in its files alone, where no rotation found it."""
+    tls = blueprint.store_tls(state)
+    if tls is None or blueprint.authority or blueprint.store_authority:
+        return blueprint
+    machines = {LOCAL_MACHINE: Machine(LOOPBACK, tls.certificate.read_text(), tls.key.read_text())}
+    return replace(blueprint, machines=machines, store_authority=tls.authority.read_text())
 
 
 def _with_free_ports(blueprint: Blueprint, ports: PortClaims) -> Blueprint:

@@ -14,6 +14,7 @@ import structlog
 
 from tasuki.control.blobs import Blobs
 from tasuki.control.builds import catalog_of
+from tasuki.control.callers import commit_guard, require_token
 from tasuki.control.workers import Workers
 from tasuki.digests import digest
 from tasuki.entries import MOST_UPDATES, Catalog, CheckedUpdate, Rejection, Schema, Update, View, read_write
@@ -134,6 +135,7 @@ class Entries:
         """
         deployment = intent.find(self._state, name)
         async with self._opened(deployment) as writes:
+            require_token(self._state)
             release = of or writes.latest
             if release.serial not in [each.serial for each in writes.releases]:
                 raise UnavailableError(f"Version {release.version} of {name} has just been replaced.")
@@ -232,6 +234,7 @@ class Entries:
         key: str | None,
     ) -> Written:
         deployment, is_charged = intent.find(self._state, name), False
+        guard = commit_guard()
         while True:
             writes = self._writer.deployment(deployment.id)
             while not writes.is_open:
@@ -251,7 +254,7 @@ class Entries:
                 if (
                     writes.schema is schema and deployment.id not in self._holds
                 ):  # Or an edit has come between.
-                    written = await _in_steps(writes.decide(write))
+                    written = await _in_steps(writes.decide(write), lambda: guard(self._state))
                     break
         has_changed_nothing = written.rejections and (atomic or len(written.rejections) == len(updates))
         await self._wait(writes, live=0 if has_changed_nothing else written.revision)
@@ -373,10 +376,11 @@ def _clones_to_keep(writes: DeploymentWrites, schema: Schema) -> frozenset[str]:
     return names.difference(tables_left_out(writes.latest.chain.warnings))
 
 
-async def _in_steps(steps: Generator[None, None, Found]) -> Found:
-    """Let the event loop do other work after each step."""
+async def _in_steps(steps: Generator[None, None, Found], check: Callable[[], None] = lambda: None) -> Found:
+    """Let the event loop do other work after each step. If `check` raises before one, the rest are left."""
     with contextlib.closing(steps):
         while True:
+            check()
             try:
                 next(steps)
             except StopIteration as end:

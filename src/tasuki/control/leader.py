@@ -18,6 +18,7 @@ import structlog
 from tasuki.control import ledger
 from tasuki.control.blobs import Blobs
 from tasuki.control.builds import blobs_needed, compile_version
+from tasuki.control.callers import commit_guard
 from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
 from tasuki.control.request import Request, read_request
@@ -183,9 +184,14 @@ class Leader:
         """Return the reconciler's answer. A caller who gives up does not cut the work short."""
         if self._has_ended:
             raise DeposedError("This orchestrator no longer leads.")
+        guard = None
+        if isinstance(request, reconciler.Stop):  # Once begun, it must not be left half done.
+            commit_guard()(self.state)
+        else:
+            guard = commit_guard()
         number, answer = next(self._ticket_numbers), asyncio.get_running_loop().create_future()
         self._tickets[number] = _Ticket(answer, document)
-        self._post(reconciler.Asked(number, request))
+        self._post(reconciler.Asked(number, request, guard))
         return await answer
 
     async def in_edit_turn(self, name: str, edit: Callable[[], Coroutine[Any, Any, Outcome]]) -> Outcome:

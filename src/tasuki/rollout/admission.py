@@ -225,6 +225,7 @@ class Admission:
             sent=submission.sent,
             kept_log=submission.kept_log,
             read_s=self._now().now_s,
+            rights=caller.rights,
         )
 
     def _check_quota(self, submission: Submission) -> None:
@@ -542,7 +543,12 @@ def _subject(edit: intent.Edit, submission: Submission) -> Subject:
 def _acknowledge(
     edit: intent.Edit, build: Build, situation: Situation, placement: Placement
 ) -> State | Refusal:
-    """The quota is checked on the state that the version is stored in, so no two can share what is left."""
+    """Rights and quota are checked on the state that the version is stored in, which may have others."""
+    if edit.rights and (rights := situation.state.tenants.get(edit.author)):
+        tenancy.check_rights(rights, build.chain.service)
+        tenancy.check_quota(situation.state, edit.author, rights, edit.name, set())
+        if rights.receivers != edit.rights.receivers:  # Those were checked before it came here.
+            raise UnavailableError(f"The receivers of {edit.author} changed meanwhile. Send it again.")
     if quota := quota_of(situation, edit.author, edit.deployment):
         quota.check(build.chain, placement)
     return intent.acknowledge(situation, edit, build, placement)

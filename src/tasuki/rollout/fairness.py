@@ -7,10 +7,11 @@ Reprogramming has no quota, but a queue: a tenant that edits without pause waits
 """
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
+from functools import partial
 
-from tasuki.errors import ForbiddenError
+from tasuki.errors import ForbiddenError, UnavailableError
 from tasuki.fabric import Fabric, Service
 from tasuki.place import TOLERANCE_MBPS, Chain, Load, Occupancy, Placement
 from tasuki.rollout.accounts import owner_of
@@ -22,29 +23,54 @@ _ASK = "Trying again will not help until you hold less, or the operator raises"
 
 
 class Quota:
-    """What one deployment may take, beside the other deployments of its tenant."""
+    """What one deployment may take, beside the other deployments of its tenant.
 
-    def __init__(self, situation: Situation, tenant: str, deployment: str) -> None:
+    Each counts with the most that any of its releases holds, since a pause keeps an earlier one for good.
+    """
+
+    def __init__(self, situation: Situation, tenant: str, deployment: str, *, at_rest: bool = False) -> None:
+        """`at_rest` leaves out the releases that rollouts under way will give up by themselves."""
         state = situation.state
+        self._at_rest = None if at_rest else partial(Quota, situation, tenant, deployment, at_rest=True)
         self._fabric = situation.fabric
         self._tenant = tenant
         self._rights = state.tenants[tenant]
         self._present: list[Release] = []
-        self._others: list[Release] = []
+        self._others: list[list[Release]] = []
         for each in state.deployments.values():
             if each.tenant == tenant and each.target is not None:
-                (self._present if each.id == deployment else self._others).append(state.target(each))
+                if each.id == deployment:
+                    self._present = state.releases_of(each)
+                elif at_rest and not each.paused:
+                    self._others.append([state.target(each)])
+                else:
+                    self._others.append(state.releases_of(each))
 
     def check(self, chain: Chain, placement: Placement) -> None:
         """Raise `ForbiddenError`, which names the limit, if a placed version passes any."""
         self.check_ports(chain.service)
-        self._check_room(chain)
-        self._check_links(placement)
+        self._check(lambda quota: quota._check_room(chain))
+        self._check(lambda quota: quota._check_links(placement))
 
     def check_ports(self, service: Service) -> None:
+        self._check(lambda quota: quota._check_pairs(service))
+
+    def _check(self, limit: Callable[["Quota"], None]) -> None:
+        """A limit that is passed only until other rollouts have ended is no reason for a final answer."""
+        try:
+            limit(self)
+        except ForbiddenError:
+            if self._at_rest is None:
+                raise
+            limit(self._at_rest())
+            raise UnavailableError(
+                f"Earlier versions of {self._tenant}'s other deployments still hold that part of its quota. "
+                "Try again once their rollouts have ended."
+            ) from None
+
+    def _check_pairs(self, service: Service) -> None:
         """Every port can reach every port, so the work of routing grows with the pairs of them."""
-        held = sum(len(release.chain.service.ports) ** 2 for release in self._others)
-        now = sum(len(release.chain.service.ports) ** 2 for release in self._present)
+        held, now = sum(map(_pairs_taken, self._others)), _pairs_taken(self._present)
         wanted, most = len(service.ports) ** 2, self._rights.most_port_pairs
         if wanted > max(now, most - held):
             raise ForbiddenError(
@@ -53,7 +79,7 @@ class Quota:
             )
 
     def _check_room(self, chain: Chain) -> None:
-        held, now = _room_taken(self._others), _room_taken(self._present)
+        held, now = sum(map(_room_taken, self._others), Counter[str]()), _room_taken(self._present)
         total, share = _room_of(self._fabric), self._rights.room_share
         for resource, wanted in _room_needed(chain).items():
             most = int(share * total[resource])
@@ -89,8 +115,8 @@ class Quota:
     def _allowed_mbps(self, links: Iterable[tuple[str, str]]) -> Load:
         allowed = {}
         for link in links:
-            held = sum(release.placement.load.get(link, 0.0) for release in self._others)
-            now = sum(release.placement.load.get(link, 0.0) for release in self._present)
+            held = sum(_load_taken(releases, link) for releases in self._others)
+            now = _load_taken(self._present, link)
             allowed[link] = max(now, self._rights.link_share * self._fabric.capacity_mbps[link] - held)
         return allowed
 
@@ -123,7 +149,18 @@ def _room_needed(chain: Chain) -> Counter[str]:
 
 
 def _room_taken(releases: list[Release]) -> Counter[str]:
-    return sum((_room_needed(release.chain) for release in releases), Counter[str]())
+    most = Counter[str]()
+    for release in releases:
+        most |= _room_needed(release.chain)
+    return most
+
+
+def _pairs_taken(releases: list[Release]) -> int:
+    return max((len(release.chain.service.ports) ** 2 for release in releases), default=0)
+
+
+def _load_taken(releases: list[Release], link: tuple[str, str]) -> float:
+    return max((release.placement.load.get(link, 0.0) for release in releases), default=0.0)
 
 
 # The queue for reprogramming

@@ -21,6 +21,7 @@ from tasuki.rollout.state import (
     Release,
     Stage,
     State,
+    Tenant,
     Version,
     version_key,
 )
@@ -32,7 +33,10 @@ KEPT_RECEIPTS = 4096
 
 @dataclass(frozen=True, slots=True)
 class Edit:
-    """Who asked for a new version of which deployment. The digests are those of its `Submission`."""
+    """Who asked for a new version of which deployment. The digests are those of its `Submission`.
+
+    `rights` are those that its author had on arrival, unless that is the operator.
+    """
 
     deployment: str
     name: str
@@ -46,6 +50,7 @@ class Edit:
     read_s: float | None = None
     split_s: float | None = None
     message: str = ""
+    rights: Tenant | None = None
     sent: str = ""
     kept_log: str = ""
 

@@ -88,10 +88,14 @@ Request = Submit | DryRun | DryRunDrain | Change | Refit | Stop
 
 @dataclass(frozen=True, slots=True)
 class Asked:
-    """A request. Its `ticket` is positive, and comes back on all that is done for it."""
+    """A request. Its `ticket` is positive, and comes back on all that is done for it.
+
+    Its `guard` is given each state in which it is to change something, and raises if its caller may not.
+    """
 
     ticket: int
     request: Request
+    guard: Callable[[State], None] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -236,6 +240,7 @@ class Reconciler:
         self._runnable: dict[int, object] = {}
         self._sleeping: dict[int, ForCondition] = {}
         self._committing: dict[int, ForCommit] = {}
+        self._guards: dict[int, Callable[[State], None]] = {}
         self._unsaved_blobs: Counter[int] = Counter()
         self._own_tickets = itertools.count(-1, -1)
 
@@ -283,7 +288,9 @@ class Reconciler:
         self._now_s = now_s
         self._has_new_events = not isinstance(event, Tick)
         match event:
-            case Asked(ticket, request):
+            case Asked(ticket, request, guard):
+                if guard:
+                    self._guards[ticket] = guard
                 self._start(ticket, self._serve(request))
             case Reported(observed):
                 self._observed = observed
@@ -415,6 +422,7 @@ class Reconciler:
 
     def _end(self, ticket: int, outcome: object) -> None:
         del self._procedures[ticket]
+        self._guards.pop(ticket, None)
         if ticket == self._step_ticket:
             self._step_ticket = None
         else:
@@ -468,6 +476,8 @@ class Reconciler:
             try:
                 if self.frozen:
                     raise UnavailableError(self.frozen)
+                if guard := self._guards.get(ticket):
+                    guard(write.state)
                 decision = wait.decide(replace(self.situation(), state=write.state))
             except Exception as error:
                 write.outcomes[ticket] = error

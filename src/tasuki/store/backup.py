@@ -16,6 +16,7 @@ import zstandard
 
 from tasuki.digests import digest
 from tasuki.errors import DamagedError, InputError
+from tasuki.private_files import create_private
 from tasuki.store import blobs, ledger, records
 from tasuki.store.backends.interface import KeyRange, Store
 from tasuki.store.election import bid
@@ -72,9 +73,8 @@ async def read_store(store: Store) -> Backup:
 async def write_backup(backup: Backup, path: Path) -> None:
     """Replace the file in one step, and only by one that has been read back."""
     draft = path.with_name(f"{path.name}.partial")
-    draft.touch(mode=0o600)
     try:
-        with draft.open("wb") as file:
+        with create_private(draft) as file:
             file.write(_MAGIC + await records.compress(msgspec.msgpack.encode(backup)))
             file.flush()
             os.fsync(file.fileno())

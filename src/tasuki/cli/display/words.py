@@ -9,6 +9,7 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from tasuki import api
+from tasuki.printable import printable
 
 Lines = Iterator[RenderableType]
 Cell = Text | str | int | None
@@ -19,12 +20,11 @@ _COLOURS = {
     "blue": ("drained",),
     "red": ("down", "blocked"),
 }
-_PRINTABLE = dict.fromkeys([*range(0x0A), *range(0x0B, 0x20), *range(0x7F, 0xA0)], "?")
 
 
 def plain(words: str, style: str = "") -> Text:
     """Names come from tenants' programs, and must not be able to steer the operator's terminal."""
-    return Text(words.translate(_PRINTABLE), style)
+    return Text(printable(words), style)
 
 
 def state(name: str) -> Text:

@@ -36,7 +36,7 @@ def connect(
 
     address, client = Address(*host_and_port(listen, "--listen:", may_be_zero=True)), session.client
     deployment = client.deployment(name)
-    credentials = Credentials(client.urls, client.token, client.authority)
+    credentials = Credentials(client.urls, client.token, client.authority, client.users)
 
     def announce(at: Address) -> None:
         print(f"{deployment.name} is device {device_id} at {at}. Ctrl-C ends this.", file=sys.stderr)

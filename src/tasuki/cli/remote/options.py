@@ -47,24 +47,42 @@ def _shared(
         Path | None,
         typer.Option(envvar="TASUKI_AUTHORITY", metavar="PEM", help="Whom to trust.", rich_help_panel=_PANEL),
     ] = None,
+    api_user: Annotated[
+        str | None,
+        typer.Option(
+            envvar="TASUKI_API_USER",
+            metavar="USER",
+            help="Who runs it, if another user of this machine does, without TLS.",
+            rich_help_panel=_PANEL,
+        ),
+    ] = None,
 ) -> "Session":
     from tasuki.cli.remote.session import Session
 
-    return Session(_client(state, api, token, authority), as_json=output is Output.JSON)
+    return Session(_client(state, api, token, authority, api_user), as_json=output is Output.JSON)
 
 
 def _client(
-    state: Path | None, urls: list[str] | None, token: str | None, authority: Path | None
+    state: Path | None, urls: list[str] | None, token: str | None, authority: Path | None, user: str | None
 ) -> "Client":
     from tasuki.client import Client
 
     if urls and token:
-        return Client(urls, token, authority=authority)
+        return Client(urls, token, authority=authority, users=[_user_id(user)] if user else [])
     if state and not urls:
         return Client.from_state(state, token=token)
     raise typer.BadParameter(
         "say which cluster: --state DIR (or $TASUKI_STATE), or else --api URL and --token"
     )
+
+
+def _user_id(user: str) -> int:
+    import pwd
+
+    try:
+        return int(user) if user.isdecimal() else pwd.getpwnam(user).pw_uid
+    except KeyError:
+        raise typer.BadParameter(f"this machine has no user named {user}") from None
 
 
 def remote(command: Callable[Concatenate["Session", ...], None]) -> Callable[..., None]:

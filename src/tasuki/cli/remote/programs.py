@@ -10,6 +10,7 @@ import typer
 
 from tasuki.cli.remote.options import Name, remote
 from tasuki.errors import NotFoundError
+from tasuki.printable import printable, printable_json
 
 if TYPE_CHECKING:
     from tasuki.cli.remote.session import Session
@@ -69,6 +70,7 @@ def graph(
     with session.progress(f"{name}: reading the program"):
         found = session.client.graph(name)
     text = {"svg": graphs.as_svg, "dot": graphs.as_dot, "json": graphs.as_json}[form](found)
+    text = printable_json(text) if form is GraphFormat.JSON else printable(text)
     if file is None:
         print(text)
         return

@@ -1,5 +1,6 @@
 """`rollout status`, `history`, `show`, `diff`, `pause`, `resume` and `undo`."""
 
+import sys
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -8,6 +9,7 @@ from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote.deployments import Wait, submit
 from tasuki.cli.remote.options import Name, Timeout, remote
 from tasuki.errors import NotFoundError
+from tasuki.printable import printable, printable_json
 
 if TYPE_CHECKING:
     from tasuki.cli.remote.session import Session
@@ -60,7 +62,9 @@ def show(
       tasuki rollout show firewall 2 > firewall-2.json
     """
     number = version or session.client.deployment(name).version
-    typer.echo(session.client.document(name, number))
+    document = session.client.document(name, number)
+    is_terminal = sys.stdout.isatty()  # A file gets every byte, so that it is the same document.
+    typer.echo(printable(printable_json(document.decode(errors="replace"))) if is_terminal else document)
 
 
 @app.command()

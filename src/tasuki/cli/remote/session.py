@@ -12,6 +12,7 @@ from rich.console import Console, RenderableType
 from tasuki import api
 from tasuki.cli import display
 from tasuki.client import Client
+from tasuki.printable import printable, printable_json
 
 Answer = TypeVar("Answer")
 
@@ -25,13 +26,13 @@ class Session:
 
     def show(self, answer: Answer, worded: Callable[[Answer], Iterable[RenderableType]]) -> None:
         if self.as_json:
-            print(pydantic_core.to_json(answer, indent=2, by_alias=True).decode())
+            print(printable_json(pydantic_core.to_json(answer, indent=2, by_alias=True).decode()))
             return
         # Names and messages come from tenants' programs, and are not markup.
         width = None if sys.stdout.isatty() else _UNWRAPPED_COLUMNS
         console = Console(markup=False, highlight=False, emoji=False, width=width)
         for part in worded(answer):
-            console.print(part)
+            console.print(display.plain(part) if isinstance(part, str) else part)
 
     def say(self, answer: object, words: str) -> None:
         self.show(answer, lambda _: [words])
@@ -49,7 +50,7 @@ class Session:
         def report(words: str) -> None:
             nonlocal latest
             if words != latest:
-                print(latest := words, file=sys.stderr)
+                print(printable(latest := words), file=sys.stderr)
 
         yield report
 

@@ -56,6 +56,7 @@ class Secrets:
     secret: bytes
     authority: str
     machines: Mapping[str, Machine]
+    store_authority: str = ""
 
     @property
     def label(self) -> str:
@@ -68,8 +69,8 @@ class Blueprint:
     """`store` is `sqlite`, `etcd` for members of our own, or the URL of a store that someone else runs.
 
     Without `vxlan_host`, an endpoint takes VXLAN on its machine's address. `local_store_tls` is for a
-    cluster on one machine, which has no `authority`: its store's members then use TLS all the same.
-    Other secrets are `also_accepted` only during a `rotation`.
+    cluster on one machine, which has no `authority`: its store's members then use TLS all the same, under
+    the `store_authority`. Other secrets are `also_accepted` only during a `rotation`.
     """
 
     machines: Mapping[str, Machine]
@@ -87,6 +88,7 @@ class Blueprint:
     secrets_number: int = 1
     also_accepted: Secrets | None = None
     probe_ports: Mapping[str, int] = field(default_factory=dict)
+    store_authority: str = ""
 
     @property
     def id(self) -> str:
@@ -104,7 +106,14 @@ class Blueprint:
         replace_file(path, msgspec.json.format(msgspec.json.encode(self), indent=1))
 
     def secrets(self) -> Secrets:
-        return Secrets(self.secrets_number, self.operator_token, self.secret, self.authority, self.machines)
+        return Secrets(
+            self.secrets_number,
+            self.operator_token,
+            self.secret,
+            self.authority,
+            self.machines,
+            self.store_authority,
+        )
 
     def labels(self) -> tuple[str, ...]:
         """Name the secrets that are shown, and then any others that are accepted."""
@@ -116,7 +125,7 @@ class Blueprint:
 
     def authorities(self) -> str:
         """Return the certificates of the authorities that are trusted, as one PEM file."""
-        return "".join(each.authority for each in self._accepted())
+        return "".join(each.authority or each.store_authority for each in self._accepted())
 
     def _accepted(self) -> list[Secrets]:
         return [self.secrets(), self.also_accepted] if self.also_accepted else [self.secrets()]
@@ -150,7 +159,7 @@ class Blueprint:
 
     def install(self, state: StateFolder, machine: str) -> None:
         """Put in the state folder what this machine's processes read when they start."""
-        if self.authority:
+        if self.authority or self.store_authority:
             install_certificate(state, self.authorities(), self.machines[machine])
         replace_file(state.keys_file, msgspec.json.encode(self.keys()))
         self.write(state.blueprint_file)

@@ -5,6 +5,7 @@ import ipaddress
 import socket
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -58,13 +59,14 @@ def draft_cluster(
 def with_new_secrets(blueprint: Blueprint) -> Blueprint:
     """Return the same cluster, with another operator's token and secret, and any certificates made anew."""
     machines, authority_pem = blueprint.machines, ""
-    if blueprint.authority:
+    if blueprint.authority or blueprint.store_authority:
         authority = Authority()
         machines = {name: authority.certify_again(name, machine) for name, machine in machines.items()}
         authority_pem = authority.pem
-    return rotation.successor(
-        blueprint, drafting.blank(machines, blueprint.store, authority=authority_pem).secrets()
-    )
+    fresh = drafting.blank(machines, blueprint.store, authority=authority_pem).secrets()
+    if blueprint.store_authority:
+        fresh = replace(fresh, authority="", store_authority=authority_pem)
+    return rotation.successor(blueprint, fresh)
 
 
 class Authority:

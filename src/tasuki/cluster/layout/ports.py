@@ -60,6 +60,23 @@ class PortClaims:
         return True
 
 
+def keep_from_other_users(host: str, port: int) -> socket.socket:
+    """Return a socket that keeps a TCP port for this user's listeners, which must set SO_REUSEPORT.
+
+    It does not listen itself, so connections are still refused while none of them does.
+    """
+    keeper = socket.socket()
+    try:
+        keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, True)
+        keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)  # past connections that linger
+        keeper.bind((host, port))
+        keeper.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, False)  # or anyone could do the same
+    except OSError:
+        keeper.close()
+        raise
+    return keeper
+
+
 def _usable_blocks() -> list[int]:
     low, high = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
     blocks = range(_FIRST_BLOCK, 65536 // _BLOCK_PORTS)

@@ -63,4 +63,5 @@ def _showing(blueprint: Blueprint, secrets: Secrets) -> Blueprint:
         secret=secrets.secret,
         authority=secrets.authority,
         machines=secrets.machines,
+        store_authority=secrets.store_authority,
     )

@@ -5,6 +5,7 @@ import difflib
 import secrets
 import shutil
 import signal
+import socket
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
@@ -14,6 +15,7 @@ from typing import TYPE_CHECKING
 import structlog
 
 from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.cluster.layout.ports import keep_from_other_users
 from tasuki.cluster.processes.children import Child, Children
 from tasuki.cluster.processes.messages import RELEASE_SIGNAL, Inheritance, Life, Spawn
 from tasuki.cluster.processes.roles import control_command
@@ -66,6 +68,7 @@ class Supervisor:
         self._nodes: dict[int, Child] = {}
         self._stopped: set[str] = set()
         self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._api_ports: dict[str, socket.socket] = {}
         self._announced = False
 
     def _take_on(self, blueprint: Blueprint) -> None:
@@ -157,8 +160,10 @@ class Supervisor:
 
     def _has_old_certificates(self, name: str) -> bool:
         """etcd and the API's server read theirs once. All other processes follow the files."""
-        reads_once = self.blueprint.authority and self._share[name].role in (Role.STORE, Role.ORCHESTRATOR)
-        return bool(reads_once) and self._lives[name].secret_labels != self.blueprint.labels()
+        role, blueprint = self._share[name].role, self.blueprint
+        is_store = role is Role.STORE and (blueprint.authority or blueprint.store_authority)
+        is_api = role is Role.ORCHESTRATOR and blueprint.authority
+        return bool(is_store or is_api) and self._lives[name].secret_labels != self.blueprint.labels()
 
     def boot_of(self, name: str) -> str | None:
         """None unless that process is running here."""
@@ -178,6 +183,8 @@ class Supervisor:
     def inherit(self, inheritance: Inheritance) -> None:
         """Look after the processes that an earlier version of this supervisor has left running."""
         self._lives.update(inheritance.lives)
+        for name in self._share:
+            self._keep_api_port(name)
         for name, pid in inheritance.stopped.items():
             self._latest[name] = Child(pid, asyncio.get_running_loop().create_future())
             self._latest[name].exit_code.set_result(-signal.SIGKILL)
@@ -215,6 +222,7 @@ class Supervisor:
 
     async def _launch(self, name: str, restart_delay_s: float) -> None:
         life = Life(secrets.token_hex(8), self._limits.get(name, ()), self.blueprint.labels())
+        self._keep_api_port(name)
         member = self._members.get(name)
         if member:
             request = Spawn(name, member.command, held=True)
@@ -228,6 +236,14 @@ class Supervisor:
             admission = self._tasks.create_task(member.admit(lambda: child.signal(RELEASE_SIGNAL)))
             child.exit_code.add_done_callback(lambda _: admission.cancel())
         self._look_after(name, child, restart_delay_s)
+
+    def _keep_api_port(self, name: str) -> None:
+        """Without TLS, a browser or Prometheus sends its token to whoever listens. So nobody else may."""
+        is_plain_api = self._share[name].role is Role.ORCHESTRATOR and not self.blueprint.authority
+        if is_plain_api and name not in self._api_ports:
+            address = self.blueprint.address(name, "api")
+            with suppress(OSError):  # An earlier version's orchestrator shares its port with nobody.
+                self._api_ports[name] = keep_from_other_users(address.host, address.port)
 
     def _look_after(self, name: str, child: Child, restart_delay_s: float) -> None:
         self._latest[name] = child

@@ -4,21 +4,24 @@ import asyncio
 import hmac
 import secrets
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Coroutine
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Annotated, Any, ClassVar
 
 from fastapi import Depends, HTTPException, Request, Response
+from fastapi.responses import StreamingResponse
 from fastapi.routing import APIRoute
 from starlette.requests import ClientDisconnect
 from starlette.types import Message
 
+from tasuki.control.callers import require_token
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leader import Leader
 from tasuki.control.views import Counts
 from tasuki.digests import digest
-from tasuki.errors import ForbiddenError, UnavailableError
+from tasuki.errors import EndedTokenError, ForbiddenError, UnavailableError
 from tasuki.rollout import Caller, Deployment, Situation, State, intent, repeats, tenancy
 from tasuki.store import current_leader
 from tasuki.wire.directory import Directory
@@ -43,7 +46,18 @@ class RequestContext:
     leader: Leader
     situation: Situation
     arrived_s: float
+    token: str
     keyed: repeats.Keyed | None = None
+
+    def lasting(self) -> AbstractAsyncContextManager[None]:
+        """Serve the request for as long as its token is good, and no longer (see `callers`)."""
+        return self.server.open_calls.lasting(self.token, self.has_valid_token, lambda: self.leader.state)
+
+    def has_valid_token(self, state: State) -> bool:
+        if self.caller.rights is None:
+            return _is_operators(self.server, self.token)
+        tenant = state.tenants.get(self.caller.name)
+        return tenant is not None and tenant.token_sha256 == self.caller.rights.token_sha256
 
     @property
     def state(self) -> State:
@@ -103,7 +117,7 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
         if not confirm:
             await leader.term.confirm()  # A later leader may have made the token.
         raise _unknown_token()
-    return RequestContext(caller, server, leader, situation, arrived_s)
+    return RequestContext(caller, server, leader, situation, arrived_s, token)
 
 
 def is_operator(request: Request) -> bool:
@@ -169,13 +183,20 @@ class GuardedRoute(APIRoute):
             context = request.scope["context"] = await admit(request)
             if context.tenant and not self.for_tenants:
                 raise ForbiddenError("Only the operator may do this.")
-            async with context.server.queues.turn(context.tenant, is_read=request.method == "GET"):
-                if request.method != "GET":  # Nothing may change before the whole request has come.
+            is_read = request.method == "GET"
+            async with context.lasting(), context.server.queues.turn(context.tenant, is_read=is_read):
+                if not is_read:  # Nothing may change before the whole request has come.
                     request = _with_json(request, await read_body(request, self.largest_body_bytes))
-                    if context.tenant:  # Its token may have ended while it waited, or its body was coming.
+                    if context.tenant:  # Its rights may have changed while it waited, or its body was coming.
                         context = await admit(request)
                     request.scope["context"] = replace(context, keyed=await self._keyed(request, context))
-                return await handle(request)
+                require_token(context.leader.state)
+                response = await handle(request)
+                if is_read:
+                    require_token(context.leader.state)
+            if isinstance(response, StreamingResponse):
+                response.body_iterator = _while_valid(response.body_iterator, context)
+            return response
 
         return guarded
 
@@ -187,6 +208,14 @@ class GuardedRoute(APIRoute):
         own_key = f"{caller.name} {caller.rights.created_s if caller.rights else 0} {key}"
         asked = f"{request.method} {request.scope['path']} {digest(await request.body())}"
         return repeats.Keyed(caller.name, digest(own_key.encode()), digest(asked.encode()))
+
+
+async def _while_valid(chunks: AsyncIterable[Any], context: RequestContext) -> AsyncIterator[Any]:
+    """Break an answer off once its token has ended, since its reader can make it last."""
+    async for chunk in chunks:
+        if not context.has_valid_token(context.leader.state):
+            raise EndedTokenError("The token ended while its answer was being sent.")
+        yield chunk
 
 
 class SubmissionRoute(GuardedRoute):

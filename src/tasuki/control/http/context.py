@@ -4,6 +4,7 @@ from collections import defaultdict, deque
 
 from tasuki import api
 from tasuki.control import views
+from tasuki.control.callers import OpenCalls
 from tasuki.control.health import Health
 from tasuki.control.http.metrics import RequestMetrics
 from tasuki.control.http.queues import TenantQueues
@@ -29,6 +30,7 @@ class ServerContext:
             lambda: deque(maxlen=KEPT_REFUSALS)
         )
         self.queues = TenantQueues()
+        self.open_calls = OpenCalls()
         self.machines_heard_s: dict[str, float] = {}
 
     def note_refusal(self, tenant: str | None, refusal: api.Refusal) -> None:

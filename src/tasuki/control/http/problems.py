@@ -43,6 +43,8 @@ async def answer_error(request: Request, error: Exception) -> Response:
     match error:
         case api.RefusedError():
             return problem(409, str(error), reasons=error.reasons)
+        case errors.EndedTokenError():
+            return problem(401, str(error), headers={"WWW-Authenticate": "Bearer"})
         case RequestValidationError():
             faults = (
                 f"{'.'.join(map(str, e['loc']))}: {e['msg']}." for e in error.errors()[:_MOST_FAULTS_NAMED]

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import socket
 from collections.abc import Iterator
 
 import uvicorn
@@ -59,4 +60,8 @@ async def serve(server: ServerContext, new_grpc_connection: NewGrpcConnection) -
     config.load()
     if config.ssl:  # gRPC insists on h2. A browser offers both, and must get the first.
         config.ssl.set_alpn_protocols(["http/1.1", "h2"])
-    await _Server(config).serve()
+    # Without TLS, the supervisor keeps the port from other users while no orchestrator has it.
+    listener = socket.create_server(
+        (address.host, address.port), family=address.family, backlog=config.backlog, reuse_port=tls is None
+    )
+    await _Server(config).serve([listener])

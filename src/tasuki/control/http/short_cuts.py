@@ -69,8 +69,6 @@ async def _poll(request: Request, name: str) -> api.Document:
 
 async def _write(request: Request, name: str) -> api.Document:
     context = await access.admit(request, confirm=False)
-    async with context.server.queues.turn(context.tenant, is_read=False):
+    async with context.lasting(), context.server.queues.turn(context.tenant, is_read=False):
         body = await access.read_body(request, LARGEST_INLINE_BYTES)
-        if context.tenant and context.leader.state is not context.state:  # Its token may have ended.
-            context = await access.admit(request, confirm=False)
         return await entries.write(context, name, body, request.headers.get("Idempotency-Key"))

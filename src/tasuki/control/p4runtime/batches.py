@@ -14,6 +14,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki import api, p4
+from tasuki.control.callers import commit_guard
 from tasuki.control.inspection import arrays
 from tasuki.control.p4runtime import configs
 from tasuki.control.p4runtime.kinds import Plan, Reader, kind_of
@@ -173,6 +174,7 @@ async def _write_registers(switch: Switch, batch: _Batch) -> None:
         if plan.register:
             by_register.setdefault(plan.register.name, {})[position] = plan.register
     for name, writes in by_register.items():
+        commit_guard()(switch.leader.state)
         try:
             await arrays.write_register(switch.leader, switch.deployment, name, list(writes.values()))
         except NotFoundError as error:

@@ -16,29 +16,42 @@ from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
 
 _MOST_PATHS = 1024
+_DEPTH = 4
 
 
 async def get(switch: Switch, call: Call) -> None:
     request = calls.parse(gnmi.GetRequest, await calls.receive_request(call))
-    await calls.send(call, gnmi.GetResponse(notification=[_leaves(switch, request.prefix, request.path)]))
+    leaves = _leaves(switch, request.prefix, request.path)
+    del request  # Its caller may be slow to take the answer.
+    await calls.send(call, gnmi.GetResponse(notification=[leaves]))
 
 
 async def subscribe(switch: Switch, call: Call) -> None:
     """Send the present values. They never change, so nothing follows."""
+    if await _send_present_values(switch, call) == gnmi.SubscriptionList.STREAM:
+        await switch.watch_access()
+
+
+async def _send_present_values(switch: Switch, call: Call) -> int:
+    """Return the subscription's mode, which is all of its request that a call that lasts need keep."""
     wanted = calls.parse(gnmi.SubscribeRequest, await calls.receive_request(call)).subscribe
     if wanted.mode == wanted.POLL:
         raise GRPCError(Status.UNIMPLEMENTED, "Subscribe once, or as a stream.")
     leaves = _leaves(switch, wanted.prefix, [subscription.path for subscription in wanted.subscription])
-    if not wanted.updates_only:
+    mode, updates_only = wanted.mode, wanted.updates_only
+    del wanted  # Its caller may be slow to take the answer.
+    if not updates_only:
         await calls.send(call, gnmi.SubscribeResponse(update=leaves))
     await calls.send(call, gnmi.SubscribeResponse(sync_response=True))
-    if wanted.mode == wanted.STREAM:
-        await switch.watch_access()
+    return int(mode)
 
 
 def _leaves(switch: Switch, prefix: gnmi.Path, paths: Iterable[gnmi.Path]) -> gnmi.Notification:
     """Return the leaves at or below any of the paths."""
-    wanted = {_steps([*prefix.elem, *path.elem]) for path in itertools.islice(paths, _MOST_PATHS)}
+    wanted, first_steps = set(), _steps(prefix.elem[:_DEPTH])
+    for asked in itertools.islice(paths, _MOST_PATHS):
+        if len(prefix.elem) + len(asked.elem) <= _DEPTH:  # Nothing lies below a leaf.
+            wanted.add(first_steps + _steps(asked.elem))
     notification = gnmi.Notification(timestamp=time.time_ns())
     for port in switch.leader.state.target(switch.deployment).chain.service.host_ports:
         name = f"port{port.port}"
@@ -51,7 +64,11 @@ def _leaves(switch: Switch, prefix: gnmi.Path, paths: Iterable[gnmi.Path]) -> gn
             path = [gnmi.PathElem(name=step) for step in ("interfaces", "interface", "state", leaf)]
             of_any_port = _steps(path)
             path[1].key["name"] = name
-            if any(steps[:depth] in wanted for steps in (of_any_port, _steps(path)) for depth in range(5)):
+            if any(
+                steps[:depth] in wanted
+                for steps in (of_any_port, _steps(path))
+                for depth in range(_DEPTH + 1)
+            ):
                 notification.update.add(path=gnmi.Path(elem=path), val=value)
     return notification
 

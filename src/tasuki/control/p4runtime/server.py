@@ -3,7 +3,7 @@
 import contextlib
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 
 from fastapi import HTTPException
 from finsy.proto import p4r
@@ -15,6 +15,7 @@ from tasuki.control.http import access
 from tasuki.control.http.context import ServerContext
 from tasuki.control.p4runtime import batches, configs, ports, streams
 from tasuki.control.p4runtime.switch import Controllers, Pipelines, Switch
+from tasuki.digests import digest
 from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls, service
 from tasuki.wire.p4runtime.calls import Call, GrpcConnection
@@ -32,6 +33,7 @@ _STATUSES: Mapping[type[Exception], Status] = {
     errors.QuotaError: Status.RESOURCE_EXHAUSTED,
     errors.InputError: Status.INVALID_ARGUMENT,
     errors.NotFoundError: Status.NOT_FOUND,
+    errors.EndedTokenError: Status.UNAUTHENTICATED,
     errors.ForbiddenError: Status.PERMISSION_DENIED,
     errors.ConflictError: Status.FAILED_PRECONDITION,
     errors.UnavailableError: Status.UNAVAILABLE,
@@ -75,9 +77,13 @@ class P4RuntimeServer:
         directory = self._server.settings.directory
         relay = Relay(list(directory.orchestrators.values()), client_context(directory.tls))
 
+        def admitted() -> None:
+            connection.prove()
+            on_admitted()
+
         async def serve(method: Method, call: Call) -> None:
             try:
-                await self._serve(method, call, relay, on_admitted)
+                await self._serve(method, call, relay, admitted)
             except HTTPException as full_queue:
                 raise GRPCError(Status.RESOURCE_EXHAUSTED, full_queue.detail) from None
             except errors.TasukiError as error:
@@ -90,7 +96,8 @@ class P4RuntimeServer:
             relay.close()
             on_end()
 
-        return GrpcConnection(serve, end)
+        connection = GrpcConnection(serve, end)
+        return connection
 
     async def _serve(self, method: Method, call: Call, relay: Relay, on_admitted: Callable[[], None]) -> None:
         token, leader = access.bearer_token(calls.header(call, AUTHORIZATION)), self._server.leader
@@ -102,7 +109,7 @@ class P4RuntimeServer:
             metadata = {name: value for name in _PASSED_ON if (value := calls.header(call, name))}
             await relay.admit(metadata)
             on_admitted()
-            await relay.forward(method, call, metadata)
+            await self._pass_on(method, call, relay, metadata)
             return
 
         arrived_s = time.time()
@@ -111,34 +118,56 @@ class P4RuntimeServer:
         if (caller := access.caller_with(self._server, situation.state, token)) is None:
             raise _unknown_token()
         on_admitted()
-        context = access.RequestContext(caller, self._server, leader, situation, arrived_s)
+        context = access.RequestContext(caller, self._server, leader, situation, arrived_s, token)
         if not (name := calls.header(call, calls.DEPLOYMENT)):
             raise invalid(f"Name a deployment in the call's metadata, as `{calls.DEPLOYMENT}`.")
         deployment = context.find(name)
         owner = context.tenant or deployment.id
-        async with self._counted(owner, (leader.term.epoch, deployment.id)) as controllers:
-            switch = Switch(context, token, deployment, _device_id(call), controllers, self._pipelines)
-            turn = self._server.queues.turn(context.tenant, is_read=method not in _CHANGES)
-            async with contextlib.nullcontext() if method in _NEVER_QUEUED else turn:
+        async with context.lasting(), self._counted(owner, (leader.term.epoch, deployment.id)) as controllers:
+            switch = Switch(context, deployment, _device_id(call), controllers, self._pipelines)
+            async with self._turn(context.tenant, method):
                 await _HANDLERS[method](switch, call)
+
+    async def _pass_on(self, method: Method, call: Call, relay: Relay, metadata: Mapping[str, str]) -> None:
+        """A relay holds each request whole, so a tenant's calls are counted and take turns here too."""
+        token = access.bearer_token(metadata[AUTHORIZATION])
+        if self._server.settings.directory.keyring.is_operators(token):
+            await relay.forward(method, call, metadata)
+            return
+        holder = digest(token.encode())  # Only the leader knows whose it is.
+        with self._counted_for(holder):
+            async with self._turn(holder, method):
+                await relay.forward(method, call, metadata)
+
+    def _turn(self, tenant: str | None, method: Method) -> contextlib.AbstractAsyncContextManager[None]:
+        if method in _NEVER_QUEUED:
+            return contextlib.nullcontext()
+        return self._server.queues.turn(tenant, is_read=method not in _CHANGES)
+
+    @contextlib.contextmanager
+    def _counted_for(self, owner: str) -> Iterator[None]:
+        if self._calls_by[owner] >= MOST_OPEN_CALLS:
+            raise errors.QuotaError(f"A tenant may have {MOST_OPEN_CALLS} calls open at once.")
+        self._calls_by[owner] += 1
+        try:
+            yield
+        finally:
+            self._calls_by[owner] -= 1
+            if not self._calls_by[owner]:
+                del self._calls_by[owner]
 
     @contextlib.asynccontextmanager
     async def _counted(self, owner: str, switch: tuple[int, str]) -> AsyncIterator[Controllers]:
-        if self._calls_by[owner] >= MOST_OPEN_CALLS:
-            raise errors.QuotaError(f"A tenant may have {MOST_OPEN_CALLS} calls open at once.")
-        if switch not in self._controllers:
-            self._controllers[switch] = Controllers()
-        self._calls_by[owner] += 1
-        self._calls_to[switch] += 1
-        try:
-            yield self._controllers[switch]
-        finally:
-            self._calls_by[owner] -= 1
-            self._calls_to[switch] -= 1
-            if not self._calls_by[owner]:
-                del self._calls_by[owner]
-            if not self._calls_to[switch]:
-                del self._calls_to[switch], self._controllers[switch]
+        with self._counted_for(owner):
+            if switch not in self._controllers:
+                self._controllers[switch] = Controllers()
+            self._calls_to[switch] += 1
+            try:
+                yield self._controllers[switch]
+            finally:
+                self._calls_to[switch] -= 1
+                if not self._calls_to[switch]:
+                    del self._calls_to[switch], self._controllers[switch]
 
 
 def _explanation(error: errors.TasukiError) -> str:

@@ -10,7 +10,8 @@ from cachetools import LRUCache
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki.control.http.access import RequestContext, caller_with
+from tasuki.control.callers import require_token
+from tasuki.control.http.access import RequestContext
 from tasuki.control.leader import Leader
 from tasuki.control.pipeline_configs import Config, load_config
 from tasuki.errors import DeposedError, NotFoundError
@@ -78,7 +79,6 @@ class Switch:
     """`found` is the deployment as it was when the call came."""
 
     context: RequestContext
-    token: str
     found: Deployment
     device_id: int
     controllers: Controllers
@@ -115,8 +115,7 @@ class Switch:
         """Raise if a call that has lasted may not go on: its leader, its token or its deployment has gone."""
         if self.context.server.leader is not self.leader:
             raise DeposedError("This orchestrator no longer leads.")
-        if caller_with(self.context.server, self.leader.state, self.token) is None:
-            raise GRPCError(Status.UNAUTHENTICATED, "The token is no longer valid.")
+        require_token(self.leader.state)
         _ = self.deployment
 
     async def watch_access(self) -> None:

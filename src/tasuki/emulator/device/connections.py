@@ -3,7 +3,7 @@
 import asyncio
 import socket
 from collections.abc import Collection
-from typing import Any
+from typing import Any, cast
 
 from grpclib.config import Configuration
 from grpclib.encoding.proto import ProtoCodec
@@ -11,6 +11,7 @@ from grpclib.protocol import H2Protocol
 from grpclib.server import Server, Stream
 
 from tasuki.wire.directory import Tls
+from tasuki.wire.http2 import FrameGate
 from tasuki.wire.peers import Origin, is_own_user
 from tasuki.wire.security import server_context
 
@@ -27,17 +28,22 @@ class Connection(H2Protocol):
         self._by_peer = by_peer
         self._peer: object = None
         self._unproven_bytes = 0
+        self._gate: FrameGate | None = None
         if trusted:
             self.trust()
 
     def trust(self) -> None:
         self.trusted = True
         self.settled.set()
+        if self._gate:
+            self._gate.prove()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._peer = transport.get_extra_info("peername")
         self._by_peer[self._peer] = self
         super().connection_made(transport)
+        if not self.trusted:
+            self._gate = FrameGate(cast(asyncio.Transport, transport), self, super().data_received)
 
     def data_received(self, data: bytes) -> None:
         if not self.trusted:
@@ -45,7 +51,10 @@ class Connection(H2Protocol):
             if self._unproven_bytes > MOST_BYTES_FROM_A_STRANGER:
                 self.processor.close("Too much was sent before the secret.")
                 return
-        super().data_received(data)
+        if self._gate:
+            self._gate.receive(data)
+        else:
+            super().data_received(data)
 
     def connection_lost(self, exc: BaseException | None) -> None:
         if self._by_peer.get(self._peer) is self:

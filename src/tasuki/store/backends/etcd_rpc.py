@@ -7,6 +7,7 @@ from typing import Any
 from aetcd.rpc import rpc_pb2
 from grpclib.client import UnaryUnaryMethod
 from grpclib.exceptions import GRPCError
+from grpclib.protocol import H2Protocol
 
 from tasuki.addresses import host_and_port
 from tasuki.errors import UnavailableError
@@ -22,7 +23,7 @@ class EtcdConnection:
     def __init__(self, address: str, tls: TlsFiles | None) -> None:
         host, port = host_and_port(address, "The etcd member")
         self._address = address
-        self._channel = GrpcChannel(host, port, _context(tls) if tls else None)
+        self._channel = _RotatingChannel(host, port, tls)
 
     async def call(self, method: str, request: Any, *, timeout_s: float) -> Any:
         """`method` is as in `KV/Range`."""
@@ -39,6 +40,18 @@ class EtcdConnection:
 
     def close(self) -> None:
         self._channel.close()
+
+
+class _RotatingChannel(GrpcChannel):
+    """Reads its certificates at each connection, since a rotation replaces the files."""
+
+    def __init__(self, host: str, port: int, tls: TlsFiles | None) -> None:
+        super().__init__(host, port, _context(tls) if tls else None)
+        self._tls = tls
+
+    async def _create_connection(self) -> H2Protocol:
+        self._ssl = _context(self._tls) if self._tls else None
+        return await super()._create_connection()
 
 
 def _context(tls: TlsFiles) -> ssl.SSLContext:

@@ -2,8 +2,8 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
-from functools import partial
-from typing import Any, TypeVar
+from functools import lru_cache, partial
+from typing import Any, TypeVar, cast
 
 from finsy.proto import gnmi, p4r, rpc_status
 from google.protobuf.message import DecodeError, Message
@@ -13,6 +13,7 @@ from grpclib.encoding.base import CodecBase, StatusDetailsCodecBase
 from grpclib.exceptions import GRPCError
 from grpclib.server import Server, Stream
 
+from tasuki.wire.http2 import FrameGate
 from tasuki.wire.p4runtime import service
 from tasuki.wire.p4runtime.service import Method
 
@@ -28,6 +29,12 @@ HIGHEST_ELECTION_ID = "tasuki-highest-election-id"
 
 DEFAULT_DEVICE_ID = 1
 LARGEST_MESSAGE_BYTES = 64 << 20
+"""Of a batch or a pipeline. Parsed, a message can take thirty times its size, so all others are smaller."""
+LARGEST_QUESTION_BYTES = 1 << 20
+LARGEST_IN_A_STREAM_BYTES = 128 << 10
+REQUEST_TIMEOUT_S = 60.0
+LARGEST_TRAILERS_BYTES = 16 << 20
+"""Room for the status of each update in the largest batch."""
 
 GET_PORTS = Method("Get", Cardinality.UNARY_UNARY, gnmi.GetRequest, gnmi.GetResponse, "gnmi.gNMI")
 WATCH_PORTS = Method(
@@ -43,6 +50,12 @@ METHODS = (
     GET_PORTS,
     WATCH_PORTS,
 )
+_LARGEST_BYTES = {
+    service.WRITE.path: LARGEST_MESSAGE_BYTES,
+    service.READ.path: LARGEST_MESSAGE_BYTES,
+    service.SET_PIPELINE.path: LARGEST_MESSAGE_BYTES,
+    GET_PORTS.path: LARGEST_QUESTION_BYTES,
+}
 
 # A stream that nobody reads fills its own window, which must leave room in the connection's for the others.
 WINDOWS = Configuration(http2_stream_window_size=256 << 10, http2_connection_window_size=4 << 20)
@@ -76,7 +89,12 @@ class PlainDetails(StatusDetailsCodecBase):
 
 
 class GrpcConnection(asyncio.Protocol):
-    """One connection, all of whose calls go to `serve`. It calls `on_end` when it is lost."""
+    """One connection, all of whose calls go to `serve`. It calls `on_end` when it is lost.
+
+    Until `prove` is called, only its first few frames are read.
+    """
+
+    _gate: FrameGate
 
     def __init__(self, serve: Callable[[Method, Call], Awaitable[None]], on_end: Callable[[], None]) -> None:
         self._serve, self._on_end = serve, on_end
@@ -94,15 +112,25 @@ class GrpcConnection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = transport
         self._http2.connection_made(transport)
+        self._gate = FrameGate(cast(asyncio.Transport, transport), self._http2, self._http2.data_received)
+        # A batch's statuses may take megabytes, which hpack would Huffman-code in quadratic time.
+        encoder: Any = self._http2.connection._connection.encoder
+        encoder.encode = partial(encoder.encode, huffman=False)
+
+    def prove(self) -> None:
+        """Note that one of its calls has been let in."""
+        self._gate.prove()
 
     def data_received(self, data: bytes) -> None:
-        self._http2.data_received(data)
+        self._gate.receive(data)
 
     def pause_writing(self) -> None:
         self._http2.pause_writing()
+        self._gate.set_writing_paused(True)
 
     def resume_writing(self) -> None:
         self._http2.resume_writing()
+        self._gate.set_writing_paused(False)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._http2.connection_lost(exc)
@@ -122,13 +150,19 @@ async def receive(call: Call) -> bytes | None:
     is_compressed, size_bytes = frame[0], int.from_bytes(frame[1:])
     if is_compressed:
         raise GRPCError(Status.UNIMPLEMENTED, "Messages cannot be compressed.")
-    if size_bytes > LARGEST_MESSAGE_BYTES:
-        raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A message may have {LARGEST_MESSAGE_BYTES >> 20} MiB.")
+    if size_bytes > (largest_bytes := _LARGEST_BYTES.get(call._method_name, LARGEST_IN_A_STREAM_BYTES)):
+        largest = f"{largest_bytes >> 20} MiB" if largest_bytes >> 20 else f"{largest_bytes >> 10} KiB"
+        raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A message of this call may have {largest}.")
     return await call._stream.recv_data(size_bytes)
 
 
 async def receive_request(call: Call) -> bytes:
-    request = await receive(call)
+    try:
+        async with asyncio.timeout(REQUEST_TIMEOUT_S):
+            request = await receive(call)
+    except TimeoutError:
+        late = f"The whole request must arrive within {REQUEST_TIMEOUT_S:.0f} s."
+        raise GRPCError(Status.DEADLINE_EXCEEDED, late) from None
     if request is None:
         raise GRPCError(Status.INVALID_ARGUMENT, "The call has no request.")
     return request
@@ -155,16 +189,23 @@ def shortened(message: str | None) -> str:
 
 def batch_error(outcomes: Iterable[GRPCError | None]) -> GRPCError:
     """Report on each part of a batch in which some failed. Only the first few say why, to save room."""
-    status, failures = rpc_status.Status(code=Status.UNKNOWN.value), []
+    details, failures = [], []
     for outcome in outcomes:
-        error = p4r.Error(canonical_code=outcome.status.value if outcome else Status.OK.value)
         if outcome:
             failures.append(outcome)
-            error.message = shortened(outcome.message) if len(failures) <= _MOST_EXPLAINED_ERRORS else ""
-        status.details.add().Pack(error)
-    first = shortened(failures[0].message)
-    status.message = f"{len(failures)} of {len(status.details)} failed. The first: {first}"
-    return GRPCError(Status.UNKNOWN, status.message, status.SerializeToString())
+        why = shortened(outcome.message) if outcome and len(failures) <= _MOST_EXPLAINED_ERRORS else ""
+        details.append(_detail(outcome.status if outcome else Status.OK, why))
+    message = f"{len(failures)} of {len(details)} failed. The first: {shortened(failures[0].message)}"
+    head = rpc_status.Status(code=Status.UNKNOWN.value, message=message).SerializeToString()
+    return GRPCError(Status.UNKNOWN, message, b"".join([head, *details]))
+
+
+@lru_cache(maxsize=64)
+def _detail(code: Status, message: str) -> bytes:
+    """Encode a status with just one detail. Joined encodings decode as one, with all their details."""
+    status = rpc_status.Status()
+    status.details.add().Pack(p4r.Error(canonical_code=code.value, message=message))
+    return bytes(status.SerializeToString())
 
 
 def first_of(errors: BaseExceptionGroup[Any]) -> BaseException:

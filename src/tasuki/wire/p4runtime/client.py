@@ -18,6 +18,7 @@ from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs, service
 from tasuki.wire.p4runtime.externs import Change, DeviceConfig, Extern, Inventory, InventoryQuery, Query
 from tasuki.wire.p4runtime.service import ElectionId, Method
+from tasuki.wire.peers import require_listener
 from tasuki.wire.security import client_context
 
 _PROBE = p4r.StreamMessageRequest(other=any_pb2.Any(type_url=externs.PROBE_URL))
@@ -38,7 +39,10 @@ class NodeClient:
         self._election_id = election_id
         self._keyring = directory.keyring
         self._channel = GrpcChannel(
-            addresses.p4runtime.host, addresses.p4runtime.port, client_context(directory.tls)
+            addresses.p4runtime.host,
+            addresses.p4runtime.port,
+            client_context(directory.tls),
+            check_peer=require_listener,
         )
         self._stream = self._request(service.STREAM)
         self._saying = asyncio.Lock()

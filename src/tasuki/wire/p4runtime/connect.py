@@ -13,20 +13,21 @@ import uvloop
 
 from tasuki.wire.directory import Address
 from tasuki.wire.p4runtime import calls
-from tasuki.wire.p4runtime.calls import GrpcConnection
+from tasuki.wire.p4runtime.calls import Call, GrpcConnection
 from tasuki.wire.p4runtime.relay import Relay
-from tasuki.wire.p4runtime.service import AUTHORIZATION
+from tasuki.wire.p4runtime.service import AUTHORIZATION, Method
 
 _DEFAULT_PORTS = {"http": 80, "https": 443}
 
 
 @dataclass(frozen=True, slots=True)
 class Credentials:
-    """`urls` are the orchestrators' APIs. For https, `authority` is whom to trust."""
+    """`urls` are the orchestrators' APIs. For https, `authority` is whom to trust, and else `users`."""
 
     urls: Sequence[str]
     token: str
     authority: Path | None = None
+    users: tuple[int, ...] = ()
 
     def addresses(self) -> list[Address]:
         parts = map(urlsplit, self.urls)
@@ -54,14 +55,18 @@ async def proxy(
     connections: dict[Relay, GrpcConnection] = {}
 
     def new_connection() -> GrpcConnection:
-        relay = Relay(orchestrators, tls)
+        relay = Relay(orchestrators, tls, credentials.users)
 
         def end() -> None:
             relay.close()
             del connections[relay]
 
-        connections[relay] = GrpcConnection(lambda method, call: relay.forward(method, call, metadata), end)
-        return connections[relay]
+        async def serve(method: Method, call: Call) -> None:
+            connection.prove()  # Whoever can reach this port is trusted.
+            await relay.forward(method, call, metadata)
+
+        connection = connections[relay] = GrpcConnection(serve, end)
+        return connection
 
     server = await asyncio.get_running_loop().create_server(new_connection, address.host, address.port)
     try:

@@ -11,8 +11,9 @@ import contextlib
 import secrets
 import ssl
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from finsy.proto import p4r
 from grpclib.client import Stream
@@ -25,6 +26,7 @@ from tasuki.wire.directory import Address
 from tasuki.wire.p4runtime import calls, service
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.wire.p4runtime.service import Method
+from tasuki.wire.peers import require_listener
 
 PATIENCE_S = 30.0
 """For how long to try again: longer than it takes to elect a new leader."""
@@ -38,7 +40,7 @@ Metadata = Mapping[str, str]
 class _Orchestrator:
     """A connection to one that may lead."""
 
-    def __init__(self, address: Address, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, address: Address, tls: ssl.SSLContext | None, users: Collection[int]) -> None:
         self.lost = asyncio.Event()
         self._channel = GrpcChannel(
             address.host,
@@ -47,6 +49,8 @@ class _Orchestrator:
             codec=calls.PlainBytes(),
             details_codec=calls.PlainDetails(),
             config=calls.WINDOWS,
+            largest_headers_bytes=calls.LARGEST_TRAILERS_BYTES,
+            check_peer=partial(require_listener, also_trusted=users),
         )
 
     def close(self) -> None:
@@ -92,11 +96,17 @@ class _Session:
 
 
 class Relay:
-    """For one controller's connection. It has its own to the leader, so it can hold up no other."""
+    """For one controller's connection. It has its own to the leader, so it can hold up no other.
 
-    def __init__(self, orchestrators: Sequence[Address], tls: ssl.SSLContext | None) -> None:
-        self._addresses, self._tls = orchestrators, tls
+    Without TLS, a token goes only to this user of the machine, to root, or to one of `users`.
+    """
+
+    def __init__(
+        self, orchestrators: Sequence[Address], tls: ssl.SSLContext | None, users: Collection[int] = ()
+    ) -> None:
+        self._addresses, self._tls, self._users = orchestrators, tls, users
         self._leader: _Orchestrator | None = None
+        self._good_token: str | None = None
         self._searching = asyncio.Lock()
         self._watching: asyncio.Task[None] | None = None
         self._sessions: set[_Session] = set()
@@ -106,8 +116,17 @@ class Relay:
             self._lose(self._leader)
 
     async def admit(self, metadata: Metadata) -> None:
-        """Return once a leader has accepted these credentials."""
-        await _patiently(lambda: self._find_leader(metadata))
+        """Return once a leader has accepted these credentials, which need not be the last call's."""
+
+        async def attempt() -> None:
+            async with self._at_leader(metadata) as leader:
+                if metadata.get(service.AUTHORIZATION) != self._good_token and (
+                    refusal := await leader.probe(metadata)
+                ):
+                    raise refusal
+            self._good_token = metadata.get(service.AUTHORIZATION)
+
+        await _patiently(attempt)
 
     async def forward(self, method: Method, call: Call, metadata: Metadata) -> None:
         await self.admit(metadata)  # A stranger's message is never read.
@@ -194,7 +213,9 @@ class Relay:
     async def _find_leader(self, metadata: Metadata) -> _Orchestrator:
         async with self._searching:
             if self._leader is None:
-                self._leader = await _first_to_lead(self._addresses, self._tls, metadata)
+                candidates = [_Orchestrator(each, self._tls, self._users) for each in self._addresses]
+                self._leader = await _first_to_lead(candidates, metadata)
+                self._good_token = metadata.get(service.AUTHORIZATION)
                 self._watching = asyncio.create_task(self._watch(self._leader, metadata))
             return self._leader
 
@@ -202,8 +223,10 @@ class Relay:
         """A leader that is frozen or cut off ends no call by itself."""
         while True:
             await asyncio.sleep(PROBE_EVERY_S)
-            if _is_unavailable(await leader.probe(metadata)):
+            if _is_unavailable(refusal := await leader.probe(metadata)):
                 return self._lose(leader)
+            if refusal and refusal.status is Status.UNAUTHENTICATED:
+                self._good_token = None
 
     def _lose(self, leader: _Orchestrator) -> None:
         leader.close()
@@ -216,11 +239,8 @@ class Relay:
                     session.is_in_place.clear()
 
 
-async def _first_to_lead(
-    addresses: Sequence[Address], tls: ssl.SSLContext | None, metadata: Metadata
-) -> _Orchestrator:
+async def _first_to_lead(candidates: Sequence[_Orchestrator], metadata: Metadata) -> _Orchestrator:
     """Ask all at once, so that a silent one costs no time."""
-    candidates = [_Orchestrator(address, tls) for address in addresses]
 
     async def ask(candidate: _Orchestrator) -> _Orchestrator | GRPCError:
         return await candidate.probe(metadata) or candidate

@@ -47,7 +47,9 @@ async def put_tenant(name: Name, wanted: api.TenantRequest, context: Context) ->
         state = tenancy.put_tenant(now, name, tenant, context.caller.name)
         return repeats.remember(state, context.keyed, token_sha256=hashed)
 
-    return api.NewTenant(**dict(views.tenant(await context.leader.change(decide), name)), token=token)
+    state = await context.leader.change(decide)
+    context.server.open_calls.end_those_of_ended_tokens()
+    return api.NewTenant(**dict(views.tenant(state, name)), token=token)
 
 
 @router.patch("/{name}")
@@ -70,6 +72,7 @@ async def change_tenant(name: Name, wanted: api.TenantRequest, context: Context)
 async def remove_tenant(name: str, context: Context) -> None:
     """Its token stops working. Its deployments must have been deleted."""
     await context.change_once(lambda now: tenancy.remove_tenant(now, name, context.caller.name))
+    context.server.open_calls.end_those_of_ended_tokens()
 
 
 def _rights(wanted: api.TenantRequest) -> dict[str, Any]:

@@ -1,0 +1,15 @@
+"""Names come from tenants' programs, and must not be able to steer the operator's terminal."""
+
+_CONTROLS = [*range(0x0A), *range(0x0B, 0x20), *range(0x7F, 0xA0)]
+_REPLACED = dict.fromkeys(_CONTROLS, "?")
+_ESCAPED = {code: f"\\u{code:04x}" for code in _CONTROLS if code >= 0x7F}
+
+
+def printable(words: str) -> str:
+    """Replace every control character but the end of a line."""
+    return words.translate(_REPLACED)
+
+
+def printable_json(document: str) -> str:
+    """Escape the control characters that JSON lets a string have as they are. It still means the same."""
+    return document.translate(_ESCAPED)

@@ -1,0 +1,156 @@
+"""Another user of the machine who takes a port, or leaves a file, is given no secret."""
+
+import asyncio
+import contextlib
+import os
+import socket
+import threading
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import httpx
+import pytest
+
+from tasuki import api
+from tasuki.client import Client
+from tasuki.cluster import running_cluster
+from tasuki.cluster.agent import ask_leader
+from tasuki.cluster.layout import drafting
+from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, Machine, Process
+from tasuki.cluster.layout.ports import LOOPBACK
+from tasuki.cluster.service import http_client
+from tasuki.cluster.state import Role, StateFolder, replace_file
+from tasuki.errors import ConflictError, UnavailableError
+from tasuki.store.backup import Backup, write_backup
+from tasuki.wire.directory import Address, Directory, NodeAddresses
+from tasuki.wire.keyring import Keyring, Keys
+from tasuki.wire.p4runtime import relay
+from tasuki.wire.p4runtime.client import NodeClient
+from tasuki.wire.p4runtime.service import ElectionId
+from tasuki.workload import clos
+from tests.support.strangers import NOBODY, as_stranger, needs_root
+from tests.support.waiting import until
+
+pytestmark = [needs_root, pytest.mark.timeout(180)]
+
+HTTP2_OPENING_BYTES = 150
+"""The preface and the settings, which are all that comes before a call."""
+
+
+@contextmanager
+def impostor():
+    """Give a port at which a stranger listens, and a list that has all it was sent once the block ends.
+
+    It accepts nothing until then, since the threads of one process cannot be different users.
+    """
+    with as_stranger():
+        listener = socket.create_server((LOOPBACK, 0), backlog=1024)
+    heard = []
+    with listener:
+        yield listener.getsockname()[1], heard
+        listener.setblocking(False)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                with listener.accept()[0] as connection, contextlib.suppress(ConnectionError):
+                    heard.append(b"")
+                    heard[-1] = connection.recv(1 << 16, socket.MSG_DONTWAIT)
+    assert heard, "nobody came"
+
+
+async def test_a_supervisor_sends_a_stranger_nothing(tmp_path):
+    with impostor() as (port, heard):
+        blank = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, "sqlite")
+        blank.processes["o"] = Process(Role.ORCHESTRATOR, 0, LOCAL_MACHINE, {"api": port})
+        async with http_client(blank, StateFolder(tmp_path)) as client:
+            while not waiting_at(port):  # On a starved machine, an attempt may end before it connects.
+                await ask_leader(client, blank, "PUT", "/", api.TenantRequest())
+    assert not any(heard)
+
+
+def waiting_at(port):
+    """Count the connections that wait to be accepted."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+    listeners = [row for row in rows if row[1] == f"0100007F:{port:04X}" and row[3] == "0A"]
+    return max((int(row[4].partition(":")[2], 16) for row in listeners), default=0)
+
+
+def test_a_command_sends_a_stranger_nothing_and_says_who_listens():
+    with (
+        impostor() as (port, heard),
+        Client([f"http://{LOOPBACK}:{port}"], "secret", patience_s=0) as client,
+        pytest.raises(UnavailableError, match=f"User {NOBODY} listens"),
+    ):
+        client.caller()
+    assert not any(heard)
+
+
+def test_a_command_talks_to_the_user_that_it_is_told_runs_the_cluster():
+    with as_stranger():
+        listener = socket.create_server((LOOPBACK, 0))
+
+    def answer():
+        with listener.accept()[0] as connection:
+            connection.recv(1 << 16)
+            connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n[]")
+
+    url = f"http://{LOOPBACK}:{listener.getsockname()[1]}"
+    with listener, Client([url], "secret", users=[NOBODY]) as client:
+        threading.Thread(target=answer, daemon=True).start()
+        assert client.deployments() == []
+
+
+async def test_a_controller_sends_a_stranger_no_credential():
+    with impostor() as (port, heard):
+        address = Address(LOOPBACK, port)
+        directory = Directory({"s": NodeAddresses(1, address, address)}, {}, {}, Keyring(Keys((b"secret",))))
+        with pytest.raises(UnavailableError, match="listens"):
+            async with NodeClient("s", directory, ElectionId(1, 1)).connected():
+                pass
+    assert max(map(len, heard)) < HTTP2_OPENING_BYTES
+
+
+async def test_a_relay_passes_no_token_on_to_a_stranger():
+    with impostor() as (port, heard), closing(relay.Relay([Address(LOOPBACK, port)], None)) as passing:
+        asking = asyncio.create_task(passing.admit({"authorization": "Bearer " + os.urandom(200).hex()}))
+        await until(lambda: waiting_at(port) > 1)  # It has given its first attempt up.
+        asking.cancel()
+    assert max(map(len, heard)) < HTTP2_OPENING_BYTES
+
+
+@pytest.mark.parametrize("host", [LOOPBACK, "0.0.0.0"])
+def test_the_port_of_an_orchestrator_that_is_down_is_not_free(tmp_path, host):
+    with running_cluster(clos(pods=1, racks=1, planes=1, spines=1), tmp_path) as cluster:
+        [name] = cluster.processes(Role.ORCHESTRATOR)
+        port = Blueprint.read(cluster.state.blueprint_file).address(name, "api").port
+        cluster.stop(name)
+        for reuse_port in (False, True):
+            with pytest.raises(OSError, match="in use"), as_stranger():
+                socket.create_server((host, port), reuse_port=reuse_port).close()
+        with pytest.raises(httpx.ConnectError, match="refused"):
+            httpx.get(cluster.api[0], trust_env=False)
+        cluster.start(name)
+        with Client.from_state(tmp_path) as client:
+            assert client.deployments() == []
+
+
+def plant(path):
+    """Leave a stranger's file, and return a way to read it that outlasts its name."""
+    path.touch()
+    os.chown(path, NOBODY, NOBODY)
+    return path.open("rb")
+
+
+async def test_a_draft_that_a_stranger_left_receives_nothing(tmp_path):
+    with plant(tmp_path / ".keys.json.partial") as keys, plant(tmp_path / "backup.partial") as backup:
+        replace_file(tmp_path / "keys.json", b"secret")
+        await write_backup(Backup(epoch=1, values={}, blobs=[]), tmp_path / "backup")
+        assert keys.read() == backup.read() == b""
+    assert {(each.stat().st_uid, each.stat().st_mode & 0o77) for each in tmp_path.iterdir()} == {(0, 0)}
+
+
+@pytest.mark.parametrize("name", [".", "store.db", "store.db-wal", "blueprint.json", "tls", "machine-code"])
+def test_a_folder_with_a_strangers_entry_is_refused(tmp_path, name):
+    (tmp_path / name).touch()
+    os.chown(tmp_path / name, NOBODY, NOBODY)
+    with pytest.raises(ConflictError, match=f"belongs to user {NOBODY}"), StateFolder(tmp_path).held():
+        pass
