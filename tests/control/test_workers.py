@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import multiprocessing
 import os
+import signal
 import time
 from functools import partial
 
@@ -69,3 +70,11 @@ async def test_a_job_that_kills_its_worker_fails_no_other():
             await workers.run(partial(os._exit, 1), "b")
         await bystander
         assert await workers.run(os.getpid, "b")
+
+
+async def test_a_worker_that_hangs_is_killed_and_its_job_fails():
+    with contextlib.closing(Workers(detours(30)[0].fabric, preload=[], splitters=2)) as workers:
+        with pytest.raises(UnavailableError):
+            async with asyncio.timeout(50):
+                await workers.run(partial(signal.raise_signal, signal.SIGSTOP), "a")
+        assert await workers.run(os.getpid, "a")

@@ -11,6 +11,7 @@ from tasuki.rollout import (
     Caller,
     Compiled,
     Proposal,
+    Receipt,
     Submission,
     intent,
     maintenance_progress,
@@ -105,3 +106,21 @@ def test_a_move_that_does_not_finish_is_no_refusal():
     cluster.settle()
     cluster.deploy("b", "y", blocks=20)
     cluster.expect_nothing_lost()
+
+
+def test_the_room_that_is_being_made_is_not_given_to_a_later_version():
+    """Deployment b needs all four large switches, and c would be happy with the two that are free."""
+    cluster = FewLarge(policy=replace(DEFAULT_POLICY, give_way_s=0), also_large=OTHER_SPINES)
+    ticket = cluster.send_version("b", cluster.build("b", "yz", blocks=20))
+    cluster.until(lambda: cluster.release("a").switches != SPINES)
+    later = cluster.send_version("c", cluster.build("c", "w", blocks=20))
+    assert isinstance(cluster.answer(ticket), Receipt)
+    assert isinstance(cluster.answer(later), Refusal)
+
+
+def test_a_version_for_which_another_has_moved_is_not_refused():
+    cluster = FewLarge()
+    ticket = cluster.send_version("b", cluster.build("b", "y", blocks=20))
+    cluster.until(lambda: cluster.release("a").switches != SPINES)
+    cluster.change(intent.request_maintenance, "m", tuple(SPINES), "operator", allow_drops=False)
+    assert not isinstance(cluster.answer(ticket), Refusal)

@@ -38,3 +38,24 @@ def test_no_other_way_of_placing_a_version_again_raises_its_bytes():
     placement = cluster.propose("a", cluster.other_split)
     outcome = intent.rearrange(cluster.situation, cluster.release("a"), cluster.other_split, placement, "")
     assert isinstance(outcome, Refusal)
+
+
+def test_a_split_that_was_only_kept_does_not_rule_out_a_new_one_for_the_same_switches():
+    cluster = with_halves_that_add(4)
+    old, halves = cluster.release("a").build, replace(cluster.other_split, split="halves")
+    cluster.compile = lambda job: Compiled(old if job.may_keep_split else halves, {})
+    # The simulator knows one build for each version.
+    cluster.promises.stored["a"][1] = AnyOf(old, halves)
+    cluster.send_packets = lambda: None
+    assert drain(cluster, sorted(SPINES)).state == "ready"
+    assert cluster.release("a").build == halves
+
+
+class AnyOf:
+    def __init__(self, *builds) -> None:
+        self._builds = builds
+
+    def __eq__(self, other) -> bool:
+        return other in self._builds
+
+    __hash__ = None

@@ -44,6 +44,7 @@ from tasuki.rollout import (
     Situation,
     SituationJob,
     State,
+    SteadyClock,
     reconciler,
 )
 from tasuki.split import tables_left_out
@@ -91,6 +92,7 @@ class _Ticket:
     answer: asyncio.Future[Any] | None = None
     document: Document | None = None
     ended: asyncio.Event = field(default_factory=asyncio.Event)
+    solving: asyncio.Task[None] | None = None
 
 
 class Leader:
@@ -106,6 +108,7 @@ class Leader:
         stored: Mapping[str, bytes],
     ) -> None:
         self.term = term
+        self._clock = SteadyClock()
         self.network = network
         self.workers = workers
         self.blobs = Blobs(term)
@@ -125,7 +128,7 @@ class Leader:
         self.timings = EditTimings()
         self._target_compiler = settings.target_compiler
         self._reconciler = Reconciler(
-            network, state, time.time(), epoch=term.epoch, splitters=workers.splitters
+            network, state, self._now_s(), epoch=term.epoch, splitters=workers.splitters
         )
         self._observe()
         self._freshness = Freshness(time.monotonic(), self.fleet.heard_until_s, self._damage)
@@ -165,7 +168,10 @@ class Leader:
         """
         if time.monotonic() > self._observed_s + REPORTS_LAST_S:
             self._observe()
-        return Situation(self.network, self.state, self._observed, time.time())
+        return Situation(self.network, self.state, self._observed, self._now_s())
+
+    def _now_s(self) -> float:
+        return self._clock.read(time.time(), time.monotonic())
 
     def _observe(self) -> None:
         self._observed, self._observed_s = self._observer.observed(), time.monotonic()
@@ -240,7 +246,7 @@ class Leader:
     async def _turn(self) -> None:
         machine = self._reconciler
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(max(0.0, machine.next_tick_s - time.time())):
+            async with asyncio.timeout(max(0.0, machine.next_tick_s - self._now_s())):
                 await self._woken.wait()
         self._woken.clear()
         if self.fleet.ahead:
@@ -252,13 +258,13 @@ class Leader:
         events, self._inbox = [*self._inbox, reconciler.Reported(self._observed)], []
         was_frozen = machine.frozen
         for event in events:
-            self._carry_out(machine.handle(event, time.time()))
+            self._carry_out(machine.handle(event, self._now_s()))
         if machine.frozen and not was_frozen:
             await self.term.confirm()  # A deposed leader sees the same, and ends here.
             log.error("frozen: the store is behind the nodes", why=machine.frozen)
 
         began_s = time.monotonic()
-        self._carry_out(machine.handle(reconciler.Tick(), time.time()))
+        self._carry_out(machine.handle(reconciler.Tick(), self._now_s()))
         if machine.is_superseded:
             raise FabricChangedError
         # A request or a save takes many turns of the event loop, and must not wait for a tick at each.
@@ -278,14 +284,18 @@ class Leader:
                         self._save_blobs(number, self._tickets.setdefault(number, _Ticket()), blobs)
                     )
                 case reconciler.Solve(number):
-                    self._tasks.create_task(self._report(number, self._solve(output)))
+                    solving = self._tasks.create_task(self._report(number, partial(self._solve, output)))
+                    if number in self._tickets:
+                        self._tickets[number].solving = solving
                 case reconciler.Answer(number, outcome):
                     ticket = self._tickets.pop(number, _Ticket())
                     _settle(ticket, outcome)
                     ticket.ended.set()
+                    if ticket.solving:
+                        ticket.solving.cancel()  # Its time is up, and its job may still be in line.
                 case reconciler.Planned(began_s, hit, counted_s):
-                    self._tried_to_repair, now_s, took_s = hit, time.monotonic(), time.time() - began_s
-                    self._freshness.note_step(now_s - (time.time() - counted_s), now_s, self._damage())
+                    self._tried_to_repair, now_s, took_s = hit, time.monotonic(), self._now_s() - began_s
+                    self._freshness.note_step(now_s - (self._now_s() - counted_s), now_s, self._damage())
                     if took_s > SLOW_STEP_S:
                         log.warning("slow step", took_s=round(took_s, 2))
                     self.informed.set()
@@ -297,7 +307,7 @@ class Leader:
         self._woken.set()
 
     def _hear(self, node: str, report: NodeReport | None) -> None:
-        is_news = self._observer.hear(node, report, time.time())
+        is_news = self._observer.hear(node, report, self._now_s())
         can_wait = report is not None and self._reconciler.is_mid_decision
         if is_news and not can_wait:
             self._woken.set()
@@ -315,9 +325,9 @@ class Leader:
         for event in map(after.events.__getitem__, sorted(new_serials)):
             log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)
 
-    async def _report(self, number: int, work: Awaitable[object]) -> None:
+    async def _report(self, number: int, work: Callable[[], Awaitable[object]]) -> None:
         try:
-            outcome = await work
+            outcome = await work()
         except Exception as error:
             outcome = error
         self._post(reconciler.Done(number, outcome))

@@ -5,6 +5,7 @@ interpreter's lock between those and the event loop waits for a core. So the loo
 """
 
 import asyncio
+import contextlib
 import gc
 import os
 import pickle
@@ -17,7 +18,9 @@ import traceback
 from collections.abc import Callable
 from multiprocessing import connection, parent_process
 from multiprocessing.context import ForkServerContext
+from multiprocessing.process import BaseProcess
 from multiprocessing.reduction import ForkingPickler
+from pathlib import Path
 from typing import TypeVar, cast
 
 from tasuki.errors import InputError, TasukiError, UnavailableError
@@ -25,6 +28,10 @@ from tasuki.errors import InputError, TasukiError, UnavailableError
 LONGEST_JOB_S = 60
 MOST_MEMORY_BYTES = 8 << 30
 
+HUNG_AFTER_LOOKS = 10
+"""A worker is looked at every second. A job waits for nothing, so one that stands still this long is hung."""
+
+_LOOK_EVERY_S = 1.0
 _LENGTH_BYTES = 8
 _OBJECTS_TO_COLLECT_IN_A_JOB = 3_000_000
 """Collecting in a job mostly walks a program that is still in use, and took up to a third of a split."""
@@ -45,15 +52,20 @@ class Worker:
         self._context = context
         self._set_up = set_up
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._process: BaseProcess | None = None
 
     async def run(self, job: Callable[[], Result]) -> Result:
         """Return or raise what a picklable job does. A worker whose caller is cancelled must be closed."""
         request = _framed(job)
         try:
             reader, writer = self._streams = self._streams or await self._start()
-            writer.writelines(request)
-            length = int.from_bytes(await reader.readexactly(_LENGTH_BYTES))
-            reply = await reader.readexactly(length)
+            watchdog = asyncio.create_task(self._kill_if_hung())
+            try:
+                writer.writelines(request)
+                length = int.from_bytes(await reader.readexactly(_LENGTH_BYTES))
+                reply = await reader.readexactly(length)
+            finally:
+                watchdog.cancel()
         except (EOFError, OSError) as error:
             self.close()
             raise WorkerLostError("A solver process died. Nothing has changed.") from error
@@ -67,16 +79,50 @@ class Worker:
         if self._streams:
             self._streams[1].transport.abort()
 
+    async def _kill_if_hung(self) -> None:
+        """Kill the process if it stands still, or runs on in native code that its own limit cannot stop.
+
+        One that only waits for a core is not hung, however long it takes.
+        """
+        first_s, last_s, idle_looks = None, None, 0
+        while self._process:
+            await asyncio.sleep(_LOOK_EVERY_S)
+            is_runnable, used_s = _progress_of(self._process.pid)
+            first_s = used_s if first_s is None else first_s
+            idle_looks = 0 if is_runnable or used_s != last_s else idle_looks + 1
+            last_s = used_s
+            if idle_looks >= HUNG_AFTER_LOOKS or used_s - first_s > 2 * LONGEST_JOB_S:
+                self._process.kill()
+                self.close()  # One that is stuck in the kernel does not even die.
+                return
+
     async def _start(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         ours, theirs = socket.socketpair()
         with theirs:
-            process = self._context.Process(target=_serve, args=(theirs, self._set_up), daemon=True)
+            process = self._process = self._context.Process(
+                target=_serve, args=(theirs, self._set_up), daemon=True
+            )
             try:
                 await asyncio.to_thread(process.start)
             except BaseException:
                 ours.close()
                 raise
         return await asyncio.open_unix_connection(sock=ours, limit=1 << 24)
+
+
+def _progress_of(pid: int | None) -> tuple[bool, float]:
+    """Say whether any thread of a process runs or waits for a core, and give its processor time."""
+    is_runnable, used_s = False, 0.0
+    with contextlib.suppress(OSError):
+        user_ticks, system_ticks = _status_in(Path(f"/proc/{pid}/stat"))[11:13]
+        used_s = (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+        is_runnable = any(_status_in(each)[0] == "R" for each in Path(f"/proc/{pid}/task").glob("*/stat"))
+    return is_runnable, used_s
+
+
+def _status_in(path: Path) -> list[str]:
+    """Return the fields of a `stat` file that follow the command's name."""
+    return path.read_text().rpartition(")")[2].split()
 
 
 def _framed(message: object) -> tuple[bytes, bytes]:

@@ -27,6 +27,7 @@ from tasuki.place.model import (
     Route,
     Routing,
     each_copy,
+    most_route_entries,
 )
 from tasuki.place.network import FAR, Network
 from tasuki.place.placing import place, thorough_ms
@@ -59,6 +60,7 @@ __all__ = [
     "lacks_room",
     "limits_for_giving_way",
     "make_room",
+    "most_route_entries",
     "next_limits",
     "pairs_without_an_endpoint",
     "pinned_by",

@@ -25,6 +25,7 @@ from tasuki.place.model import (
     Placement,
     Route,
     each_copy,
+    most_route_entries,
 )
 
 _Link = tuple[str, str]
@@ -169,14 +170,14 @@ def routing_faults(
 ) -> Iterator[Reason]:
     """Checks that the routes carry all demand, within `max_hops`, the route entries and the links."""
     yield from _demand_faults(chain, placement)
-    for switch, count in placement.route_entries.items():
-        free = fabric.switches[switch].model.route_entries - occupancy.route_entries.get(switch, 0)
-        held = serving[1].route_entries.get(switch, 0) if serving else 0
-        if count > max(free, held):
+    held = {**serving[1].route_entries, **serving[1].rack_entries} if serving else {}
+    for node, count in (*placement.route_entries.items(), *placement.rack_entries.items()):
+        free = most_route_entries(fabric, node) - occupancy.route_entries.get(node, 0)
+        if count > max(free, held.get(node, 0)):
             message = (
-                f"Two generations of routes need {count} entries on {switch}, which has {max(0, free)} free."
+                f"Two generations of routes need {count} entries on {node}, which has {max(0, free)} free."
             )
-            yield Reason("route_entries", message, count, free, subjects=(switch,), remedy="Use fewer ports.")
+            yield Reason("route_entries", message, count, free, subjects=(node,), remedy="Use fewer ports.")
     yield from _capacity_faults(fabric, (chain, placement), occupancy, serving)
 
 

@@ -18,6 +18,7 @@ from tasuki.fabric import (
     sum_stage_use,
 )
 from tasuki.forwarding import Deliver, Entry, Register, Resume, Run
+from tasuki.forwarding.packets import TAGS
 from tasuki.p4 import FAN_OUT_TABLES
 from tasuki.split.result import Split
 
@@ -32,6 +33,12 @@ GENERATIONS = 2
 
 _Key = TypeVar("_Key")
 _Amount = TypeVar("_Amount", int, float)
+
+
+def most_route_entries(fabric: Fabric, node: str) -> int:
+    """How many entries a node can hold. Each needs a tag, however large its model."""
+    switch = fabric.switches.get(node)
+    return min(switch.model.route_entries, TAGS) if switch else TAGS
 
 
 @dataclass(frozen=True, slots=True)
@@ -122,8 +129,9 @@ class Placement:
     """The steady state: each segment's copies, owner first, and the primary paths between them.
 
     `load` and `route_entries` stay reserved during a detour, so that returning to them always fits.
-    `route_entries` is room for two generations. The i-th routes with a share of all the pairs that
-    start at one port are the same as far as the last segment, since only it knows where a packet goes.
+    `route_entries` is room for two generations on each switch, and `rack_entries` on each endpoint. The
+    i-th routes with a share of all the pairs that start at one port are the same as far as the last
+    segment, since only it knows where a packet goes.
     """
 
     copies: Copies
@@ -132,16 +140,18 @@ class Placement:
     route_entries: Mapping[str, int]
     warnings: tuple[Reason, ...] = ()
     spare_load: Load = field(default_factory=dict)
+    rack_entries: Mapping[str, int] = field(default_factory=dict)
 
     @classmethod
     def of(cls, fabric: Fabric, copies: Copies, routing: "Routing") -> "Placement":
         """Makes a routing between these copies the steady state."""
-        route_entries = {
-            node: GENERATIONS * len(entries)
-            for node, entries in routing.entries.items()
-            if node in fabric.switches
-        }
-        return cls(copies, routing.routes, routing.load, route_entries, routing.warnings, routing.spare_load)
+        on_switches: dict[str, int] = {}
+        on_racks: dict[str, int] = {}
+        for node, entries in routing.entries.items():
+            (on_switches if node in fabric.switches else on_racks)[node] = GENERATIONS * len(entries)
+        return cls(
+            copies, routing.routes, routing.load, on_switches, routing.warnings, routing.spare_load, on_racks
+        )
 
     def hosts(self) -> frozenset[str]:
         """The switches that hold a copy."""

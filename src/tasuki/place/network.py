@@ -13,7 +13,7 @@ from scipy.sparse.csgraph import connected_components
 
 from tasuki.fabric import Fabric
 from tasuki.place.census import Census
-from tasuki.place.model import Outage
+from tasuki.place.model import Outage, most_route_entries
 
 FAR = 1 << 20
 """The distance to a node that cannot be reached."""
@@ -50,7 +50,7 @@ class Network:
         self.models = tuple(dict.fromkeys(switch.model for switch in fabric.switches.values()))
         numbers = {model: number for number, model in enumerate(self.models)}
         self.model_of = np.array([numbers[switch.model] for switch in fabric.switches.values()])
-        self.route_entries = np.array([switch.model.route_entries for switch in fabric.switches.values()])
+        self.route_entries = np.array([most_route_entries(fabric, name) for name in self.switches])
         self.census = Census(fabric.switches.values())
         self._views = lru_cache(_KEPT_VIEWS)(lambda nodes, links: View(self, nodes, links))
 

@@ -3,7 +3,7 @@
 What a decision is made on
  1. `state`        all that is stored: deployments, releases, generations and nodes  [indexed, retention]
  2. `lifecycle`    a switch's admin states, as one table
- 3. `situation`    that state, the nodes' reports, and what has been tried  [policy, room]
+ 3. `situation`    that state, the nodes' reports, and what has been tried  [policy, clock, room]
 
 What runs the decisions
  4. `jobs`         procedures, which yield what they wait for
@@ -28,6 +28,7 @@ software. `stopping` and `restoring` take a cluster down and up. `status`, `fore
 from tasuki.rollout import forecast, intent, reconciler, restoring, stopping, tenancy
 from tasuki.rollout.accounts import add_cells, owner_of, packet_counts
 from tasuki.rollout.admission import Caller, Proposal, Submission
+from tasuki.rollout.clock import SteadyClock
 from tasuki.rollout.freshness import Freshness
 from tasuki.rollout.generations import admits_packets, still_carrying
 from tasuki.rollout.jobs import (
@@ -111,6 +112,7 @@ __all__ = [
     "SituationJob",
     "Stage",
     "State",
+    "SteadyClock",
     "Submission",
     "Tenant",
     "Totals",

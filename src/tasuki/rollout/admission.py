@@ -3,6 +3,7 @@
 Workers split, place and rehearse. The gate has the last word, on the state that the version is stored in.
 """
 
+import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
@@ -38,6 +39,10 @@ Decide = Callable[[Situation, Placement], State | Refusal]
 
 _MOST_BLIND_RETRIES = 2
 """After an obstacle that blames no switch, only the seed can change."""
+
+
+class _MoveUnderWayError(UnavailableError):
+    """The edit would cancel a move that a drain or a rebuild waits for."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -95,7 +100,7 @@ class Subject:
 
 @dataclass(frozen=True, slots=True)
 class Move:
-    """A release to place again, off some switches. A `successor` waits behind it for the end of a pause.
+    """A release to place again, off some switches. A `successor` that is paused or stalled waits behind it.
 
     Its copies stay where they can, unless it is placed `afresh`, or `loosely` to shorten its routes.
     """
@@ -150,10 +155,15 @@ class Admission:
 
         def store(compiled: Compiled) -> Procedure[State | Refusal]:
             build = compiled.build
-            decide = partial(_acknowledge, replace(edit, split_s=self._now().now_s), build)
+            decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s), build)
             tried.append(build)
             yield ForBlobs(compiled.blobs)
-            return (yield from self.place(edit.deployment, build.chain, decide, tenant=subject.tenant))
+            while True:
+                yield from until(lambda: not intent.is_leaving(self._now(), name))
+                with contextlib.suppress(_MoveUnderWayError):
+                    return (
+                        yield from self.place(edit.deployment, build.chain, decide, tenant=subject.tenant)
+                    )
 
         self._tenants_by_name[name] = submission.caller.tenant
         newcomers = self._now().memory.newcomers
@@ -162,7 +172,7 @@ class Admission:
             yield from self._check_ports(edit, submission)
             outcome = yield from self.first_split_that_fits(subject, store)
             if isinstance(outcome, Refusal) and not _is_proven(outcome):
-                decide = partial(_acknowledge, replace(edit, split_s=self._now().now_s))
+                decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
                 outcome = (yield from self.make_room(subject, decide, tried)) or outcome
         finally:
             del self._tenants_by_name[name]
@@ -198,7 +208,7 @@ class Admission:
         yield from self._check_ports(edit, submission)
         outcome = yield from self.first_split_that_fits(subject, propose)
         if isinstance(outcome, Refusal) and not _is_proven(outcome):
-            room_maker = self._room_maker(subject, decide)
+            room_maker = self.room_maker(subject, decide)
             for build in _worth_making_room_for(tried):
                 if plan := (yield from room_maker.plan(build)):
                     return Proposal(build, plan.placement, plan.moves)
@@ -261,20 +271,38 @@ class Admission:
     ) -> Procedure[Fitted | Refusal]:
         """Give `fit` the best split, and then each next best, which gives up bytes to suit the room left."""
         network, policy = self._now().network, self._now().policy
+        kept: list[Attempt] = []
         attempts: list[Attempt] = []
         limits: Limits | None = first_limits(network, subject.service, self._now().switches_to_avoid())
         while limits and len(attempts) < policy.most_splits:
-            compiled = yield from self._split(subject, limits, is_first=not attempts)
+            is_first = not (kept or attempts)
+            compiled = yield from self._split(subject, limits, is_first=is_first)
             if isinstance(compiled, Refusal):
                 attempts.append(Attempt(limits, compiled))
             else:
                 outcome = yield from fit(compiled)
                 if not isinstance(outcome, Refusal):
                     return outcome
-                attempts.append(Attempt(limits, outcome, len(compiled.build.chain.segments)))
+                attempt = Attempt(limits, outcome, len(compiled.build.chain.segments))
+                if (
+                    is_first
+                    and not _is_proven(outcome)
+                    and self._is_kept_beyond(limits, subject, compiled.build)
+                ):
+                    kept.append(attempt)  # It says nothing of these limits, which are yet to be tried.
+                    continue
+                attempts.append(attempt)
             room = occupancy(self._now(), besides=subject.deployment)
             limits = next_limits(network, subject.service, room, attempts, self._now().switches_to_avoid())
-        return refusal_of(attempts)
+        return refusal_of(kept + attempts)
+
+    def _is_kept_beyond(self, limits: Limits, subject: Subject, build: Build) -> bool:
+        """Say whether a build has kept an earlier split, which was made for larger switches than these."""
+        state = self._now().state
+        known = state.deployments.get(subject.deployment)
+        if known is None or all(release.build.split != build.split for release in state.releases_of(known)):
+            return False
+        return not all(limits.holds(segment.needs) for segment in build.chain.segments)
 
     def _split(self, subject: Subject, limits: Limits, *, is_first: bool) -> Procedure[Compiled | Refusal]:
         policy = self._now().policy
@@ -307,7 +335,7 @@ class Admission:
 
     # Making room
 
-    def _room_maker(self, subject: Subject, decide: making_room.Decide) -> RoomMaker:
+    def room_maker(self, subject: Subject, decide: making_room.Decide) -> RoomMaker:
         split_again = partial(self.split_again, subject.tenant)
         return RoomMaker(self._now, self.candidates, subject.deployment, subject.tenant, decide, split_again)
 
@@ -318,7 +346,7 @@ class Admission:
 
         Only one that has a plan holds up the other edits.
         """
-        room_maker = self._room_maker(subject, decide)
+        room_maker = self.room_maker(subject, decide)
         for build in _worth_making_room_for(tried):
             if plan := (yield from room_maker.plan(build)):
                 return (
@@ -448,9 +476,9 @@ class Admission:
         placers = self._now().policy.placers - (1 if placing.move else 0)
         for is_last_try in (False, False, True):
             yield from until(lambda: self.placing < placers)
-            outlook, rivals = (
-                (self._supposed(placing), []) if placing.dry or is_last_try else self.candidates.outlook()
-            )
+            outlook, rivals = self.candidates.outlook(placing.deployment)
+            if placing.dry or is_last_try:
+                outlook, rivals = self._supposed(placing), []
             self.placing += 1
             try:
                 placement = yield from in_worker(outlook, partial(find_placement, *arguments))
@@ -552,6 +580,14 @@ def _acknowledge(
     if quota := quota_of(situation, edit.author, edit.deployment):
         quota.check(build.chain, placement)
     return intent.acknowledge(situation, edit, build, placement)
+
+
+def _acknowledge_in_turn(
+    edit: intent.Edit, build: Build, situation: Situation, placement: Placement
+) -> State | Refusal:
+    if intent.is_leaving(situation, edit.name):
+        raise _MoveUnderWayError(f"{edit.name} is moving off switches that are away. Try again shortly.")
+    return _acknowledge(edit, build, situation, placement)
 
 
 def _decide_on(decide: Decide, placement: Placement, situation: Situation) -> State | Refusal:

@@ -11,8 +11,9 @@ state in which a release is stored is not the one on which it was rehearsed. Thr
    beside one that hid an unfinished rollout.
 """
 
+import contextlib
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -58,23 +59,48 @@ class Candidates:
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now
         self._by_deployment: dict[str, Candidate] = {}
+        self._held: list[tuple[str, Candidate]] = []
         # Planning goes on, and takes the serial that a candidate was given. No stored one is negative.
         self._own_serials = itertools.count(-1, -1)
 
-    def outlook(self) -> tuple[Situation, list[Candidate]]:
-        """Return the situation as it will be if all candidates are accepted, and those candidates."""
+    @contextlib.contextmanager
+    def holding(self, planned: Sequence[tuple[str, Release]]) -> Iterator[None]:
+        """Keep others out of the room of these deployments' releases, which are to be accepted one by one.
+
+        Each is shown as the paused first version of a deployment of its own, so that it holds only room.
+        """
+        held = []
+        for deployment, release in planned:
+            serial = next(self._own_serials)
+            name = f"{deployment}{serial}"
+            stand_in = Deployment(name, name, "", release.version, serial, paused=True)
+            held.append((deployment, Candidate(None, stand_in, replace(release, serial=serial))))
+        self._held += held
+        try:
+            yield
+        finally:
+            for each in held:
+                self._held.remove(each)
+                each[1].is_accepted = False  # Whoever failed beside it tries again, beside what came of it.
+
+    def outlook(self, deployment: str, *, has_held_room: bool = False) -> tuple[Situation, list[Candidate]]:
+        """Return the situation that a deployment meets if all candidates are accepted, and those."""
         situation = self._now()
         for name, candidate in list(self._by_deployment.items()):
             if situation.state.deployments.get(name) != candidate.before:
                 del self._by_deployment[name]  # It has been stored, or it has been overtaken.
         rivals = list(self._by_deployment.values())
+        if not has_held_room:
+            rivals += [candidate for owner, candidate in self._held if owner != deployment]
         if rivals:
             situation = situation.draft()
         for candidate in rivals:
             candidate.put_into(situation.state)
         return situation, rivals
 
-    def accept(self, deployment: str, decide: Decide) -> Procedure[State | Refusal]:
+    def accept(
+        self, deployment: str, decide: Decide, *, has_held_room: bool = False
+    ) -> Procedure[State | Refusal]:
         """Store what `decide` gives, if the new release's rollout can finish. Otherwise give an `Obstacle`.
 
         Any other refusal is the gate's, and may be for the sake of a candidate.
@@ -82,7 +108,7 @@ class Candidates:
         second_chances = _MOST_SECOND_CHANCES
         while True:
             yield from until(lambda: deployment not in self._by_deployment)
-            outlook, rivals = self.outlook()
+            outlook, rivals = self.outlook(deployment, has_held_room=has_held_room)
             try:
                 outcome = yield from self._rehearse_and_store(outlook, rivals, decide)
             except TasukiError:

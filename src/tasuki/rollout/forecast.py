@@ -5,14 +5,15 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.place import Chain, Placement
+from tasuki.place import Chain, Placement, lacks_room
 from tasuki.rollout import intent, rest, switches, tenancy
-from tasuki.rollout.admission import place_move
-from tasuki.rollout.jobs import Procedure, in_worker
+from tasuki.rollout.admission import Admission, Move
+from tasuki.rollout.jobs import Compiled, Procedure
 from tasuki.rollout.lifecycle import AdminState
+from tasuki.rollout.making_room import RoomPlan
 from tasuki.rollout.situation import Memory, Situation
-from tasuki.rollout.state import Deployment
-from tasuki.rollout.upkeep import wanted_moves
+from tasuki.rollout.state import Build, Deployment, Release, State
+from tasuki.rollout.upkeep import subject_of, wanted_moves
 
 STEP_S = 0.15
 """About how long it takes to install a generation, commit it, and see the last one close."""
@@ -80,19 +81,20 @@ def _crossing(situation: Situation, names: Collection[str]) -> tuple[Deployment,
 def forecast_drain(
     present: Situation, name: str, names: tuple[str, ...], *, allow_drops: bool
 ) -> Procedure[DrainForecast]:
-    """Move the copies and claim the switches, with the real placer and the real planner."""
+    """Move the copies and claim the switches, with the real placer, rehearsal and planner."""
     asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
     draft = replace(present, state=asked, memory=Memory(), policy=replace(present.policy, wait_for_rest_s=0))
-    moved, stuck = [], {}
+    moved, stuck = set[str](), {}
     for key, move in wanted_moves(draft).items():
         deployment = draft.state.deployments[key]
-        placement = yield from in_worker(draft, partial(place_move, key, move))
-        if isinstance(placement, Refusal):
-            stuck[deployment.name] = placement.reasons
-            draft.update_deployment(deployment, stuck=placement.reasons, stuck_release=move.old.serial)
+        if deployment.name in moved:
+            continue  # It has made room for another.
+        outcome = yield from _suppose_move(draft, deployment, move)
+        if isinstance(outcome, Refusal):
+            stuck[deployment.name] = outcome.reasons
+            draft.update_deployment(deployment, stuck=outcome.reasons, stuck_release=move.old.serial)
         else:
-            moved.append(deployment.name)
-            rest.suppose_moved(draft, deployment, move.old, replace(move.old, placement=placement))
+            moved.update(outcome)
 
     state = (yield from switches.claim(draft)).state
     drained = tuple(s for s in names if state.node(s).admin_state is not AdminState.IN_SERVICE)
@@ -108,3 +110,46 @@ def forecast_drain(
         stuck=stuck,
         stranded=stranded,
     )
+
+
+def _suppose_move(draft: Situation, deployment: Deployment, move: Move) -> Procedure[list[str] | Refusal]:
+    """Try what `Upkeep` would, and edit the draft as if that had ended. Name the deployments that moved."""
+    admission, old = Admission(lambda: draft, 1), move.old
+
+    def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
+        return intent.rearrange(situation, old, build, placement, "")
+
+    def fit(compiled: Compiled) -> Procedure[State | Refusal]:
+        deciding = partial(decide, compiled.build)
+        return admission.place(
+            deployment.id, compiled.build.chain, deciding, move=move, dry=True, may_wait=False
+        )
+
+    outcome = yield from fit(Compiled(old.build, {}))
+    if isinstance(outcome, Refusal) and not move.successor:
+        subject = subject_of(draft.state, deployment, old)
+        plan = (
+            (yield from admission.room_maker(subject, decide).plan(old.build))
+            if lacks_room(outcome)
+            else None
+        )
+        if plan:
+            return _suppose_room_made(draft, deployment, old, plan)
+        outcome = yield from admission.first_split_that_fits(subject, fit)
+    if isinstance(outcome, Refusal):
+        return outcome
+    rest.suppose_moved(draft, deployment, old, outcome.releases[max(outcome.releases)])
+    return [deployment.name]
+
+
+def _suppose_room_made(draft: Situation, deployment: Deployment, old: Release, plan: RoomPlan) -> list[str]:
+    moved = []
+    for move in plan.moves:
+        other = draft.state.deployments[move.deployment]
+        release = draft.state.target(other)
+        placed = replace(release, build=move.compiled.build, placement=move.placement)
+        rest.suppose_moved(draft, other, release, placed)
+        moved.append(other.name)
+    latest = draft.state.deployments[deployment.id]
+    rest.suppose_moved(draft, latest, draft.state.target(latest), replace(old, placement=plan.placement))
+    return [*moved, deployment.name]

@@ -67,7 +67,8 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
     if current := situation.state.current(deployment.id):
         accounts.book_abandoned_cells(situation, current, pending)
     situation.update_generation(pending, stage=Stage.COMMITTED)
-    situation.update_deployment(deployment, serving=pending.release)
+    interim = None if deployment.interim == pending.release else deployment.interim
+    situation.update_deployment(deployment, serving=pending.release, interim=interim)
     forget_saved_cells(situation.state, deployment, keeping=_without_a_standby(situation.state, pending))
     release = situation.state.release(pending.release)
     if release and pending.release != deployment.serving:

@@ -212,7 +212,7 @@ def rearrange(
     """Run the same version from other switches, or from a better split."""
     situation = given.draft()
     state = situation.state
-    deployment = _owner(state, old)
+    deployment = _owner(situation, old)
     if deployment is None or (old.serial != deployment.target and build != old.build):
         raise ConflictError(f"{old.chain.name} changed while it was being placed again.")
     if reasons := lowers_the_mtu(old, build):
@@ -262,19 +262,41 @@ def _set_interim(
     return ()
 
 
-def _owner(state: State, release: Release) -> Deployment | None:
-    """Find the deployment whose target or next release it still is, and of the same version."""
+def _owner(situation: Situation, release: Release) -> Deployment | None:
+    """Find the deployment of a release that may still be moved, and is of the same version."""
+    state = situation.state
     for deployment in state.deployments.values():
-        for found in (state.release(deployment.target), state.next_release(deployment)):
+        movable = [state.release(deployment.target), state.next_release(deployment)]
+        is_serving = release.serial == deployment.serving and deployment.target is not None
+        if is_serving and deployment.interim is None and must_leave(situation, deployment):
+            movable.append(state.release(deployment.serving))
+        for found in movable:
             if found and (found.serial, found.version) == (release.serial, release.version):
                 return deployment
     return None
 
 
+def must_leave(situation: Situation, deployment: Deployment) -> bool:
+    """Say whether the release that serves has copies on switches that are long dead, or asked for."""
+    serving = situation.state.release(deployment.serving)
+    return serving is not None and not serving.switches.isdisjoint(situation.switches_to_avoid())
+
+
+def is_leaving(situation: Situation, name: str) -> bool:
+    """Say whether the version that serves is on its way off such switches, ahead of a later version.
+
+    Nothing that its tenant does may cancel that move, or a tenant could hold a drain for ever.
+    """
+    deployment = situation.state.named(name)
+    if deployment is None or deployment.interim in (None, deployment.serving):
+        return False
+    return deployment.stuck_release != deployment.interim and must_leave(situation, deployment)
+
+
 def note_stuck(given: Situation, old: Release, refusal: Refusal) -> State:
     """Report why a release cannot move. Drains then go ahead without waiting for it."""
     situation = given.draft()
-    if deployment := _owner(situation.state, old):
+    if deployment := _owner(situation, old):
         situation.update_deployment(deployment, stuck=refusal.reasons, stuck_release=old.serial)
     return situation.state
 
@@ -292,7 +314,8 @@ def pause(given: Situation, name: str, author: str, *, paused: bool) -> State:
     situation = given.draft()
     deployment, kind = find(situation.state, name), "paused" if paused else "resumed"
     if paused != deployment.paused:
-        situation.update_deployment(deployment, paused=paused, interim=None, stuck=(), stuck_release=None)
+        interim = deployment.interim if is_leaving(situation, name) else None
+        situation.update_deployment(deployment, paused=paused, interim=interim, stuck=(), stuck_release=None)
     situation.record(kind, f"The rollout of {name} is {kind}.", deployment=deployment.id, author=author)
     return situation.state
 

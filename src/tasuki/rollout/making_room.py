@@ -1,8 +1,9 @@
 """Moves other deployments out of the way of a version that fits nowhere, before it is acknowledged.
 
 Nothing moves until the whole plan has been rehearsed, the new version included. Each move is then an
-ordinary new release of the version that serves, and is finished before the next begins. So the plan need not
-be stored: a leader that dies halfway leaves every deployment whole, and the tenant asks again.
+ordinary new release of the version that serves, and is finished before the next begins. Meanwhile the room
+of the whole plan is held. It need not be stored: a leader that dies halfway leaves every deployment whole,
+and the tenant asks again.
 """
 
 from collections.abc import Callable, Mapping
@@ -73,6 +74,7 @@ class RoomMaker:
         self._undrainable: frozenset[str] = frozenset()
         self._other_splits: dict[int, list[Compiled]] = {}
         self._searches = 0
+        self._has_moved_another = False
 
     def plan(self, build: Build) -> Procedure[RoomPlan | None]:
         """Find moves after which the version fits the fabric at rest, and change nothing."""
@@ -98,13 +100,28 @@ class RoomMaker:
         return None
 
     def carry_out(self, build: Build, plan: RoomPlan) -> Procedure[State | None]:
-        """Make the moves and acknowledge the version. If another change gets in the way, plan again."""
-        while not (state := (yield from self._follow(build, plan))):
+        """Make the moves and acknowledge the version. If a drain or a failure gets in the way, plan again.
+
+        A refusal changes nothing, so once another deployment has moved there is none.
+        """
+        while True:
+            with self._candidates.holding(self._releases_of(build, plan)):
+                if state := (yield from self._follow(build, plan)):
+                    return state
             next_plan = yield from self.plan(build)
+            if next_plan is None and self._has_moved_another:
+                raise UnavailableError(f"The fabric changed while room was made for {build.chain.name}.")
             if next_plan is None:
                 return None
             plan = next_plan
-        return state
+
+    def _releases_of(self, build: Build, plan: RoomPlan) -> list[tuple[str, Release]]:
+        """List the releases that a plan will make, each with its deployment. They have no serials yet."""
+        now_s = self._now().now_s
+        releases = [(self._deployment, Release(0, 1, build, plan.placement, now_s))]
+        for move in plan.moves:
+            releases.append((move.deployment, Release(0, 1, move.compiled.build, move.placement, now_s)))
+        return releases
 
     def _follow(self, build: Build, plan: RoomPlan) -> Procedure[State | None]:
         for move in plan.moves:
@@ -113,6 +130,7 @@ class RoomMaker:
             begun = yield from self._accept(move.deployment, partial(self._begin, move))
             if isinstance(begun, Refusal):
                 return None
+            self._has_moved_another = True
             yield from self._wait_until_moved(move.deployment)
         outcome = yield from self._accept(self._deployment, partial(self._finish, build, plan))
         return outcome if isinstance(outcome, State) else None
@@ -123,7 +141,7 @@ class RoomMaker:
         """Store a step of a plan. That was made for the fabric at rest, so its room may not be free yet."""
         deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
         yield from rest.until_free(self._now, deadline_s, lambda: isinstance(step(self._now()), State))
-        return (yield from self._candidates.accept(deployment, step))
+        return (yield from self._candidates.accept(deployment, step, has_held_room=True))
 
     def _job(self, situation: Situation, chain: Chain, movable: _Movable) -> RoomJob:
         fixed = occupancy_without(situation, {deployment.id for deployment, _ in movable.values()})

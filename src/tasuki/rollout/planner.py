@@ -12,7 +12,18 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from tasuki.forwarding import Pipeline
-from tasuki.rollout import accounts, buffering, generations, links, losses, routes, stopping, switches, upkeep
+from tasuki.rollout import (
+    accounts,
+    buffering,
+    clock,
+    generations,
+    links,
+    losses,
+    routes,
+    stopping,
+    switches,
+    upkeep,
+)
 from tasuki.rollout.hardware import changes, machines, restarts
 from tasuki.rollout.jobs import Procedure
 from tasuki.rollout.lifecycle import AdminState
@@ -26,6 +37,7 @@ def step(given: Situation) -> Procedure[State]:
     if given.state.is_stopped:
         return stopping.resume(given) if stopping.has_restarted(given) else given.state
     situation = given.draft()
+    clock.restart_future_timers(situation)
     _take_in_reports(situation, before=given.state)
     links.advance(situation)
     for deployment in situation.in_focus():

@@ -17,6 +17,10 @@ class Policy:
     """A change to nothing but the nodes' counts waits this long for a save, and is shown only then."""
     longest_batching_s: float = 0.5
     """While edits queue up, the planner stands back for as long as its last step took, up to this."""
+    commits_wait_s: float = 5.0
+    """A step that keeps requests waiting this long is dropped for them. The next gets twice as long."""
+    answer_within_s: float = 120.0
+    """A request that is not decided by then is turned away, and can no longer be applied."""
     renewals_in_a_step: int = 16
     """Routes that are not urgent are laid this many at a time, so that every step is short."""
 
@@ -74,6 +78,8 @@ class Policy:
     """A move that found no room is tried again only once the facts have changed, and no sooner than this."""
     most_moves: int = 4
     """How often a deployment may move with no new request or failure, before it is reported as stuck."""
+    most_versions_behind: int = 3
+    """Once edits have overtaken each other so often, a drain or a rebuild no longer waits for their flip."""
 
     # Admission
 

@@ -209,6 +209,8 @@ class _Write:
 class Reconciler:
     """One leader's term. Call `handle` with each event, and with a `Tick` by `next_tick_s` at the latest.
 
+    The time that it is given must never go back (see `clock.py`).
+
     `state` is the one in force, and never changes in place. `frozen` says why nothing may change, if so.
     """
 
@@ -242,6 +244,7 @@ class Reconciler:
         self._committing: dict[int, ForCommit] = {}
         self._guards: dict[int, Callable[[State], None]] = {}
         self._unsaved_blobs: Counter[int] = Counter()
+        self._deadlines_s: dict[int, float] = {}
         self._own_tickets = itertools.count(-1, -1)
 
         self._write: _Write | None = None
@@ -292,6 +295,7 @@ class Reconciler:
                 if guard:
                     self._guards[ticket] = guard
                 self._start(ticket, self._serve(request))
+                self._set_deadline(ticket, request)
             case Reported(observed):
                 self._observed = observed
                 self.frozen = _why_frozen(self.situation())
@@ -325,12 +329,14 @@ class Reconciler:
     def _work(self) -> None:
         """Run what can run, then either decide the requests that wait or take a step of the planner."""
         self._give_way_to_repairs()
+        self._give_way_to_commits()
         is_step_due = self._may_plan() and self._timing.due_s(self.situation()) <= self._now_s
         if is_step_due and not self.state.is_stopped:
             with self.situation().containing_faults(None):
                 for procedure in self._upkeep.due():
                     self._start(next(self._own_tickets), procedure)
         self._run_procedures()
+        self._turn_away_overdue_requests()
         self._save_counts_during_a_step()
         # A decision may take long, and these outputs should not wait for it. But it is put off only once.
         is_planners_turn = is_step_due and self._timing.is_planners_turn
@@ -356,11 +362,42 @@ class Reconciler:
             or not (has_anything_failed and Damage(self.situation()).hit)
         ):
             return
+        self._drop_step(ticket)
+
+    def _give_way_to_commits(self) -> None:
+        """Drop a step that repairs nothing, if requests have long been waiting for it to end."""
+        ticket = self._step_ticket
+        if ticket is None or ticket in self._runnable or self._hit_before_step or not self._ready_to_commit():
+            return
+        if self._timing.has_step_overstayed(self._now_s):
+            self._drop_step(ticket)
+            self._timing.note_overstay()
+
+    def _drop_step(self, ticket: int) -> None:
         self._procedures.pop(ticket).close()
         self._runnable.pop(ticket, None)
         self._sleeping.pop(ticket, None)
         self._step_ticket = None
         self._timing.note_dropped_step()
+
+    def _set_deadline(self, ticket: int, request: Request) -> None:
+        """A stop has none, since it cannot be left half done."""
+        if not isinstance(request, Stop):
+            arrived_s = request.submission.arrived_s if isinstance(request, Submit | DryRun) else None
+            self._deadlines_s[ticket] = (arrived_s or self._now_s) + self.policy.answer_within_s
+
+    def _turn_away_overdue_requests(self) -> None:
+        """End each request whose time is up, so that nothing is applied after its client has gone.
+
+        One whose decision is being saved goes on, and hears the truth.
+        """
+        being_saved = self._write.outcomes if self._write else {}
+        for ticket, deadline_s in list(self._deadlines_s.items()):
+            if self._now_s > deadline_s and ticket not in being_saved and ticket not in self._runnable:
+                self._sleeping.pop(ticket, None)
+                self._committing.pop(ticket, None)
+                self._procedures[ticket].close()
+                self._end(ticket, too_late(self.policy))
 
     def _ready_to_commit(self) -> list[int]:
         """List the tickets that wait for a commit, and whose state would name no blob that is not durable."""
@@ -423,6 +460,7 @@ class Reconciler:
     def _end(self, ticket: int, outcome: object) -> None:
         del self._procedures[ticket]
         self._guards.pop(ticket, None)
+        self._deadlines_s.pop(ticket, None)
         if ticket == self._step_ticket:
             self._step_ticket = None
         else:
@@ -444,8 +482,10 @@ class Reconciler:
         if not self._timing.note_step(situation):
             situation = replace(situation, focus=planner.changing(situation))
         hit = self._hit_before_step = Damage(situation).hit
-        state = yield from planner.step(situation)
-        yield from until(lambda: self._write is None)
+        with self._memory.undone_on_failure():
+            state = yield from planner.step(situation)
+            yield from until(lambda: self._write is None)
+        self._timing.note_finished_step()
         if self.state is not situation.state:
             state = accounts.with_latest_counts(state, self._observed)  # Some were saved meanwhile.
         if not self.frozen:
@@ -524,6 +564,13 @@ class Reconciler:
         self._runnable.update(write.outcomes)
 
 
+def too_late(policy: Policy) -> UnavailableError:
+    """Return the answer to a request whose time is up."""
+    return UnavailableError(
+        f"The request could not be decided within {policy.answer_within_s:.0f} s, and will not be applied."
+    )
+
+
 def _fabric_revision(state: State) -> int:
     return state.topology.revision if state.topology else 0
 
@@ -553,6 +600,7 @@ class _StepTiming:
         self._seen_mishaps: int | None = None
         self._not_before_s = -float("inf")
         self._lull_awaited_since_s: float | None = None
+        self._step_may_take_s = policy.commits_wait_s
         self.is_planners_turn = True
 
     def note_step(self, situation: Situation) -> bool:
@@ -574,6 +622,18 @@ class _StepTiming:
         self._seen_news, self._seen_mishaps, self._not_before_s = None, None, -float("inf")
         self.is_planners_turn = True
 
+    def has_step_overstayed(self, now_s: float) -> bool:
+        return now_s > self._last_step_s + self._step_may_take_s
+
+    def note_overstay(self) -> None:
+        """Let the requests go first. The next step gets longer, so that even a very slow one ends."""
+        self._step_may_take_s *= 2
+        self.is_planners_turn = False
+
+    def note_finished_step(self) -> None:
+        """Come back gradually, since a short step may lie between two slow ones."""
+        self._step_may_take_s = max(self._policy.commits_wait_s, self._step_may_take_s / 2)
+
     def note_commits(self, situation: Situation, count: int) -> None:
         """Give requests that queued behind a step as long as it took, so that they share the next wave."""
         if count > 1 and not self.is_planners_turn and not Damage(situation).hit:
@@ -584,8 +644,6 @@ class _StepTiming:
 
     def due_s(self, situation: Situation) -> float:
         policy, now_s = self._policy, situation.now_s
-        if now_s < self._last_step_s:
-            return now_s  # The clock has been set back.
         if situation.observed.is_amid_failures(now_s, policy):
             # Routes made on half the news of a mass failure cross the other half, and only delay good ones.
             if self._lull_awaited_since_s is None:

@@ -21,7 +21,7 @@ from tasuki.rollout.jobs import RouteJob
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import Sum, charge_for, charges_of, largest_charge, others_of, wanted_by
 from tasuki.rollout.routes import NO_ROUTES, harm
-from tasuki.rollout.situation import Situation
+from tasuki.rollout.situation import Memory, Situation
 from tasuki.rollout.state import Deployment, Generation, Release
 
 _ROOMY_SHARE = 0.85
@@ -145,7 +145,28 @@ def rehearse_drain(
         old, new = (each.healed_routes(deployment.id, serving) for each in (before, rehearsals[0]))
         if reasons := harm(old, new, allow_drops=allow_drops):
             return Refusal(reasons)
+    if reasons := _harm_once_leave_ends(situation, granted_before, granted):
+        return Refusal(reasons)
     return detours
+
+
+def _harm_once_leave_ends(
+    situation: Situation, granted_before: frozenset[str], granted: frozenset[str]
+) -> tuple[Reason, ...]:
+    """List what new drains with no leave to drop would cost, once those that have such leave have ended.
+
+    Until then the flows that they would cut off may be stranded anyway.
+    """
+    with_leave = situation.state.may_drop()
+    if granted.isdisjoint(with_leave) or granted - granted_before <= with_leave:
+        return ()
+    before = _Rehearsal(situation, granted_before - with_leave, others_flipped=False)
+    after = _Rehearsal(situation, granted - with_leave, others_flipped=False)
+    for deployment, serving in _damaged(situation):
+        old, new = (each.healed_routes(deployment.id, serving) for each in (before, after))
+        if reasons := harm(old, new):
+            return reasons
+    return ()
 
 
 def sift(switches: list[str], jobs: list[RouteJob], situation: Situation) -> dict[str, tuple[Reason, ...]]:
@@ -211,7 +232,7 @@ def _damaged(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
 def _needed_by(situation: Situation, deployment: Deployment) -> Reason:
     """Explain a drain that waits for a rollout. One that is paused, and cannot move, may take long."""
     state, name = situation.state, deployment.name
-    if state.is_held(deployment) and deployment.stuck:
+    if deployment.paused and state.is_held(deployment) and deployment.stuck:
         message = f"Version {deployment.version} of {name}, which is paused, could not go live without it."
         return Reason("paused", message, subjects=(name,), remedy=f"Resume the rollout of {name}.")
     return Reason("rollout", f"The rollout of {name} needs it until that has finished.", subjects=(name,))
@@ -232,7 +253,9 @@ def _spoiled_rollout(
         failing = set[str]().union(*_failing_steps(rehearsals, deployment, coming))
         if failing:
             # That it fails anyway is no excuse if it does so only until other rollouts have ended.
-            for earlier in (before, _with_others_finished(before, deployment)):
+            for given in (before, _with_others_finished(before, deployment)):
+                # The detours that were just found for `after` would fail here too, for no better reason.
+                earlier = replace(given, memory=Memory(faults=given.memory.faults))
                 as_it_was = earlier.state.releases[coming.serial]
                 steps = _failing_steps(_rehearsals(earlier, absent_before), deployment, as_it_was)
                 if not all(failing <= each for each in steps):
@@ -461,6 +484,10 @@ class _Rehearsal:
             for name, each in moving.items()
         )
         added: dict[tuple[str, str], float] = defaultdict(float)
+        # On only some of its copies, the subject may well hold more than it has reserved.
+        unreserved = {}
+        for link, mbps in routes[subject].load.items() if subject in routes else ():
+            unreserved[link] = max(0.0, mbps - self._charges[subject].load.get(link, 0.0))
         for name, (release, hosts) in sorted(crossing.items()):
             if self._is_indispensable(switch, release, hosts):
                 return (Reason("no_path", "It has a segment's last copy, or is a rack's last switch."),)
@@ -470,12 +497,15 @@ class _Rehearsal:
             if is_unaffected or (name in moving and backups_suffice):
                 continue
             old = self._routes_at_rest(name, release, hosts)
-            new = self._route(name, release, hosts, after=old, draining=switch, beside=added)
+            beside = added if name == subject else Sum([dict(added), unreserved])
+            new = self._route(name, release, hosts, after=old, draining=switch, beside=beside)
             # Its old routes may be on links that it has not reserved, and that a detour has just taken.
             if reasons := harm(old if is_overloaded(old) else replace(old, load={}), new):
                 return reasons
             for link, mbps in new.load.items():
-                added[link] += max(0.0, mbps - self._charges[name].load.get(link, 0.0))
+                held_mbps = self._charges[name].load.get(link, 0.0)
+                held_mbps += unreserved.get(link, 0.0) if name == subject else 0.0
+                added[link] += max(0.0, mbps - held_mbps)
         return ()
 
     def _divides(self, switch: str) -> bool:

@@ -55,7 +55,7 @@ def at_rest(given: Situation) -> Situation:
         if deployment.target is None:
             del state.deployments[deployment.id]
         elif is_rolling_out and (coming := state.next_release(deployment)):
-            situation.update_deployment(deployment, serving=coming.serial)
+            situation.update_deployment(deployment, serving=coming.serial, interim=None)
     for switch in given.reprogramming():
         if situation.admin_state(switch) is AdminState.REPROGRAMMING:
             situation.transition(switch, Cause.LOADING_ENDED)
@@ -74,7 +74,7 @@ def suppose_moved(draft: Situation, deployment: Deployment, old: Release, placed
     state.releases[new.serial] = new
     if old.serial == deployment.target:
         draft.update_deployment(deployment, target=new.serial)
-    if old is state.next_release(deployment):
+    if old is state.next_release(deployment) or old.serial == deployment.serving:
         draft.update_deployment(deployment, interim=None, serving=new.serial, stuck=(), stuck_release=None)
         for switch, segment in wanted_by(None, new):
             pipeline = state.node(switch).pipeline

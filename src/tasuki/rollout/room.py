@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 
 from tasuki.fabric import StageUse, stage_use, sum_stage_use
 from tasuki.forwarding import LoadedSegment
-from tasuki.place import Load, Occupancy, Placement, Routing
+from tasuki.place import Occupancy, Placement, Routing
 from tasuki.rollout.indexed import cached_while_alive, difference, known_while
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
@@ -135,9 +135,8 @@ def charge_for(*parts: Release | Generation) -> Occupancy:
     placements = [part.placement for part in parts if isinstance(part, Release)]
     routings = [part.routing for part in parts if isinstance(part, Generation)]
     detours = [Occupancy(load=part.detour_load) for part in parts if isinstance(part, Release)]
-    return largest_charge(
-        [*placements, *routings, *detours], placements[-1].route_entries if placements else {}
-    )
+    route_entries = _largest([{**each.route_entries, **each.rack_entries} for each in placements])
+    return largest_charge([*placements, *routings, *detours], route_entries)
 
 
 def largest_charge(
@@ -150,12 +149,12 @@ def largest_charge(
     )
 
 
-def _largest(loads: list[Load]) -> Load:
-    largest = dict(loads[0]) if loads else {}
-    for load in loads[1:]:
-        for link, mbps in load.items():
-            if mbps > largest.get(link, 0):
-                largest[link] = mbps
+def _largest(parts: Sequence[Mapping[Key, Amount]]) -> dict[Key, Amount]:
+    largest = dict(parts[0]) if parts else {}
+    for part in parts[1:]:
+        for key, amount in part.items():
+            if amount > largest.get(key, 0):
+                largest[key] = amount
     return largest
 
 

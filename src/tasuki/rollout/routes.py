@@ -5,13 +5,14 @@ An edit, a drain, a repair, a deletion and an undo all come down to this. `need_
 """
 
 import enum
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase
 from tasuki.forwarding.packets import TAGS
-from tasuki.place import TOLERANCE_MBPS, Routing, is_overloaded, pairs_without_an_endpoint
+from tasuki.place import TOLERANCE_MBPS, Routing, is_overloaded, most_route_entries, pairs_without_an_endpoint
 from tasuki.rollout import buffering, rest
 from tasuki.rollout.hardware.misfits import is_outdated
 from tasuki.rollout.indexed import difference
@@ -616,14 +617,18 @@ def _allocate_tags(
 ) -> Mapping[str, int] | Refusal:
     """Find each node a block of free tags for its entries, and return the first tag of each block."""
     taken: dict[str, list[tuple[int, int]]] = {node: [] for node in routing.entries}
+    held = Counter[str]()
     for other in situation.state.generations.values():
         is_replaced = other.stage is Stage.PENDING and other.deployment == deployment.id
         for node in () if is_replaced else taken.keys() & other.first_tags.keys():
-            taken[node].append((other.first_tags[node], len(other.routing.entries[node])))
+            count = len(other.routing.entries[node])
+            taken[node].append((other.first_tags[node], count))
+            # A closed generation keeps its tags until its counts are final, but has left most switches.
+            if other.stage is not Stage.CLOSED or node in other.unheard:
+                held[node] += count
     first_tags, reasons = {}, []
     for node, blocks in taken.items():
-        count, switch = len(routing.entries[node]), situation.fabric.switches.get(node)
-        free = (switch.model.route_entries if switch else TAGS) - sum(size for _, size in blocks)
+        count, free = len(routing.entries[node]), most_route_entries(situation.fabric, node) - held[node]
         first_tags[node] = _first_gap(blocks, count)
         if count > free or first_tags[node] + count > TAGS:
             message = f"{deployment.name} needs {count} route entries on {node}, which has {free} free."

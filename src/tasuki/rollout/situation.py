@@ -258,6 +258,16 @@ class Memory:
     faults: list[tuple[str | None, Exception]] = field(default_factory=list)
     """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
 
+    @contextlib.contextmanager
+    def undone_on_failure(self) -> Iterator[None]:
+        """Forget what a step has tried, if it fails or is dropped: what came of that is never stored."""
+        drains, routes = dict(self.drains), dict(self.routes)
+        try:
+            yield
+        except BaseException:
+            self.drains, self.routes = drains, routes
+            raise
+
 
 @dataclass(frozen=True, slots=True)
 class Situation:

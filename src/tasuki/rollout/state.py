@@ -150,8 +150,9 @@ class Release:
 class Deployment:
     """A tenant's program, and the releases of it that matter now. Those are given by their serials.
 
-    `serving` has the traffic and `target` is to get it. A deleted deployment has no target. While a pause
-    holds the target back, the serving version may have to move, and `interim` is where it moves to.
+    `serving` has the traffic and `target` is to get it. A deleted deployment has no target. While the
+    target is paused or stalled, the serving version may have to move, and `interim` is where it moves to.
+    That goes before the target.
 
     A planned stop or a restore takes its routes away, and leaves `serving` as it is. So that release keeps
     its room and its VNIs, and a pause holds it. The deployment `is_starting` until its racks have routes.
@@ -486,7 +487,12 @@ class State:
         return self.releases[deployment.target]
 
     def is_held(self, deployment: Deployment) -> bool:
-        """Say whether a pause holds the target back. It holds back no move of the version that serves."""
+        """Say whether a pause holds the target back, or a move of the version that serves goes first.
+
+        A pause holds back no such move.
+        """
+        if deployment.interim not in (None, deployment.serving):
+            return True
         if not deployment.paused:
             return False
         serving = self.release(deployment.serving)

@@ -8,7 +8,7 @@ from tasuki.fabric import Reason
 from tasuki.rollout.hardware import changes
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Deployment, Maintenance, Release
+from tasuki.rollout.state import Deployment, Maintenance, Node, Release
 from tasuki.rollout.switches import may_carry_unheard
 
 
@@ -40,11 +40,12 @@ def _progress_of_switches(situation: Situation, request: Maintenance) -> Mainten
     drained, blocked = [], {}
     for switch in request.switches:
         node = situation.state.node(switch)
+        is_standing = node.admin_state is AdminState.IN_SERVICE or not situation.up(switch)
         if node.admin_state is AdminState.DRAINED and not node.recalled:
             drained.append(switch)
         elif node.recalled and not situation.up(switch):
             blocked[switch] = node.recalled
-        elif node.admin_state is AdminState.IN_SERVICE and _is_lasting(node.blocked, request):
+        elif is_standing and any(_is_lasting(situation, reason, node, request) for reason in node.blocked):
             blocked[switch] = node.blocked
         elif reasons := may_carry_unheard(situation, switch):
             blocked[switch] = reasons
@@ -54,10 +55,24 @@ def _progress_of_switches(situation: Situation, request: Maintenance) -> Mainten
     return MaintenanceProgress("blocked" if is_decided else "draining", tuple(drained), blocked)
 
 
-def _is_lasting(reasons: tuple[Reason, ...], request: Maintenance) -> bool:
-    """Say whether any of these is more than a rollout to wait for, or a drop that is allowed."""
-    passing = ("rollout", "no_path", "copies") if request.allow_drops else ("rollout",)
-    return any(reason.code not in passing for reason in reasons)
+def _is_lasting(situation: Situation, reason: Reason, node: Node, request: Maintenance) -> bool:
+    """Say whether a reason is more than a rollout that is moving, or a drop that is allowed."""
+    if reason.code != "rollout":
+        return not (request.allow_drops and reason.code in ("no_path", "copies"))
+    if situation.now_s > node.blocked_s + situation.policy.stalled_after_s:
+        return True
+    for name in reason.subjects:
+        deployment = situation.state.named(name)
+        if deployment and _waits_for_a_lost_node(situation, situation.state.target(deployment)):
+            return True
+    return False
+
+
+def _waits_for_a_lost_node(situation: Situation, release: Release) -> bool:
+    """Say whether a release needs a node that has been down for so long that it is given up."""
+    given_up_s = situation.now_s - situation.policy.rebuild_after_s
+    needed = release.switches.union(port.endpoint for port in release.chain.service.ports)
+    return any(situation.observed.down.get(node, situation.now_s) < given_up_s for node in needed)
 
 
 def hosts_of(situation: Situation, deployment: Deployment) -> list[str]:
@@ -90,7 +105,7 @@ def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: 
     if situation.state.is_stopped:
         return "the cluster to start again"
     if situation.state.is_held(deployment):
-        return "someone to resume it"
+        return "someone to resume it" if deployment.paused else "the version that serves to move"
     if lacking := _lacking(situation, target, naming_others=naming_others):
         return lacking
     if situation.state.pending(deployment.id):

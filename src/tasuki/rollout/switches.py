@@ -139,10 +139,8 @@ def _start_loading(situation: Situation, switch: str, cause: Cause) -> None:
 def _finish_loading(situation: Situation, switch: str) -> None:
     if not situation.up(switch):
         # It stays out of service, since its order may yet be carried out.
-        if switch in situation.state.under_maintenance() and not _reserve(
-            situation, rehearsal.rehearse_drain(situation, [switch])
-        ):
-            situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
+        if switch in situation.state.under_maintenance():
+            _grant_while_away(situation, switch)
         return
     report, ordered = situation.observed.reports[switch], situation.state.node(switch).pipeline
     if report.reprogramming or situation.state.node(switch).is_restarting:
@@ -157,6 +155,19 @@ def _finish_loading(situation: Situation, switch: str) -> None:
         _end_loading(situation, switch)
         _block(situation, switch, (Reason("rejected", report.rejected, subjects=(switch,)),))
         situation.record("rejected", f"{switch} rejected its pipeline: {report.rejected}", switches=(switch,))
+
+
+def _grant_while_away(situation: Situation, switch: str) -> None:
+    """Grant a switch that fell silent while it was being loaded, or say what cannot do without it."""
+    setback = situation.memory.drains.get(switch) if situation.state.node(switch).blocked else None
+    if not situation.may_retry(setback, situation.facts(), after_s=situation.policy.retry_drain_s):
+        return
+    allow_drops = switch in situation.state.may_drop()
+    if reasons := _reserve(situation, rehearsal.rehearse_drain(situation, [switch], allow_drops=allow_drops)):
+        _block(situation, switch, reasons)
+    else:
+        situation.update_node(switch, blocked=())
+        situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
 
 
 def _end_loading(situation: Situation, switch: str) -> None:
@@ -194,6 +205,7 @@ def claim(situation: Situation) -> Procedure[Situation]:
     for switch in _awaiting_rest(situation):
         if situation.admin_state(switch) is not AdminState.IN_SERVICE or switch not in (*ready, *lacking):
             del situation.memory.awaiting_rest[switch]
+    _forget_unexplained_setbacks(situation, [*ready, *lacking])
     to_drain = _due(situation, ready)
     if situation.reprogramming():
         # One that needs its leave to drop must be due at the moment when none is away, however short that is.
@@ -220,6 +232,17 @@ def claim(situation: Situation) -> Procedure[Situation]:
     elif not to_load:
         to_load = _due(situation, restarts.to_claim(situation) or _to_collect(situation))
     return (yield from _claim_harmless(situation, to_load))
+
+
+def _forget_unexplained_setbacks(situation: Situation, awaited: list[str]) -> None:
+    """Have each awaited switch tried again that is not shown as blocked, even against the same facts.
+
+    Its reasons went with an earlier request or edit, and nothing else would ever store new ones.
+    """
+    memory = situation.memory
+    for switch in memory.drains.keys() & awaited:
+        if not situation.state.node(switch).blocked and switch not in memory.awaiting_rest:
+            del memory.drains[switch]
 
 
 def _awaiting_rest(situation: Situation) -> list[str]:

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from statistics import fmean
 
-from tasuki.errors import ConflictError, UnavailableError
+from tasuki.errors import ConflictError, TasukiError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, first_limits, lacks_room
 from tasuki.rollout import intent
@@ -22,6 +22,8 @@ from tasuki.rollout.state import Build, Deployment, Release, State, version_key
 
 _SPLITTERS_FOR_A_SEARCH = 16
 """The search for better splits takes one splitter in so many."""
+
+_WHY_IT_MOVES = "It moves off switches or links that are dead, blocked, retired or under maintenance."
 
 
 class Upkeep:
@@ -60,39 +62,66 @@ class Upkeep:
     # Moves
 
     def _move(self, deployment: Deployment, move: Move) -> Procedure[None]:
-        """Place a release again. If it fits nowhere, others move or it is split again, but not each time."""
-        situation, old = self._now(), move.old
+        """Make a move, or report that it cannot be made, so that no drain waits for it."""
+        situation = self._now()
         setbacks = situation.memory.moves
-        earlier = setbacks.get(deployment.id)
         # It counts as failed until it has succeeded, so that an error is not repeated at once.
-        setbacks[deployment.id] = situation.setback(earlier, _facts(situation, move), ())
-
-        why = "It moves off switches or links that are dead, blocked, retired or under maintenance."
-        fit = partial(self._rearrange, deployment, move, why)
-        outcome: State | Refusal
-        if self._has_moved_enough(situation, deployment):
-            message = "It has been placed again several times, and each rollout was obstructed."
-            outcome = Refusal((Reason("rollout", message),))
-        else:
-            outcome = yield from fit(Compiled(old.build, {}))
-            may_insist = not (deployment.is_stuck_on(old) or move.successor)
-            if isinstance(outcome, Refusal) and may_insist and lacks_room(outcome):
-                outcome = (yield from self._make_room(deployment, old, why)) or outcome
-            if isinstance(outcome, Refusal) and may_insist:
-                outcome = yield from self._admission.first_split_that_fits(
-                    self._subject(deployment, old), fit
-                )
+        setback = situation.setback(setbacks.get(deployment.id), _facts(situation, move), ())
+        setbacks[deployment.id] = setback
+        stuck_on = _stuck_if_it_fails(situation.state, deployment, move)
+        try:
+            outcome = yield from self._try_moving(deployment, move)
+        except ConflictError:
+            raise
+        except Exception as error:
+            # The facts are not to blame, so it is tried again even if they stay as they are.
+            setbacks[deployment.id] = replace(setback, facts=None)
+            may_pass = isinstance(error, UnavailableError)
+            if not may_pass or self._now().now_s > setback.first_s + situation.policy.stalled_after_s:
+                yield from commit(partial(intent.note_stuck, old=stuck_on, refusal=_refusal_for(error)))
+            raise
         if isinstance(outcome, Refusal):
-            yield from commit(partial(intent.note_stuck, old=old, refusal=outcome))
+            yield from commit(partial(intent.note_stuck, old=stuck_on, refusal=outcome))
         else:
             setbacks.pop(deployment.id, None)
             self._moves_made[deployment.id] += 1
+
+    def _try_moving(self, deployment: Deployment, move: Move) -> Procedure[State | Refusal]:
+        """Place a release again. If it fits nowhere, others move or it is split again, but not each time.
+
+        If a target cannot move at all, the version that serves still may.
+        """
+        if self._has_moved_enough(self._now(), deployment):
+            message = "It has been placed again several times, and each rollout was obstructed."
+            return Refusal((Reason("rollout", message),))
+        old, fit = move.old, partial(self._rearrange, deployment, move, _WHY_IT_MOVES)
+        outcome = yield from fit(Compiled(old.build, {}))
+        may_insist = not (deployment.is_stuck_on(old) or move.successor)
+        if isinstance(outcome, Refusal) and may_insist and lacks_room(outcome):
+            outcome = (yield from self._make_room(deployment, old, _WHY_IT_MOVES)) or outcome
+        if isinstance(outcome, Refusal) and may_insist:
+            outcome = yield from self._admission.first_split_that_fits(
+                subject_of(self._now().state, deployment, old), fit
+            )
+
+        latest = self._now().state.deployments.get(deployment.id)
+        ahead = _move_ahead_of_target(self._now(), latest) if latest and not move.successor else None
+        if isinstance(outcome, Refusal) and ahead:
+            moved = yield from self._rearrange(
+                deployment, ahead, _WHY_IT_MOVES, Compiled(ahead.old.build, {})
+            )
+            return moved if isinstance(moved, State) else outcome
+        return outcome
 
     def _make_room(self, deployment: Deployment, old: Release, why: str) -> Procedure[State | None]:
         def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
             return intent.rearrange(situation, old, build, placement, why)
 
-        return (yield from self._admission.make_room(self._subject(deployment, old), decide, [old.build]))
+        return (
+            yield from self._admission.make_room(
+                subject_of(self._now().state, deployment, old), decide, [old.build]
+            )
+        )
 
     def _has_moved_enough(self, situation: Situation, deployment: Deployment) -> bool:
         """Bound the moves between two requests or failures, since each changes the facts for the next."""
@@ -117,14 +146,6 @@ class Upkeep:
         chain = new.build.chain
         return (yield from self._admission.place(deployment.id, chain, decide, move=move, may_wait=may_wait))
 
-    def _subject(self, deployment: Deployment, release: Release) -> Subject:
-        version = self._now().state.versions.get(version_key(deployment.id, release.version))
-        if version is None:
-            raise ConflictError(f"{deployment.name} has changed meanwhile.")
-        return Subject(
-            deployment.id, deployment.name, release.version, version.document, release.chain.service
-        )
-
     # Better splits
 
     def _next_to_improve(self, situation: Situation) -> tuple[Deployment, Release] | None:
@@ -137,7 +158,7 @@ class Upkeep:
         situation = self._now()
         seed = self._searches.begin(deployment.id, old.build.split, situation.now_s)
         limits = first_limits(situation.network, old.chain.service)
-        subject = self._subject(deployment, old)
+        subject = subject_of(self._now().state, deployment, old)
         job = self._admission.compile_job(subject, limits, situation.policy.improve_search_s)
         compiled = yield from self._admission.compile(replace(job, improve=True, seed=seed), None)
         if isinstance(compiled, Compiled) and (
@@ -174,6 +195,14 @@ class Upkeep:
             yield from self._admission.candidates.accept(name, decide)
 
 
+def subject_of(state: State, deployment: Deployment, release: Release) -> Subject:
+    """Describe the version of a release, to have it split or placed again."""
+    version = state.versions.get(version_key(deployment.id, release.version))
+    if version is None:
+        raise ConflictError(f"{deployment.name} has changed meanwhile.")
+    return Subject(deployment.id, deployment.name, release.version, version.document, release.chain.service)
+
+
 def _marked(marks: set[str], deployment: str, work: Procedure[None]) -> Procedure[None]:
     """Run work and then unmark it. Work that loses a race is dropped, and begun again if still wanted."""
     try:
@@ -182,6 +211,11 @@ def _marked(marks: set[str], deployment: str, work: Procedure[None]) -> Procedur
         pass
     finally:
         marks.discard(deployment)
+
+
+def _refusal_for(error: Exception) -> Refusal:
+    why = str(error) if isinstance(error, TasukiError) else "The leader's log has the details."
+    return Refusal((Reason("internal", f"It could not be placed again. {why}"),))
 
 
 # Which releases must move
@@ -205,11 +239,21 @@ def wanted_moves(situation: Situation) -> dict[str, Move]:
 
 def forget_what_is_unstuck(situation: Situation) -> None:
     """Withdraw the report that a release cannot move, once it no longer has to."""
-    for deployment in list(situation.state.deployments.values()):
-        if deployment.stuck:
-            moves = _moves_of(situation, deployment, situation.switches_to_avoid())
-            if not any(deployment.is_stuck_on(move.old) for move in moves):
-                situation.update_deployment(deployment, stuck=(), stuck_release=None)
+    state = situation.state
+    for deployment in [each for each in state.deployments.values() if each.stuck]:
+        goes_first = deployment.serving is not None and not deployment.paused
+        if goes_first and deployment.stuck_release == deployment.interim:
+            # It went ahead of the target only to get there sooner, and must not hold that back for good.
+            situation.update_deployment(deployment, interim=None, stuck=(), stuck_release=None)
+            continue
+        moves = _moves_of(situation, deployment, situation.switches_to_avoid())
+        if not any(deployment.is_stuck_on(_stuck_if_it_fails(state, deployment, move)) for move in moves):
+            situation.update_deployment(deployment, stuck=(), stuck_release=None)
+
+
+def _stuck_if_it_fails(state: State, deployment: Deployment, move: Move) -> Release:
+    """Return the release on which a move's failure is reported. Drains wait for the next one only."""
+    return move.successor if move.successor and not state.is_held(deployment) else move.old
 
 
 def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str]) -> Iterator[Move]:
@@ -231,9 +275,39 @@ def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str
         if in_the_way.of(old):
             unusable |= in_the_way.full_switches
         if unusable or afresh or in_the_way.of(old):
-            # One that moves anyway leaves every switch that is down: news of a failure takes seconds.
-            down = situation.observed.down.keys() & situation.fabric.switches.keys()
-            yield Move(old, avoid | unusable | down, successor, afresh=afresh)
+            yield Move(old, avoid | unusable | _down(situation), successor, afresh=afresh)
+    if _is_stalled(situation, deployment) and (ahead := _move_ahead_of_target(situation, deployment)):
+        yield ahead
+
+
+def _down(situation: Situation) -> set[str]:
+    """Return the switches that a release leaves if it moves anyway: news of a failure takes seconds."""
+    return situation.observed.down.keys() & situation.fabric.switches.keys()
+
+
+def _move_ahead_of_target(situation: Situation, deployment: Deployment) -> Move | None:
+    """Return the move of the release that serves, if it must leave switches and is waiting for a flip."""
+    state = situation.state
+    serving, target = state.release(deployment.serving), state.release(deployment.target)
+    if serving is None or target in (None, serving) or state.is_held(deployment):
+        return None
+    if not intent.must_leave(situation, deployment):
+        return None
+    return Move(serving, situation.switches_to_avoid() | _down(situation), target)
+
+
+def _is_stalled(situation: Situation, deployment: Deployment) -> bool:
+    """Say whether the target cannot be counted on to take over soon."""
+    state, policy = situation.state, situation.policy
+    serving, target = state.release(deployment.serving), state.release(deployment.target)
+    if serving is None or target is None or target is serving:
+        return False
+    if target.version - serving.version >= policy.most_versions_behind:
+        return True
+    setback = situation.memory.routes.get(deployment.id)
+    if setback and situation.now_s > max(setback.first_s, target.created_s) + policy.move_after_s:
+        return True
+    return target.version != serving.version and situation.now_s > target.created_s + policy.stalled_after_s
 
 
 def _long_blocked(situation: Situation, release: Release) -> set[str]:
@@ -277,7 +351,8 @@ def _may_try_moving(situation: Situation, deployment: str, move: Move) -> bool:
     earlier = situation.memory.moves.get(deployment)
     if earlier is None:
         return True
-    is_stuck = situation.state.deployments[deployment].is_stuck_on(move.old)
+    owner = situation.state.deployments[deployment]
+    is_stuck = owner.is_stuck_on(_stuck_if_it_fails(situation.state, owner, move))
     policy = situation.policy
     if not is_stuck:
         # The last attempt lost a race, or was for another release or request.

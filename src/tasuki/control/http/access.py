@@ -107,7 +107,7 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
     A request that will write to the store anyway need not `confirm` that this orchestrator still leads.
     """
     server: ServerContext = request.app.state.server
-    arrived_s = request.scope.setdefault("arrived_s", time.time())
+    began_s = request.scope.setdefault("began_s", time.monotonic())
     token = bearer_token(request.headers.get("Authorization", ""))
     if not may_be_known(server, token):
         raise _unknown_token()
@@ -117,6 +117,7 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
         if not confirm:
             await leader.term.confirm()  # A later leader may have made the token.
         raise _unknown_token()
+    arrived_s = leader.situation().now_s - (time.monotonic() - began_s)
     return RequestContext(caller, server, leader, situation, arrived_s, token)
 
 

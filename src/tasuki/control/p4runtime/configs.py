@@ -42,7 +42,7 @@ async def set_pipeline(switch: Switch, call: Call) -> None:
     with switch.controllers.changing():
         if request.action in _TAKE_A_CONFIG:
             await _submit(switch, request, calls.header(call, calls.IDEMPOTENCY_KEY))
-        elif not switch.leader.state.is_held(switch.deployment):
+        elif not (switch.deployment.paused and switch.leader.state.is_held(switch.deployment)):
             raise GRPCError(Status.NOT_FOUND, "No config is saved.")
         if request.action not in (_Set.VERIFY, _Set.VERIFY_AND_SAVE):
             await _set_paused(switch, paused=False)

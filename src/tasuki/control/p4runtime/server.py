@@ -112,12 +112,13 @@ class P4RuntimeServer:
             await self._pass_on(method, call, relay, metadata)
             return
 
-        arrived_s = time.time()
+        began_s = time.monotonic()
         await leader.term.confirm()
         situation = leader.situation()
         if (caller := access.caller_with(self._server, situation.state, token)) is None:
             raise _unknown_token()
         on_admitted()
+        arrived_s = situation.now_s - (time.monotonic() - began_s)
         context = access.RequestContext(caller, self._server, leader, situation, arrived_s, token)
         if not (name := calls.header(call, calls.DEPLOYMENT)):
             raise invalid(f"Name a deployment in the call's metadata, as `{calls.DEPLOYMENT}`.")

@@ -9,7 +9,7 @@ from functools import cache, partial
 from itertools import pairwise
 from typing import NamedTuple
 
-from tasuki.place.model import GENERATIONS, TOLERANCE_MBPS, Chain, Load, Occupancy
+from tasuki.place.model import GENERATIONS, TOLERANCE_MBPS, Chain, Load, Occupancy, most_route_entries
 from tasuki.place.network import FAR, Network, View
 
 Path = tuple[str, ...]
@@ -51,7 +51,7 @@ def entries_are_scarce(network: Network, chain: Chain, occupancy: Occupancy) -> 
     near.update(*(fabric.neighbours[switch] for switch in list(near)))
     plenty = _PLENTY_OF_ENTRIES * (len(chain.service.ports) + len(chain.segments))
     is_short = [
-        fabric.switches[switch].model.route_entries - occupancy.route_entries.get(switch, 0) < plenty
+        most_route_entries(fabric, switch) - occupancy.route_entries.get(switch, 0) < plenty
         for switch in near
         if switch in fabric.switches
     ]
@@ -154,7 +154,7 @@ class Pathfinder:
 
     def most_entries(self, switch: str) -> int:
         """How many entries one generation may put on a switch."""
-        limit = self.view.network.fabric.switches[switch].model.route_entries
+        limit = most_route_entries(self.view.network.fabric, switch)
         return (limit - self._occupancy.route_entries.get(switch, 0)) // GENERATIONS
 
     def is_intact(self, path: Path) -> bool:

@@ -17,7 +17,7 @@ from tasuki.control.request import check_deliveries
 from tasuki.control.submitting import dry_run, submit
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
-from tasuki.rollout import Submission, intent, version_key
+from tasuki.rollout import Submission, intent, reconciler, version_key
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=SubmissionRoute)
 
@@ -110,7 +110,12 @@ async def verify(context: RequestContext, name: str, body: bytes) -> None:
 async def _read(context: RequestContext, name: str, body: bytes) -> tuple[Submission, Document]:
     """Parse a document, and check the addresses in it. All other checks are the reconciler's."""
     name, caller = context.full_name(name), context.caller
-    document = await context.leader.read(name, body, caller.tenant)
+    policy = context.situation.policy
+    try:
+        async with asyncio.timeout(policy.answer_within_s):
+            document = await context.leader.read(name, body, caller.tenant)
+    except TimeoutError:
+        raise reconciler.too_late(policy) from None
     service = document.request.service
     check_endpoints(service, context.situation.fabric)
     receivers = context.server.settings.deliver_to_networks

@@ -1,0 +1,158 @@
+"""Every drain comes to be ready or blocked, and what serves is moved whatever becomes of a later version."""
+
+import itertools
+from dataclasses import replace
+
+import pytest
+
+from tasuki.errors import InputError, UnavailableError
+from tasuki.rollout import DEFAULT_POLICY, SituationJob, hosts_of, intent, maintenance_progress, reconciler
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_full_links import fabric, with_a_thin_detour
+from tests.rollout.test_maintenance import drain
+from tests.simulator.tenants import MODEL
+
+
+def ask_for(cluster: Scenario, name: str, switches, *, allow_drops: bool = False) -> None:
+    cluster.change(intent.request_maintenance, name, tuple(switches), "operator", allow_drops=allow_drops)
+
+
+def progress_of(cluster: Scenario, name: str):
+    return maintenance_progress(cluster.situation, cluster.leader.state.maintenance[name])
+
+
+def on_one_path() -> Scenario:
+    cluster = Scenario(fabric("wa9 ab9 be9", "w", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "x", copies=1)
+    return cluster
+
+
+def kill_for_good(cluster: Scenario, node: str) -> None:
+    cluster.nodes_failed = True
+    cluster.wiring.kill(node)
+
+
+def fail_jobs(cluster: Scenario, error_for) -> None:
+    """Each job for which `error_for` gives an exception ends with that."""
+    solve = cluster.leader._solve
+    cluster.leader._solve = lambda job: error_for(job) or solve(job)
+
+
+def test_a_drain_with_no_leave_to_drop_is_not_granted_behind_one_that_has():
+    cluster = on_one_path()
+    ask_for(cluster, "with drops", "a", allow_drops=True)
+    cluster.until(lambda: progress_of(cluster, "with drops").state == "ready")
+    assert drain(cluster, "b").state == "blocked"
+    cluster.change(intent.end_maintenance, "with drops", "operator")
+    cluster.until(lambda: not cluster.leader.state.current("a").routing.stranded, within_s=10)
+
+
+def test_a_blocked_drain_that_is_asked_for_again_is_blocked_again():
+    cluster = on_one_path()
+    cluster.send_packets = lambda: None
+    cluster.wait(2)
+    for _ in range(3):
+        assert drain(cluster, "a").state == "blocked"
+        cluster.wait(2)
+        cluster.change(intent.end_maintenance, "m", "operator")
+        cluster.wait(2)
+
+
+def test_what_a_failed_step_has_tried_is_tried_again():
+    cluster = on_one_path()
+    cluster.wait(2)
+    errors = iter([UnavailableError("A solver process died.")])
+    cluster.leader.contain = lambda error: None
+    fail_jobs(cluster, lambda job: isinstance(job, SituationJob) and next(errors, None))
+    assert drain(cluster, "abe").state == "blocked"
+
+
+@pytest.mark.parametrize("error", [InputError("It takes too long."), UnavailableError("A solver died.")])
+def test_a_move_that_keeps_failing_does_not_hold_a_drain(error):
+    cluster = Scenario(policy=replace(DEFAULT_POLICY, stalled_after_s=3))
+    cluster.deploy("a", "x")
+    cluster.leader.contain = lambda error: None
+    fail_jobs(cluster, lambda job: isinstance(job, SituationJob) and not job.is_the_planners and error)
+    host = hosts_of(cluster.situation, cluster.deployment("a"))[0]
+    drain(cluster, [host])
+    assert cluster.deployment("a").stuck
+    del cluster.leader._solve
+    cluster.until(lambda: host not in hosts_of(cluster.situation, cluster.deployment("a")))
+
+
+def with_an_edit_that_fits_only_m() -> Scenario:
+    made = fabric("wh9 he9 ws9 se9 wm9 me9 we9", "hsm", from_rack="w", to_rack="e")
+    large = replace(made.switches["m"], model=replace(MODEL, name="large", stages=4, reprogram_ms=2000))
+    cluster = Scenario(replace(made, switches={**made.switches, "m": large}))
+    build = cluster.build("a", "x", copies=1)
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset("sm")))
+    cluster.settle()
+    assert cluster.submit("a", "y", blocks=20, copies=1) is None
+    cluster.until(lambda: cluster.wiring.processes["m"].loading)
+    kill_for_good(cluster, "m")
+    return cluster
+
+
+def test_the_version_that_serves_is_rebuilt_behind_an_edit_that_waits_for_a_dead_switch():
+    cluster = with_an_edit_that_fits_only_m()
+    cluster.wait(2)
+    kill_for_good(cluster, "h")
+    cluster.until(lambda: hosts_of(cluster.situation, cluster.deployment("a")) == ["s"])
+    assert not cluster.leader.state.current("a").routing.stranded
+    cluster.wiring.start("m")
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_the_drain_of_a_dead_switch_that_an_edit_needs_is_blocked_and_says_so(has_restarted):
+    cluster = with_an_edit_that_fits_only_m()
+    if has_restarted:
+        cluster.wiring.start("m")
+        cluster.wait(0.5)
+        cluster.wiring.kill("m")
+    cluster.wait(1)
+    [reason] = drain(cluster, "m", allow_drops=True).blocked["m"]
+    assert reason.subjects == ("a",)
+    cluster.wiring.start("m")
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    cluster.until(lambda: progress_of(cluster, "m").state == "ready")
+
+
+def test_an_edit_that_waits_for_a_dead_rack_does_not_hold_a_drain():
+    cluster = Scenario()
+    cluster.deploy("a", "X")
+    host = hosts_of(cluster.situation, cluster.deployment("a"))[0]
+    kill_for_good(cluster, sorted(cluster.fabric.endpoints)[1])
+    cluster.wait(2)
+    assert cluster.submit("a", "X", racks=(0, -1, 1)) is None
+    assert drain(cluster, [host], allow_drops=True).state == "ready"
+    assert len(set(hosts_of(cluster.situation, cluster.deployment("a"))) - {host}) == 2
+
+
+@pytest.mark.parametrize("also_pauses", [False, True])
+def test_a_tenant_who_keeps_editing_does_not_hold_a_drain(also_pauses):
+    cluster = Scenario(small_clos(pods=3, model=replace(MODEL, reprogram_ms=1000)))
+    cluster.deploy("a", "x", blocks=1)
+    host = hosts_of(cluster.situation, cluster.deployment("a"))[0]
+    ask_for(cluster, "m", [host])
+    for turn in itertools.count():
+        assert turn < 40
+        cluster.send_version("a", cluster.build("a", chr(0x4E00 + turn), blocks=1))
+        if also_pauses:
+            cluster.change(intent.pause, "a", "tenant", paused=bool(turn % 2))
+        cluster.wait(0.3)
+        if progress_of(cluster, "m").state == "ready":
+            break
+    cluster.change(intent.pause, "a", "tenant", paused=False)
+    cluster.expect_nothing_lost()
+
+
+@pytest.mark.parametrize(("more_links", "expected"), [("", ()), ("hd9 de9", ("n",))])
+def test_a_dry_run_foretells_whether_a_move_can_be_rolled_out(more_links, expected):
+    """Deployment b is on n, and fits only m otherwise. That cannot be drained unless d gives a way round."""
+    cluster = with_a_thin_detour(f"en9 {more_links}", programmable="hmn")
+    build = cluster.build("b", "x", racks=(-1, -1), copies=1)
+    cluster.acknowledge("b", build, cluster.propose("b", build, frozenset("hm")))
+    cluster.settle()
+    foretold = cluster.answer(cluster.leader.ask(reconciler.DryRunDrain("m", ("n",), allow_drops=False)))
+    assert foretold.drained == drain(cluster, "n").drained == expected

@@ -1,0 +1,52 @@
+"""Route entries and tags are reserved like any other room, so that what is acknowledged gets its routes."""
+
+from dataclasses import replace
+
+from tasuki.fabric import Fabric
+from tasuki.forwarding.packets import TAGS
+from tasuki.place import Occupancy, gate
+from tasuki.rollout import intent, occupancy
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_drains_end import kill_for_good
+from tests.rollout.test_full_links import fabric
+
+
+def with_entries(made: Fabric, **limits: int) -> Fabric:
+    switches = dict(made.switches)
+    for name, limit in limits.items():
+        model = replace(switches[name].model, name=f"with {limit}", route_entries=limit)
+        switches[name] = replace(switches[name], model=model)
+    return replace(made, switches=switches)
+
+
+def test_a_dead_rack_does_not_keep_the_entries_of_routes_that_have_closed():
+    made = fabric("ht99 te99 hd99", "h", a_rack="h", b_rack="e", c_rack="d")
+    cluster = Scenario(with_entries(made, t=48))
+    racks = (0, *[1] * 11)
+    cluster.deploy("a", "x", racks=(*racks, 2), copies=1)
+    cluster.send_packets = lambda: None
+    kill_for_good(cluster, "c_rack")
+    cluster.wait(4)
+    for entries in "123":
+        assert cluster.submit("a", "x", racks=racks, copies=1, entries=entries) is None
+        cluster.until(lambda: cluster.deployment("a").live_version == cluster.deployment("a").version)
+
+
+def test_the_entries_of_a_version_that_serves_stay_reserved_behind_a_smaller_one():
+    cluster = Scenario(fabric("ht99 te99", "h", a_rack="h", b_rack="e"))
+    cluster.deploy("a", "x", racks=(0, *[1] * 11), copies=1)
+    reserved = occupancy(cluster.situation, besides=None).route_entries["t"]
+    cluster.change(intent.pause, "a", "tenant", paused=True)
+    assert cluster.submit("a", "x", racks=(0, 1), copies=1) is None
+    assert occupancy(cluster.situation, besides=None).route_entries["t"] == reserved
+
+
+def test_tags_bound_the_entries_of_a_large_model_and_of_a_rack():
+    cluster = Scenario(with_entries(fabric("ht99 te99", "h", a_rack="h", b_rack="e"), t=1_000_000))
+    build = cluster.build("a", "x", copies=1)
+    placement = cluster.propose("a", build)
+    for node in ("t", "a_rack"):
+        [reason] = gate(cluster.fabric, build.chain, placement, Occupancy(route_entries={node: TAGS - 1}))
+        assert (reason.code, reason.subjects) == ("route_entries", (node,))
+    cluster.deploy("a", "x", copies=1)
+    assert occupancy(cluster.situation, besides=None).route_entries["a_rack"] > 0
