@@ -7,8 +7,9 @@ from collections import defaultdict
 import pytest
 
 from tasuki.errors import InputError
-from tasuki.forwarding import NO_DEPLOYMENT, TICK_S, Deliver, Forward, Ingress, Phase, Resume, Run
+from tasuki.forwarding import NO_DEPLOYMENT, TICK_S, UNRUN, Deliver, Forward, Ingress, Phase, Resume, Run
 from tasuki.forwarding.machine.traffic import TURN_BYTES
+from tasuki.forwarding.messages import Close
 from tasuki.forwarding.packets import PIECE_BYTES, record
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, square, stateful, stateless
 from tests.support.network import Network, Step, datagram, frame
@@ -99,7 +100,7 @@ def test_counts_have_no_gap_or_repeat_across_overlapping_hand_overs(seed):
     assert len(scene.delivered) == scene.sent
     assert scene.counts_are_exact()
     assert scene.phases(1) | scene.phases(2) | scene.phases(3) == {Phase.CLOSED}
-    assert not any(p.incomplete or p.took_over for g in range(1, 5) for p in scene.progress(g).values())
+    assert not any(p.lacking or p.took_over for g in range(1, 5) for p in scene.progress(g).values())
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -113,7 +114,7 @@ def test_the_standby_takes_over_from_a_dead_owner_and_says_so(seed):
     scene.run(scene.rng)
     assert len(scene.delivered) == 40
     assert scene.counts_are_exact()
-    assert scene.progress(1)["d"].took_over == scene.progress(1)["d"].incomplete == {COUNT.id}
+    assert scene.progress(1)["d"].took_over == {COUNT.id}
 
 
 @pytest.mark.parametrize("neighbour", "ad")
@@ -130,16 +131,21 @@ def test_one_dead_link_does_not_unseat_the_owner(neighbour):
     assert not scene.progress(1)["d"].took_over
 
 
-def test_a_hand_over_whose_route_dies_is_reported_incomplete():
+def test_a_new_owner_whose_hand_over_dies_runs_nothing_and_says_so():
     scene, second = Scene(stateful(1, "b")), stateful(2, "d", earlier="b")
     scene.prepare(second)
     scene.traffic(5)
+    scene.run()
     scene.cut("a", "b")
     scene.flip(second)
     scene.run()
     scene.traffic(5)
     scene.run()
-    assert scene.progress(2)["d"].incomplete == {COUNT.id}
+    progress = scene.progress(2)["d"]
+    assert progress.lacking == {COUNT.id}
+    assert not progress.confirmed
+    assert {group for _, group in progress.buffered} == {UNRUN}
+    assert len(scene.delivered) == 5
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -311,12 +317,48 @@ def test_a_long_hold_is_released_over_several_turns_and_in_order():
         scene.send("west", VNI, frame(0, number, steps=ballast))
     scene.run()
     owner = scene.nodes["d"]
-    for neighbour in ("a", "c", "east"):
+    for neighbour in ("c", "east"):
         scene.cut(neighbour, "b")
     scene.run()
     owner.end_session("b")
+    owner.receive("a", Close(2, len(second["d"].entries) - 1, whole=True))
     owner.advance()
     assert owner.needs_turn
     scene.send("west", VNI, frame(0, packets))
     scene.run()
     assert [packet.number for _, packet in scene.delivered] == list(range(packets + 1))
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_hand_over_that_died_is_repeated_and_the_waiting_packets_run_in_order(seed):
+    scene, second = Scene(stateful(1, "b"), seed), stateful(2, "d", earlier="b")
+    scene.prepare(second)
+    scene.traffic(5)
+    scene.run()
+    scene.cut("a", "b")
+    scene.flip(second)
+    scene.traffic(10)
+    scene.run()
+    scene.retry("d")
+    scene.traffic(10)
+    scene.run()
+    assert len(scene.delivered) == 25
+    assert scene.counts_are_exact()
+    assert not scene.progress(2)["d"].lacking
+
+
+def test_a_standby_that_once_took_over_gets_its_idle_owners_cells_again():
+    scene = Scene(stateful(1, "b"))
+    scene.traffic(10)
+    scene.run()
+    scene.paused.add("b")
+    for neighbour in scene.nodes["b"].link_numbers:
+        scene.cut(neighbour, "b")
+    scene.traffic(10)
+    scene.run()
+    assert scene.progress(1)["d"].took_over
+    scene.resume("b")
+    scene.prepare(second := stateful(2, "b"))
+    scene.flip(second)
+    scene.run()
+    assert scene.nodes["d"].cells(COUNT.id).values == scene.nodes["b"].cells(COUNT.id).values

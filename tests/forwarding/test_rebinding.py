@@ -80,7 +80,7 @@ def test_packets_that_reach_the_standby_of_a_live_owner_have_it_hand_over():
     send(scene, 10)
     assert len(scene.delivered) == 20
     assert scene.counts_are_exact()
-    assert not scene.progress(1)["d"].incomplete
+    assert not scene.progress(1)["d"].lacking
 
 
 @pytest.mark.parametrize("name", ["a", "west"])

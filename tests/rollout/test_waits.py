@@ -2,6 +2,7 @@
 
 import random
 from dataclasses import replace
+from itertools import product
 
 import pytest
 
@@ -48,9 +49,14 @@ def drops(cluster):
 
 
 @pytest.mark.parametrize("reprogram_ms", [2000, 10_000])
-@pytest.mark.parametrize("how", ["kill", "pause"])
-@pytest.mark.parametrize("segments", ["xy", "xY"])
-@pytest.mark.parametrize("pair", [last_uplinks, last_copies])
+@pytest.mark.parametrize(
+    ("pair", "segments", "how"),
+    [
+        case
+        for case in product([last_uplinks, last_copies], ["xy", "xY"], ["kill", "pause"])
+        if case != (last_copies, "xY", "pause")  # An emptied switch may not stand in: see test_custody.py.
+    ],
+)
 def test_packets_wait_for_their_last_switch_to_be_reprogrammed(pair, segments, how, reprogram_ms):
     cluster = slow_cluster(segments, reprogram_ms)
     busy, doomed = pair(cluster)

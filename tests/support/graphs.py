@@ -55,7 +55,7 @@ class Graph:
         return Hop(node, len(self._entries[node]) - 1)
 
     def stream(self, path, export, registers):
-        hop = self.add(path[-1], Import(registers), watched=True)
+        hop = self.add(path[-1], Import(registers, export.hand_over), watched=True)
         for node in reversed(path[1:-1]):
             hop = self.add(node, Forward(), {0: (hop,)}, watched=True)
         self.add(path[0], export, {0: (hop,)}, watched=True)

@@ -2,6 +2,7 @@
 
 from tasuki.forwarding.entries import (
     TO_STANDBY,
+    UNRUN,
     Action,
     Deliver,
     Entry,
@@ -49,6 +50,7 @@ __all__ = [
     "NO_DEPLOYMENT",
     "TICK_S",
     "TO_STANDBY",
+    "UNRUN",
     "Action",
     "Batch",
     "Binding",

@@ -7,6 +7,8 @@ import msgspec
 
 TO_STANDBY = 0xFFFF
 """The next-hop group by which an owner's `Run` passes packets on, unrun, once its standby has taken over."""
+UNRUN = 0xFFFE
+"""The group at which a `Run` buffers its packets, unrun, if its registers' cells have not reached it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -21,6 +23,11 @@ class Register:
     width_bits: int
     size: int
     writes_per_packet: int = field(default=1, compare=False)
+
+    @property
+    def has_presets(self) -> bool:
+        """Whether it began with presets. Its id then ends in their digest, and else in a version's number."""
+        return "+" in self.id.rpartition(".")[2]
 
 
 # Entries are msgspec structs because there are very many, and their union crosses the wire.
@@ -88,9 +95,13 @@ class Export(_Action, frozen=True):
 
 
 class Import(_Action, frozen=True):
-    """Applies a stream of cells. Until it closes, these registers may not be used here."""
+    """Applies a stream of cells. Until it closes, these registers may not be used here.
+
+    If a hand-over closes with some of its stream missing, they may not be used in its generation at all.
+    """
 
     registers: tuple[Register, ...]
+    hand_over: bool = False
 
 
 Action = Ingress | Forward | Run | Deliver | Resume | Export | Import

@@ -97,6 +97,23 @@ class Pong(_Message, frozen=True):
     """A `Ping` has come on this session."""
 
 
+class Repeat(_Message, frozen=True):
+    """Asks, back along its route, for a hand-over that has broken. Here `entry` is an index on the sender."""
+
+    generation: int
+    entry: int
+    attempt: int
+
+
+class Repeated(_Message, frozen=True):
+    """An attempt's cells have been sent ahead of this, and had these stamps."""
+
+    generation: int
+    entry: int
+    attempt: int
+    stamps: tuple[Stamp, ...]
+
+
 class Goodbye(_Message, frozen=True):
     """Nothing more follows on this session. A node that is about to end says so, and is answered alike.
 
@@ -104,5 +121,7 @@ class Goodbye(_Message, frozen=True):
     """
 
 
-GenerationMessage = Bind | Unbind | Recall | Invite | Rebind | Claim | Close | Confirm | Writes
+GenerationMessage = (
+    Bind | Unbind | Recall | Invite | Rebind | Claim | Close | Confirm | Writes | Repeat | Repeated
+)
 Message = GenerationMessage | Commit | Ping | Pong

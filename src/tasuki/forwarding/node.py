@@ -102,6 +102,7 @@ class NodeConfig:
     `forget` names deleted deployments, whose counts the node need no longer keep. Only an endpoint
     has `senders`. `invited` has, by generation, the endpoints that get it from their switches instead.
     Each new number in `sweeps` drops those of a deployment's buffered packets that the last one found.
+    The cells of `kept_registers` stay even if no route names them.
     """
 
     boot: str
@@ -115,6 +116,7 @@ class NodeConfig:
     sweeps: Mapping[str, int] = field(default_factory=dict)
     probes: frozenset[str] = frozenset()
     """The neighbours that it is to probe, with or without traffic."""
+    kept_registers: frozenset[str] = frozenset()
 
 
 class Phase(enum.IntEnum):
@@ -135,23 +137,25 @@ class Progress:
     `restored` has those whose link carries the generation again, with the packets that it lost both ways.
 
     `balance` is the packets that entered or were copied here, less those delivered or dropped here.
-    `took_over` names registers that a standby here has used, and `incomplete` those that were used
-    here although their last writes never arrived. `admitted` is the packets that went from each endpoint
-    to its switches, and from each copier to its neighbours. Both ends count them, so that the number
-    outlives either. An invited endpoint is listed there from when it joins. `buffered` has the entry and the
-    group of each place where packets are buffered. `severed` has each neighbour whose link is dead, with the
-    packets sent to it less those received from it.
+    `took_over` names registers that a standby here has used, `confirmed` those of which this holder has a
+    whole copy, and `lacking` those that it cannot run for want of one.
+
+    `admitted` is the packets that went from each endpoint to its switches, and from each copier to its
+    neighbours. Both ends count them, so that the number outlives either. An invited endpoint is listed there
+    from when it joins. `buffered` has the entry and the group of each place where packets are buffered.
+    `severed` has each neighbour whose link is dead, with the packets sent to it less those received from it.
     """
 
     phase: Phase
     cut: frozenset[str] = frozenset()
     balance: int = 0
     took_over: frozenset[str] = frozenset()
-    incomplete: frozenset[str] = frozenset()
+    lacking: frozenset[str] = frozenset()
     admitted: Mapping[str, int] = field(default_factory=dict)
     buffered: frozenset[tuple[int, int]] = frozenset()
     severed: Mapping[str, int] = field(default_factory=dict)
     restored: Mapping[str, int] = field(default_factory=dict)
+    confirmed: frozenset[str] = frozenset()
 
     @property
     def down(self) -> frozenset[str]:

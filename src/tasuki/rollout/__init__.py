@@ -18,7 +18,7 @@ From there until it is live
  9. `planner`      one step, which calls the next three
 10. `switches`     drain and reprogram
 11. `routes`       who needs new routes, and which  [buffering, links]
-12. `generations`  install, commit and close them  [configs, losses, accounts]
+12. `generations`  install, commit and close them  [configs, custody, losses, accounts]
 
 The others build on those twelve. `upkeep` moves copies unasked, and `hardware/` changes the fabric or the
 software. `stopping` and `restoring` take a cluster down and up. `status`, `forecast`, `phases` and

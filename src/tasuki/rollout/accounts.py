@@ -9,7 +9,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from typing import NamedTuple
 
-from tasuki.forwarding import NO_DEPLOYMENT, Export, NodeReport, Phase
+from tasuki.forwarding import NO_DEPLOYMENT, NodeReport, Phase
 from tasuki.rollout.situation import Observed, Situation
 from tasuki.rollout.state import Cells, Generation, State, Tally, Totals
 
@@ -203,56 +203,26 @@ def book_lost_writes(situation: Situation, generation: Generation) -> None:
     for holders in generation.routing.holders.values():
         for node in holders:
             if node not in faultless and (progress := situation.progress(node, generation)):
-                doubtful |= progress.took_over | progress.incomplete
+                doubtful |= progress.took_over
     book_lost_registers(situation, generation, doubtful)
 
 
-def book_unheard_holders(situation: Situation, closed: Generation) -> None:
-    """Book the registers of holders that are out of reach, and so cannot say what they saw.
+def book_unheard_standbys(situation: Situation, closed: Generation) -> None:
+    """Book the registers of standbys that are out of reach, and so cannot say whether they took over.
 
-    A standby can have run only if the owner was cut off.
+    One can have done so only if the owner was cut off.
     """
-    reported, finished, cut_off = set(), set(), set[str]()
+    finished, cut_off = set(), set[str]()
     for node in closed.routing.entries:
         if progress := situation.progress(node, closed):
-            reported.add(node)
             cut_off |= progress.cut
             if progress.phase is Phase.CLOSED:
                 finished.add(node)
     doubtful = set()
     for register, (owner, *standbys) in closed.routing.holders.items():
-        is_unfinished = owner in reported and owner not in finished
-        if is_unfinished or (owner in cut_off and not finished.issuperset(standbys)):
+        if owner in cut_off and not finished.issuperset(standbys):
             doubtful.add(register)
     book_lost_registers(situation, closed, doubtful)
-
-
-def book_abandoned_cells(situation: Situation, old: Generation, new: Generation) -> None:
-    """Book the registers that the new generation keeps, and whose owner neither stays nor hands them over."""
-    release = situation.state.release(new.release)
-    abandoned = set()
-    for segment in release.chain.segments if release else ():
-        for register in segment.registers:
-            holders = old.routing.holders.get(register.id)
-            if holders and not (
-                situation.holds(holders[0], old) and _passes_on(new, holders[0], register.id)
-            ):
-                abandoned.add(register.id)
-    book_lost_registers(situation, old, abandoned)
-
-
-def _passes_on(new: Generation, owner: str, register: str) -> bool:
-    if new.routing.holders.get(register, ())[:1] == (owner,):
-        return True
-    for entry in new.routing.entries.get(owner, ()):
-        action = entry.action
-        if (
-            isinstance(action, Export)
-            and action.hand_over
-            and any(r.id == register for r in action.registers)
-        ):
-            return True
-    return False
 
 
 def book_lost_registers(situation: Situation, generation: Generation, registers: set[str]) -> None:

@@ -18,10 +18,12 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from tasuki.forwarding import TO_STANDBY, Deliver, Hop, Ingress, Phase, Resume, Run
+from tasuki.forwarding import TO_STANDBY, UNRUN, Deliver, Hop, Ingress, Phase, Resume, Run
 from tasuki.p4 import PASS_PORT
 from tasuki.place import FAR, Outage, PickUp, Routing
 from tasuki.place.network import View
+from tasuki.rollout import custody
+from tasuki.rollout.accounts import owner_of
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.room import wanted_segments
 from tasuki.rollout.situation import Situation
@@ -163,7 +165,9 @@ def _goal(generation: Generation, group: _Group) -> Run | Deliver:
     if wait := _wait_at(generation, group):
         return wait.goal
     entries = generation.routing.entries
-    hop = entries[group.node][group.entry].groups[group.number][0]
+    hop = Hop(group.node, group.entry)
+    if group.number != UNRUN:
+        hop = entries[group.node][group.entry].groups[group.number][0]
     while True:
         entry = entries[hop.node][hop.entry]
         if isinstance(entry.action, Run):
@@ -289,6 +293,11 @@ class _Outlook:
         self._network = situation.network
         self._chain = release.chain
         self._holders = routing.holders
+        self._keepers: list[tuple[str, ...]] = []
+        for segment in release.chain.segments:
+            for register in (each.id for each in segment.registers if each.id not in routing.holders):
+                current = situation.state.current(owner_of(segment.id))
+                self._keepers += custody.needed(situation, current, register)
         self._outage = situation.outage()
         self._invited = situation.silent_endpoints()
         self._silent = _silent_switches(situation)
@@ -336,6 +345,7 @@ class _Outlook:
             yield [endpoints[goal.port]]
             return
         yield [endpoints[goal.in_port]] if _is_new(goal) else list(endpoints.values())
+        yield from self._keepers
         for segment, hosts in zip(self._chain.segments, self._hosts, strict=True):
             owners = [self._holders[each.id][0] for each in segment.registers if each.id in self._holders]
             coming = [switch for switch in returning if self._will_have(switch, segment.id)]

@@ -7,6 +7,7 @@ from dataclasses import replace
 from tasuki.fabric import Fabric
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
 from tasuki.place import Chain, Route, Routing
+from tasuki.rollout.custody import keepers_of
 from tasuki.rollout.indexed import cached_while_alive
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.state import Generation, Release, Stage, State
@@ -29,7 +30,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
                 if name not in known:
                     known[name] = _share(fabric, state, release, generation, name)
                 shares[name].append(_with_presets(state, generation, name, known[name]))
-    configs, senders = {}, _sender_rules(state)
+    configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
     for name, routes in shares.items():
         node = state.node(name)
         deployments = [share.deployment for share in routes] + invited_by[name]
@@ -44,6 +45,7 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
             invited=_invited(state, deployments),
             sweeps=node.sweeps,
             probes=node.probes,
+            kept_registers=frozenset(kept.get(name, ())),
         )
     return configs
 
@@ -77,7 +79,8 @@ def changed_nodes(before: State, after: State) -> set[str]:
     """Return the nodes whose config may differ between two states."""
     if _sender_rules(before) != _sender_rules(after):
         return set(after.nodes)
-    changed = set()
+    kept_before, kept = keepers_of(before), keepers_of(after)
+    changed = {name for name in kept_before.keys() | kept.keys() if kept_before.get(name) != kept.get(name)}
     for name, new in after.nodes.items() if after.nodes.stamp is not before.nodes.stamp else ():
         if before.nodes.get(name) is new:
             continue

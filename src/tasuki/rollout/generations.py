@@ -9,7 +9,7 @@ from collections.abc import Collection
 
 from tasuki.fabric import Port, Reason
 from tasuki.forwarding import Phase
-from tasuki.rollout import accounts, losses
+from tasuki.rollout import accounts, custody, losses
 from tasuki.rollout.phases import note_moments
 from tasuki.rollout.routes import would_abandon_packets
 from tasuki.rollout.situation import Situation
@@ -21,6 +21,8 @@ def advance(situation: Situation, deployment: Deployment) -> None:
     state = situation.state
     for generation in state.generations_of(deployment.id):
         accounts.book_lost_writes(situation, generation)
+    if serving := state.current(deployment.id):
+        custody.release_keepers(situation, serving)
     if pending := state.pending(deployment.id):
         if _is_void(situation, deployment, pending):
             del state.generations[pending.number]
@@ -48,6 +50,8 @@ def _is_void(situation: Situation, deployment: Deployment, pending: Generation) 
         return True
     if would_abandon_packets(situation, deployment, release):
         return True
+    if custody.left_behind(situation, state.current(deployment.id), pending.routing):
+        return True
     is_overdue = situation.now_s > pending.created_s + situation.policy.install_timeout_s
     if is_overdue and not _is_ready(situation, pending):
         return True
@@ -64,8 +68,7 @@ def _is_ready(situation: Situation, pending: Generation) -> bool:
 
 
 def _commit(situation: Situation, deployment: Deployment, pending: Generation) -> None:
-    if current := situation.state.current(deployment.id):
-        accounts.book_abandoned_cells(situation, current, pending)
+    custody.pass_on(situation, situation.state.current(deployment.id), pending)
     situation.update_generation(pending, stage=Stage.COMMITTED)
     interim = None if deployment.interim == pending.release else deployment.interim
     situation.update_deployment(deployment, serving=pending.release, interim=interim)
@@ -225,7 +228,7 @@ def _mark_live(situation: Situation, deployment: Deployment, number: int) -> Non
 def _retire(situation: Situation, old: Generation) -> None:
     """Close a superseded generation, which takes it off the switches. Forget it once its counts are final."""
     if old.stage is Stage.COMMITTED and _has_closed(situation, old):
-        accounts.book_unheard_holders(situation, old)
+        accounts.book_unheard_standbys(situation, old)
         unseen = losses.unseen_entries(situation, old)
         unheard = frozenset(node for node in old.routing.entries if not situation.up(node))
         old = situation.update_generation(old, stage=Stage.CLOSED, unseen=unseen, unheard=unheard)

@@ -143,6 +143,7 @@ class RouteJob:
     with_backups: bool = True
     without_bypasses: frozenset[str] = frozenset()
     reserved: Load | None = None
+    unsettled: frozenset[str] = frozenset()
 
     def run(self, network: Network, charges: Charges) -> Routing:
         others = others_of(charges, self.deployment)
@@ -156,6 +157,7 @@ class RouteJob:
                 others,
                 outage=self.outage,
                 holders=self.holders,
+                unsettled=self.unsettled,
                 pickups=self.pickups,
                 with_backups=self.with_backups,
                 without_bypasses=self.without_bypasses,

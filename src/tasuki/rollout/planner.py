@@ -71,7 +71,7 @@ def changing(situation: Situation) -> frozenset[str]:
     for deployment in state.deployments.values():
         generations = state.generations.by_deployment.get(deployment.id, ())
         is_live = deployment.serving == deployment.target and deployment.live_version == deployment.version
-        is_live &= not deployment.is_starting
+        is_live &= not deployment.is_starting and not any(each.keepers for each in generations)
         if not is_live or len(generations) != 1 or generations[0].missing or generations[0].routing.stranded:
             found.add(deployment.id)
     return frozenset(found)

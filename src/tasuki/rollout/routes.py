@@ -13,7 +13,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase
 from tasuki.forwarding.packets import TAGS
 from tasuki.place import TOLERANCE_MBPS, Routing, is_overloaded, most_route_entries, pairs_without_an_endpoint
-from tasuki.rollout import buffering, rest
+from tasuki.rollout import buffering, custody, rest
 from tasuki.rollout.hardware.misfits import is_outdated
 from tasuki.rollout.indexed import difference
 from tasuki.rollout.jobs import ForJob, Procedure, RouteBatch, RouteJob
@@ -58,7 +58,7 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         return Need.REPAIR
     has_changed = (
         _has_lost_a_part(situation, current)
-        or situation.hosts(release) != current.hosts
+        or custody.usable_hosts(situation, current, release) != current.hosts
         or is_outdated(state, current)
         or _gains_from_what_is_back(situation, current, release)
     )
@@ -458,7 +458,7 @@ class Router:
         if release is None:
             return Generation(state.next_serial(), deployment.id, None, NO_ROUTES, {}, (), frozenset(), now_s)
         job = route_job(situation, deployment, release)
-        routing = yield from self._route(situation, job)
+        routing = yield from self._route_with_cells(situation, release, job)
         first_tags = _allocate_tags(situation, deployment, routing)
         # A detour with fewer backups is better than none. It lasts only until something returns.
         while isinstance(first_tags, Refusal) and (
@@ -468,7 +468,7 @@ class Router:
             if full == job.without_bypasses:
                 break
             job = replace(job, without_bypasses=full)
-            routing = yield from self._route(situation, job)
+            routing = yield from self._route_with_cells(situation, release, job)
             first_tags = _allocate_tags(situation, deployment, routing)
         if isinstance(first_tags, Refusal):
             return first_tags
@@ -493,6 +493,19 @@ class Router:
             has_leave_to_drop=bool(routing.stranded) and _has_leave_to_drop(state, deployment),
             borrows_from=borrows_from,
         )
+
+    def _route_with_cells(self, situation: Situation, release: Release, job: RouteJob) -> Procedure[Routing]:
+        """Route a job. A register that could not be handed over stays where it is, or else gets no owner."""
+        current = situation.state.current(job.deployment)
+        routing = yield from self._route(situation, job)
+        while cut_off := custody.left_behind(situation, current, routing):
+            unrouted = _unrouted_hand_overs(routing)
+            job = replace(
+                job, hosts=custody.hosts_with_the_cells(situation, current, release, job.hosts, cut_off)
+            )
+            routing = yield from self._route(situation, job)
+            routing = replace(routing, warnings=tuple(dict.fromkeys((*routing.warnings, *unrouted))))
+        return routing
 
     def _route(self, situation: Situation, job: RouteJob) -> Procedure[Routing]:
         charges, ahead = charges_of(situation.state, self._lenders), self._answers.get(job.deployment)
@@ -538,14 +551,16 @@ def still_fits(
 
 def route_job(situation: Situation, deployment: Deployment, release: Release) -> RouteJob:
     """Silent endpoints are routed as if they were there, so that they need no new routes on their return."""
-    outage = situation.outage()
+    outage, current = situation.outage(), situation.state.current(deployment.id)
+    holders, unsettled = custody.sources(situation, current, release)
     return RouteJob(
         deployment=deployment.id,
         chain=release.chain,
-        hosts=situation.hosts(release),
+        hosts=custody.usable_hosts(situation, current, release),
         primary=release.routes_without(outage.nodes | outage.draining),
         outage=replace(outage, nodes=outage.nodes - situation.silent_endpoints()),
-        holders=holders_of(situation, situation.state.current(deployment.id)),
+        holders=holders,
+        unsettled=unsettled,
         pickups=buffering.pickups(situation, deployment.id, release),
         is_urgent=buffering.may_be_buffering(situation, deployment.id),
         reserved=release.reserved_for_passes,

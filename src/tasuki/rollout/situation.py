@@ -204,14 +204,14 @@ def _goes_well(earlier: NodeReport | None, report: NodeReport | None) -> bool:
     if earlier.probed != report.probed:
         return False
     for each in (*earlier.generations.values(), *report.generations.values()):
-        if each.cut or each.buffered or each.took_over or each.incomplete:
+        if each.cut or each.buffered or each.took_over or each.lacking:
             return False
     return True
 
 
 def _faultless_in(report: NodeReport | None) -> set[int]:
     generations = report.generations.items() if report else ()
-    return {number for number, each in generations if not (each.cut or each.took_over or each.incomplete)}
+    return {number for number, each in generations if not (each.cut or each.took_over or each.lacking)}
 
 
 def _standing(report: NodeReport) -> object:
@@ -219,7 +219,8 @@ def _standing(report: NodeReport) -> object:
     progress = {}
     for number, each in report.generations.items():
         down = each.cut and each.down
-        progress[number] = each.phase, each.cut, down, each.took_over, each.incomplete, each.buffered
+        registers = each.took_over, each.lacking, each.confirmed
+        progress[number] = each.phase, each.cut, down, registers, each.buffered
     return report.boot, report.pipeline, report.reprogramming, report.rejected, progress, report.probed
 
 

@@ -194,6 +194,18 @@ class Wait:
     goal: Run | Deliver
 
 
+@dataclass(frozen=True, slots=True)
+class ReplicaSet:
+    """Switches that got the same cells of a register in some generation. The first has the latest writes.
+
+    If it `is_whole`, they are known to have all that any earlier holder had.
+    """
+
+    switches: tuple[str, ...]
+    generation: int
+    is_whole: bool
+
+
 @dataclass(frozen=True, eq=False)
 class Generation:
     """One release on one set of routes. With no release it has no routes, and ends a deployment.
@@ -227,6 +239,8 @@ class Generation:
     """It strands flows, and has done so since a drain allowed that."""
     borrows_from: frozenset[int] = frozenset()
     """It is a detour through room that these releases have reserved, and do not use before their flip."""
+    keepers: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
+    """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
 
 
 @dataclass(frozen=True)

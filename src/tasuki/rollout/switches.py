@@ -13,7 +13,7 @@ from typing import NamedTuple
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import Phase, Pipeline
 from tasuki.place import Routing
-from tasuki.rollout import buffering, fairness, generations, rehearsal, rest
+from tasuki.rollout import buffering, custody, fairness, generations, rehearsal, rest
 from tasuki.rollout.hardware import restarts
 from tasuki.rollout.jobs import Procedure, in_worker
 from tasuki.rollout.lifecycle import AdminState, Cause
@@ -96,7 +96,9 @@ def _all_that_lack(situation: Situation, wanted: Wanted) -> list[str]:
 
 
 def _is_empty(situation: Situation, switch: str) -> bool:
-    """Say whether no packet and no register write can be on a switch, or come to it."""
+    """Say whether no packet and no register write can be on a switch, or come to it, nor any cells."""
+    if custody.is_keeper(situation, switch):
+        return False
     for generation in situation.state.generations.values():
         if switch not in generation.routing.entries:
             continue
@@ -565,6 +567,8 @@ def _detour(
     ):
         return reasons
     if current and not allow_drops and (reasons := needless_harm(trial, current, after)):
+        return reasons
+    if reasons := custody.pinned_by(trial, current, after, switches):
         return reasons
     install(state, after)
     release, crossed = state.release(after.release), sorted(before.routing.carrying & switches)

@@ -206,6 +206,7 @@ class Assignments:
             invited=config.invited,
             sweeps=config.sweeps,
             probes=config.probes,
+            kept_registers=config.kept_registers,
         )
         self._send(assignment.controller, message)
 

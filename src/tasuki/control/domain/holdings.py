@@ -56,6 +56,7 @@ class Holdings:
             invited=config.invited,
             sweeps=config.sweeps,
             probes=config.probes,
+            kept_registers=config.kept_registers,
         )
 
     def note_written(self, config: Configure, routes: Routes) -> None:

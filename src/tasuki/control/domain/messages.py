@@ -68,6 +68,7 @@ class Configure(_Message, frozen=True):
     invited: Mapping[int, frozenset[str]] = {}
     sweeps: Mapping[str, int] = {}
     probes: frozenset[str] = frozenset()
+    kept_registers: frozenset[str] = frozenset()
 
 
 class Blob(_Message, frozen=True):

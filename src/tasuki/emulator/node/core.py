@@ -183,6 +183,9 @@ class Node:
         with self.exclusive():
             self._machine.probe(neighbours)
 
+    def keep_registers(self, register_ids: frozenset[str]) -> None:
+        self._machine.keep_registers(register_ids)
+
     def forget(self, deployment: str) -> None:
         self._machine.forget(deployment)
 

@@ -26,6 +26,7 @@ class Closing:
         self.behind_packets: dict[Vertex, None] = {}
         self.releasing: dict[Vertex, None] = {}
         self.order_wait_ticks: dict[Vertex, int] = {}
+        self.with_broken_hand_overs: set[Generation] = set()
         self._traffic = traffic
         self._registers = registers
         self._deliveries: dict[Vertex, None] = {}
@@ -36,14 +37,17 @@ class Closing:
         generation.awake = True
         for vertex in generation.vertices:
             action = vertex.entry.action
-            if isinstance(action, Export):
-                self._export(self._registers.begin_export(vertex, action.registers))
+            if isinstance(action, Export) and action.hand_over:
+                self._export(self._registers.begin_hand_over(vertex))
             elif isinstance(action, Deliver):
                 self._deliveries[vertex] = None
                 self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
             elif isinstance(action, Resume) and (end := _resumed_group(generation, action, held)):
                 self._resuming[vertex] = end
-            vertex.holding = isinstance(action, Run | Deliver) and self._must_wait(vertex)
+            if isinstance(action, Run):
+                vertex.holding = bool(vertex.registers)  # Until it is examined, and found to have its cells.
+            elif isinstance(action, Deliver):
+                vertex.holding = self._must_wait(vertex)
             self._traffic.open(vertex)
         self.examine(generation.vertices)
 
@@ -85,6 +89,11 @@ class Closing:
         elif isinstance(vertex.entry.action, Import) and any(r.id == register for r in vertex.registers):
             self.account()
             self._export(self._registers.apply(register, stamp, cells, replace=writes.replace))
+            if writes.replace and not vertex.entry.action.hand_over:
+                vertex.generation.confirmed.add(register)
+                self.changed = True
+            if writes.replace:
+                self.examine(self._registers.sharing(vertex))
 
     def account(self) -> None:
         """Takes in all that the loop has done: its output, its counts, and its writes to registers."""
@@ -95,9 +104,9 @@ class Closing:
     def note_use(self, run: Vertex) -> None:
         """Stamps and exports what has been written to a `Run`'s registers."""
         generation, action = run.generation, run.entry.action
-        reported = len(generation.took_over) + len(generation.incomplete)
+        reported = len(generation.took_over)
         self._export(self._registers.note_use(run, standby=isinstance(action, Run) and action.standby))
-        self.changed |= len(generation.took_over) + len(generation.incomplete) > reported
+        self.changed |= len(generation.took_over) > reported
 
     def retire(self, vertex: Vertex) -> None:
         """Marks an entry closed, and wakes those that waited for it."""
@@ -121,8 +130,37 @@ class Closing:
             for other in self._deliveries
         )
 
+    def _review_cells(self, vertex: Vertex, run: Run) -> None:
+        """Has a `Run` buffer its packets while it lacks its cells, and take them up again once it has them.
+
+        A standby is judged as soon as it has packets, and an owner once it need wait no longer.
+        """
+        is_due = bool(vertex.held) if vertex.segment_to_claim is not None else not self._must_wait(vertex)
+        if not (vertex.lacks_cells or (vertex.holding and is_due)):
+            return
+        lacks_cells = self._registers.lacks_cells(vertex, standby=run.standby)
+        if lacks_cells != vertex.lacks_cells:
+            if not lacks_cells:
+                self._traffic.hold_again(vertex)
+            vertex.lacks_cells, self.changed = lacks_cells, True
+        if not (lacks_cells or run.standby or vertex.is_deposed):
+            self.account()
+            self._export(self._registers.begin_owning(vertex))
+            self.changed = True
+
+    def may_claim(self, generation: Generation, segment: int) -> bool:
+        """Whether a standby that has been sent packets could run them. If not, its owner must stay one."""
+        runs = [vertex for vertex in generation.vertices if vertex.segment_to_claim == segment]
+        if any(self._registers.lacks_cells(run, standby=True) for run in runs):
+            self.examine(runs)
+            return False
+        return True
+
     def _move_on(self, vertex: Vertex) -> None:
-        if vertex.holding and vertex not in self.releasing and not self._must_wait(vertex):
+        if isinstance(vertex.entry.action, Run) and vertex.registers:
+            self._review_cells(vertex, vertex.entry.action)
+        may_go = vertex.holding and (vertex.lacks_cells or not self._must_wait(vertex))
+        if may_go and vertex not in self.releasing:
             self._traffic.release(vertex)
             if vertex.holding:
                 self.releasing[vertex] = None
@@ -163,7 +201,8 @@ class Closing:
         if vertex in self.releasing:
             return True
         for place in self._traffic.buffer.places_of(vertex):
-            if any(hop.node in vertex.generation.recovering for hop in vertex.entry.groups[place.group]):
+            hops = vertex.entry.groups.get(place.group, ())
+            if any(hop.node in vertex.generation.recovering for hop in hops):
                 return True
         return any(outbox.holds_packets_of(vertex.tag) for outbox in self._traffic.waiting.values())
 
@@ -182,9 +221,10 @@ class Closing:
         if vertex.registers:
             self.account()
         if isinstance(action, Export):
-            vertex.whole = self._registers.are_whole(action.registers)
-        elif isinstance(action, Import):
-            self._registers.end_import(vertex)
+            vertex.whole = True
+        elif isinstance(action, Import) and action.hand_over and not vertex.whole:
+            generation.broken_hand_overs.append(vertex)
+            self.with_broken_hand_overs.add(generation)
         self.retire(vertex)
         self._traffic.loop.set_rule(vertex.tag, None)
         for hop in vertex.live_hops():

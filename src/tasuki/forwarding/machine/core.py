@@ -17,7 +17,8 @@ from tasuki.forwarding.cpu_port import PacketsIn
 from tasuki.forwarding.entries import Run
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
-from tasuki.forwarding.machine.generation import Generation
+from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.hand_overs import HandOvers
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.probes import Probes
@@ -37,6 +38,9 @@ from tasuki.forwarding.messages import (
     Pong,
     Rebind,
     Recall,
+    Repeat,
+    Repeated,
+    Stamp,
     Unbind,
     Writes,
 )
@@ -92,6 +96,7 @@ class NodeMachine:
         self._offered: defaultdict[str, set[int]] = defaultdict(set)
         self._closing = Closing(self._traffic, self._registers)
         self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
+        self._hand_overs = HandOvers(self._traffic, self._closing, self._registers, self._committed)
         self._invitations = Invitations()
         self._probes = Probes(self._traffic)
         self._notices: list[HangUp | Invited] = []
@@ -127,6 +132,7 @@ class NodeMachine:
         if (generation := self._generations.pop(number, None)) is None:
             return
         self._invitations.accepted.discard(number)
+        self._closing.with_broken_hand_overs.discard(generation)
         for vertex in generation.vertices:
             self._closing.retire(vertex)
             self._registers.detach(vertex)
@@ -184,6 +190,10 @@ class NodeMachine:
             self._probes.follow(neighbours)
             self._note_change()
 
+    def keep_registers(self, register_ids: frozenset[str]) -> None:
+        """Keeps these cells even once no generation names them, and drops any others that none names."""
+        self._registers.keep(register_ids)
+
     def forget(self, deployment: str) -> None:
         """Drops all that is left of a deleted deployment, whose id is never used again."""
         self._traffic.counts.pop(deployment, None)
@@ -193,6 +203,7 @@ class NodeMachine:
     def reset(self) -> None:
         """Ends every session, and forgets all but the counts."""
         self.probe(frozenset())
+        self._registers.keep(())
         for number in list(self._generations):
             self.remove(number)
         for neighbour in self._traffic.links:
@@ -241,6 +252,13 @@ class NodeMachine:
             self._receive_about_unknown(neighbour, message)
         elif isinstance(message, Claim):
             self._rebinding.claim(generation, message.segment)
+        elif isinstance(message, Repeat):
+            self._hand_overs.receive_repeat(neighbour, generation, message)
+        elif isinstance(message, Repeated):
+            if vertex := self._closed_route(neighbour, generation, message):
+                self._hand_overs.receive_repeated(vertex, message)
+        elif isinstance(message, Writes) and (vertex := self._closed_route(neighbour, generation, message)):
+            self._hand_overs.receive_cells(vertex, message)
         elif neighbour in generation.dead:
             self._receive_from_lost(neighbour, generation, message)
         elif isinstance(message, Close | Writes):
@@ -266,6 +284,7 @@ class NodeMachine:
         """Asks lost neighbours to come back. To be called a few times a second while `needs_retry`."""
         for generation in self._generations.values():
             self._rebinding.recall(generation)
+            self._hand_overs.ask_again(generation)
         self._probes.ping()
         self._awaited, self._needs_retry = None, False
 
@@ -287,7 +306,9 @@ class NodeMachine:
         if self.settled:
             return []
         while traffic.to_claim:
-            self._rebinding.claim(*traffic.to_claim.pop())
+            generation, segment = traffic.to_claim.pop()
+            if closing.may_claim(generation, segment):
+                self._rebinding.claim(generation, segment)
         if closing.to_examine or traffic.buffer.news:
             closing.settle()
             self._awaited = None
@@ -356,7 +377,9 @@ class NodeMachine:
 
     @property
     def needs_retry(self) -> bool:
-        return self._needs_retry
+        return self._needs_retry or any(
+            map(Generation.hand_overs_to_repeat, self._closing.with_broken_hand_overs)
+        )
 
     @property
     def needs_tick(self) -> bool:
@@ -436,6 +459,9 @@ class NodeMachine:
 
     def cells(self, register_id: str) -> Cells | None:
         return self._registers.cells(register_id)
+
+    def stamp(self, register_id: str) -> Stamp:
+        return self._registers.stamp(register_id)
 
     def owns(self, register_id: str, generation: int) -> bool:
         """Says whether a packet of this generation would use these cells here, now."""
@@ -562,6 +588,21 @@ class NodeMachine:
             self._closing.receive_close(neighbour, vertex, message)
         else:
             self._closing.receive_writes(vertex, message)
+
+    def _closed_route(
+        self, neighbour: str, generation: Generation, message: Writes | Repeated
+    ) -> Vertex | None:
+        """Finds the closed entry of a route of register writes that a repeated hand-over has come to."""
+        if isinstance(message, Writes) and not message.replace:
+            return None
+        first_tag = generation.routes.first_tags.get(self._name, 0)
+        tag = message.tag if isinstance(message, Writes) else first_tag + message.entry
+        vertex = self._traffic.vertices.get(tag)
+        if vertex is None or vertex.generation is not generation:
+            return None
+        return (
+            vertex if vertex.closed and vertex.entry.watched and neighbour in vertex.entry.sources else None
+        )
 
     def _hang_up(self, neighbour: str) -> None:
         self.end_session(neighbour)

@@ -4,8 +4,9 @@ import enum
 from collections import Counter, deque
 from collections.abc import Iterator
 
-from tasuki.forwarding.entries import Entry, Export, Hop, Import, Ingress, Register, Resume, Run
+from tasuki.forwarding.entries import UNRUN, Entry, Export, Hop, Import, Ingress, Register, Resume, Run
 from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.messages import Stamp
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
 from tasuki.forwarding.packets import Allowance, Runner
 
@@ -19,16 +20,23 @@ class Recovery(enum.Enum):
 
 
 class Vertex:
-    """An entry and its state. While `holding`, its packets wait in `held`."""
+    """An entry and its state. While `holding`, its packets wait in `held`.
+
+    A `Run` that `lacks_cells` buffers its packets, until it has them or a later generation takes over.
+    At both ends of a hand-over, `attempt` is the last repetition of it that is over.
+    """
 
     __slots__ = (
+        "attempt",
         "closed",
         "entry",
         "generation",
         "held",
         "holding",
         "index",
+        "lacks_cells",
         "runner",
+        "sent_stamps",
         "sources",
         "tag",
         "whole",
@@ -43,6 +51,9 @@ class Vertex:
         self.runner: Runner | None = None
         self.holding = False
         self.held: deque[Batch] = deque()
+        self.lacks_cells = False
+        self.attempt = 0
+        self.sent_stamps: tuple[Stamp, ...] = ()
         self.whole = False
         self.closed = False
 
@@ -93,6 +104,8 @@ class Vertex:
 
     def drops(self, group: int) -> bool:
         """Whether the leader knew that a group would have no route, so that buffering would be in vain."""
+        if group == UNRUN:
+            return False
         if not (hops := self.entry.groups[group]):
             return not self.waits(group)
         generation = self.generation
@@ -122,7 +135,8 @@ class Generation:
 
     `restored` has each neighbour that has ever come back, with the packets that its link had lost by then.
     `claimed` has the segments whose standby has taken over. `unjoined` has the far end of each link of an
-    invited endpoint, until that link first comes up.
+    invited endpoint, until that link first comes up. `broken_hand_overs` has each `Import` whose stream
+    from an earlier holder did not arrive whole.
     """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
@@ -148,7 +162,8 @@ class Generation:
         self.admitted: Counter[str] = Counter()
         self.net_sent: Counter[str] = Counter()
         self.took_over: set[str] = set()
-        self.incomplete: set[str] = set()
+        self.broken_hand_overs: list[Vertex] = []
+        self.confirmed: set[str] = set()
         self.buffered: set[tuple[int, int]] = set()
 
     @property
@@ -167,12 +182,19 @@ class Generation:
             frozenset(self.cut),
             self.balance,
             frozenset(self.took_over),
-            frozenset(self.incomplete),
+            frozenset(each.id for vertex in self.vertices if vertex.lacks_cells for each in vertex.registers),
             dict(self.admitted),
             frozenset(self.buffered),
             {neighbour: self.net_sent[neighbour] for neighbour in self.dead},
             {neighbour: lost for neighbour, lost in self.restored.items() if neighbour not in self.dead},
+            confirmed=frozenset(self.confirmed),
         )
+
+    def hand_overs_to_repeat(self) -> list[Vertex]:
+        """Those that broke, unless a standby has had its owner's cells since, or it is superseded."""
+        if self.superseded:
+            return []
+        return [v for v in self.broken_hand_overs if any(r.id not in self.confirmed for r in v.registers)]
 
     def live_neighbours(self) -> list[str]:
         return [neighbour for neighbour in self.neighbours if neighbour not in self.dead]

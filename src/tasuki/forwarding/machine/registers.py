@@ -4,9 +4,13 @@ A register is right across a hand-over because three waits form a chain: the new
 its `Import`, which closes after the old owner's `Export`, which waits for the old `Run`. Each waits only
 for its own generation or older ones, and within a generation the chain follows the acyclic graph, so
 there is no deadlock.
+
+A hand-over that breaks costs nothing either. The new `Run` then runs no packet and leaves the stamp alone,
+the earlier holders keep their cells until the leader lets them go, and it is tried again: by
+`hand_overs.py`, or in the next generation.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple, Protocol
 
 from tasuki.forwarding.entries import Export, Import, Register, Run
@@ -43,8 +47,8 @@ class _Array:
         self.cells = cells
         self.stamp = UNUSED
         self.users: list[Vertex] = []
-        # The newest generation whose imports have begun to close, and whether any of them was whole.
-        self.imported = (0, True)
+        # The exports that have had all the cells, and now get the changes.
+        self.followers: list[Vertex] = []
 
     def open_users(self, kinds: type | tuple[type, ...], newest: int) -> bool:
         users = (user for user in self.users if user.is_open and not user.is_deposed)
@@ -52,11 +56,19 @@ class _Array:
             user.generation.number <= newest and isinstance(user.entry.action, kinds) for user in users
         )
 
-    def updates(self, cells: bytes, *, replace: bool) -> Iterator[Update]:
+    def exports_to_standby(self, generation: Generation) -> Iterator[Vertex]:
         for user in self.users:
             action = user.entry.action
-            if user.is_open and isinstance(action, Export) and self.register in action.registers:
-                yield Update(user, self.register.id, self.stamp, cells, replace)
+            is_export = (
+                isinstance(action, Export) and not action.hand_over and self.register in action.registers
+            )
+            if is_export and user.generation is generation:
+                yield user
+
+    def updates(self, cells: bytes, *, replace: bool) -> Iterator[Update]:
+        for export in self.followers:
+            if export.is_open:
+                yield Update(export, self.register.id, self.stamp, cells, replace)
 
 
 class Registers:
@@ -65,6 +77,7 @@ class Registers:
     def __init__(self, new_cells: Callable[[int, int], Cells]) -> None:
         self._new_cells = new_cells
         self._arrays: dict[str, _Array] = {}
+        self._kept: Collection[str] = ()
 
     def __bool__(self) -> bool:
         return bool(self._arrays)
@@ -73,10 +86,14 @@ class Registers:
         array = self._arrays.get(register_id)
         return array.cells if array else None
 
+    def stamp(self, register_id: str) -> Stamp:
+        array = self._arrays.get(register_id)
+        return array.stamp if array else UNUSED
+
     def user_of(self, register_id: str, generation: int) -> Vertex | None:
         """A `Run` of this generation that would run a packet on these cells now, if there is one."""
         for user in self._arrays[register_id].users if register_id in self._arrays else ():
-            is_running = user.is_open and not (user.holding or user.is_deposed)
+            is_running = user.is_open and not (user.holding or user.is_deposed or user.lacks_cells)
             if is_running and user.generation.number == generation and isinstance(user.entry.action, Run):
                 return user
         return None
@@ -92,8 +109,14 @@ class Registers:
     def detach(self, vertex: Vertex) -> None:
         for array in self._arrays_of(vertex):
             array.users = [user for user in array.users if user is not vertex]
-            if not array.users:
-                self._arrays.pop(array.register.id, None)
+            array.followers = [export for export in array.followers if export is not vertex]
+            self._drop_if_unwanted(array)
+
+    def keep(self, register_ids: Collection[str]) -> None:
+        """Keeps these registers' cells even if no entry names them, and no others."""
+        self._kept = register_ids
+        for array in list(self._arrays.values()):
+            self._drop_if_unwanted(array)
 
     def sharing(self, vertex: Vertex) -> list[Vertex]:
         """The entries that may have been waiting for this one."""
@@ -109,6 +132,39 @@ class Registers:
                 return any(a.open_users((Run, Import), number - hand_over) for a in arrays)
         return False
 
+    def lacks_cells(self, run: Vertex, *, standby: bool) -> bool:
+        """Whether a `Run` would meet other cells than the register's, if it were given packets.
+
+        An owner needs every hand-over whole. A standby needs that and some cells, or else its owner's.
+        """
+        generation = run.generation
+        broken = {register.id for vertex in generation.broken_hand_overs for register in vertex.registers}
+        for array in self._arrays_of(run):
+            is_short = array.register.id in broken or (standby and array.stamp == UNUSED)
+            if is_short and array.register.id not in generation.confirmed:
+                return True
+        return False
+
+    def begin_owning(self, run: Vertex) -> list[Update]:
+        """Makes an owner's cells *the* register, once it has them and need wait for nothing.
+
+        It raises their stamp above that of every other copy, and sends them whole, since its standby may
+        have gone another way in an earlier generation.
+        """
+        generation = run.generation
+        updates: list[Update] = []
+        for array in self._arrays_of(run):
+            if array.register.id in generation.confirmed:
+                continue  # Another `Run` of the same segment has begun already.
+            generation.confirmed.add(array.register.id)
+            array.stamp = max(array.stamp, (2 * generation.number, array.stamp[1] + 1))
+            array.cells.take_changes()
+            later = [export for export in array.followers if export.generation.number > generation.number]
+            array.followers = [*array.exports_to_standby(generation), *later]
+            if array.followers:
+                updates += array.updates(array.cells.snapshot(), replace=True)
+        return updates
+
     def note_use(self, run: Vertex, *, standby: bool) -> Iterator[Update]:
         """Stamps and exports what a `Run` has written."""
         generation = run.generation
@@ -116,19 +172,20 @@ class Registers:
         for array in self._arrays_of(run):
             if standby:
                 generation.took_over.add(array.register.id)
-            if not array.imported[1]:
-                generation.incomplete.add(array.register.id)
-                array.imported = (array.imported[0], True)  # The loss is reported once.
             changes = array.cells.take_changes()
             if epoch > array.stamp[0] or (changes and epoch == array.stamp[0]):
                 array.stamp = (epoch, array.stamp[1] + 1)
                 yield from array.updates(changes, replace=False)
 
-    def begin_export(self, export: Vertex, registers: tuple[Register, ...]) -> Iterator[Update]:
-        for register in registers:
-            array = self._arrays[register.id]
+    def begin_hand_over(self, export: Vertex) -> Iterator[Update]:
+        for array in self._arrays_of(export):
+            array.followers.append(export)
+        return self.snapshots(export)
+
+    def snapshots(self, export: Vertex) -> Iterator[Update]:
+        for array in self._arrays_of(export):
             if array.stamp != UNUSED:
-                yield Update(export, register.id, array.stamp, array.cells.snapshot(), replace=True)
+                yield Update(export, array.register.id, array.stamp, array.cells.snapshot(), replace=True)
 
     def apply(self, register_id: str, stamp: Stamp, cells: bytes, *, replace: bool) -> list[Update]:
         """Takes imported writes if they are newer, and passes them on."""
@@ -140,14 +197,6 @@ class Registers:
         array.stamp = stamp
         return list(array.updates(cells, replace=replace))
 
-    def end_import(self, vertex: Vertex) -> None:
-        for array in self._arrays_of(vertex):
-            array.imported = max(array.imported, (vertex.generation.number, vertex.whole))
-
-    def are_whole(self, registers: tuple[Register, ...]) -> bool:
-        """A witness has no registers, and vouches for none."""
-        return bool(registers) and all(self._arrays[register.id].imported[1] for register in registers)
-
     def _new_array(self, register: Register, generation: Generation) -> _Array:
         """Owner and standby get the same preset, and any write, of any generation, is newer than that."""
         array = _Array(register, self._new_cells(register.width_bits, register.size))
@@ -156,6 +205,10 @@ class Registers:
             array.cells.take_changes()
             array.stamp = PRESET
         return array
+
+    def _drop_if_unwanted(self, array: _Array) -> None:
+        if not array.users and array.register.id not in self._kept:
+            self._arrays.pop(array.register.id, None)
 
     def _arrays_of(self, vertex: Vertex) -> list[_Array]:
         return [self._arrays[register.id] for register in vertex.registers if register.id in self._arrays]

@@ -1,13 +1,13 @@
 """Keeps the packet loop's rules in step with the entries, and accounts for what comes out of it."""
 
 from array import array
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
 from tasuki.fabric import Port
 from tasuki.forwarding.cpu_port import PacketsIn
-from tasuki.forwarding.entries import TO_STANDBY, Deliver, Export, Import, Ingress, Run
+from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.generation import Generation, Vertex
@@ -119,7 +119,7 @@ class Traffic:
         sources = frozenset([_RELEASED, *(self.links[sender] for sender in senders)])
         if isinstance(action, Ingress):
             self._set_entrance(vertex, action)
-        elif vertex.holding or vertex.is_deposed:
+        elif vertex.holding or vertex.is_deposed or vertex.lacks_cells:
             self.loop.set_rule(vertex.tag, Rule(sources, {0: Exit(_OWN + vertex.tag, vertex.tag)}))
         elif isinstance(action, Deliver):
             self.deliveries[_HOSTS + vertex.tag] = _port(vertex, action.port)
@@ -150,6 +150,17 @@ class Traffic:
         if held:
             vertex.holding = True
             self.open(vertex)
+
+    def hold_again(self, vertex: Vertex) -> None:
+        """Puts back in a `Run`'s hold what it buffered for want of cells, ahead of all that came later."""
+        self.sort_output()
+        later, vertex.held, vertex.holding = vertex.held, deque(), True
+        self._held_bytes -= sum(len(batch.records) for batch in later)
+        self.open(vertex)
+        while (place := NoRoute(vertex, UNRUN)) in self.buffer:
+            self._hold(vertex, self.buffer.take(place))
+        for batch in later:
+            self._hold(vertex, batch)
 
     def resume(self, vertex: Vertex, end: NoRoute) -> None:
         """Moves one turn's worth of buffered packets out of their generation's books, and into this entry."""
@@ -289,6 +300,8 @@ class Traffic:
                 self._hold(vertex, Batch(records, origins))
             elif vertex.is_deposed:
                 self._pass_to_standby(vertex, Batch(records, origins))
+            elif vertex.lacks_cells:
+                self._resend(vertex, UNRUN, self._pieces(Batch(records, origins)))
             elif isinstance(action, Ingress):
                 self._count_out(vertex.tag, "too_big", packets)
                 mtu_bytes = vertex.generation.routes.tenant_mtu_bytes

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
 
@@ -42,7 +42,7 @@ class Stream:
     registers: tuple[Register, ...]
 
     def add_to(self, graph: Graph) -> None:
-        graph.stream(self.path, self.export, Import(self.registers))
+        graph.stream(self.path, self.export, Import(self.registers, self.export.hand_over))
 
 
 def assign_hosts(
@@ -131,19 +131,25 @@ def keep_cells(graph: Graph, chain: Chain, hosts: Sequence[Hosts]) -> None:
 
 
 def hand_overs(
-    chain: Chain, hosts: Sequence[Hosts], holders: Holders
+    chain: Chain, hosts: Sequence[Hosts], holders: Holders, unsettled: Collection[str] = ()
 ) -> dict[tuple[str, str], list[Register]]:
     """Lists the registers that must go from an earlier holder to a new one.
 
     A new standby gets them too, so that they survive if the new owner dies in the middle of the flip.
+    Any of the holders of an `unsettled` register may have its latest writes, so all hand it over to all.
     """
     moves: dict[tuple[str, str], list[Register]] = defaultdict(list)
     for segment, new in zip(chain.segments, hosts, strict=True):
         for register in segment.registers:
             earlier = holders.get(register.id, ())
-            if not new.active or not earlier or new.active[0] == earlier[0]:
+            if not new.active or not earlier:
                 continue
-            receivers = [node for node in new.holders() if node != new.standby or node not in earlier]
+            if register.id in unsettled:
+                receivers = list(new.holders())
+            elif new.active[0] != earlier[0]:
+                receivers = [node for node in new.holders() if node != new.standby or node not in earlier]
+            else:
+                continue
             for holder, receiver in product(earlier, receivers):
                 if holder != receiver:
                     moves[holder, receiver].append(register)

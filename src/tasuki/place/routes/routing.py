@@ -32,6 +32,7 @@ def route(
     *,
     outage: Outage,
     holders: Holders,
+    unsettled: frozenset[str] = frozenset(),
     pickups: Sequence[PickUp] = (),
     with_backups: bool = True,
     without_bypasses: frozenset[str] = frozenset(),
@@ -40,7 +41,9 @@ def route(
     """Keeps each primary path that is usable, and detours the rest. Its flaws are listed, never raised.
 
     `hosts` are each segment's usable copies, preferred first, and `holders` the live nodes that have
-    each register's cells, the present owner first. Backups take most of the time. Without them the result
+    each register's cells, the present owner first unless it is `unsettled`.
+
+    Backups take most of the time. Without them the result
     cannot be installed, but has the same `load`, and the same flaws in all else. No bypass crosses the
     switches `without_bypasses`, which have no entries to spare, even if a hop then has no backup.
     Packets that need another pass go back within the placement's `reserved` load, if they can.
@@ -49,10 +52,10 @@ def route(
     primary_paths = ecmp_paths_of(primary, traffic)
     view = network.without(outage)
     # A detour that fits beside the primary paths can be entered, and left, one port at a time.
-    draft = _Draft(view, chain, hosts, occupancy, holders, reserved)
+    draft = _Draft(view, chain, hosts, occupancy, holders, reserved, unsettled)
     draft.lay(primary_paths, known=primary_paths, before=loads_by_port(primary_paths, traffic))
     if draft.is_overloaded and draft.ecmp_paths != primary_paths:
-        draft = _Draft(view, chain, hosts, occupancy, holders, reserved)
+        draft = _Draft(view, chain, hosts, occupancy, holders, reserved, unsettled)
         draft.lay(primary_paths, known=primary_paths, before={})
     return draft.finish(outage, pickups, with_backups=with_backups, without_bypasses=without_bypasses)
 
@@ -92,12 +95,14 @@ class _Draft:
         occupancy: Occupancy,
         holders: Holders,
         reserved: Load | None = None,
+        unsettled: frozenset[str] = frozenset(),
     ) -> None:
         self._view = view
         self._reserved = reserved
         self._chain = chain
         self._occupancy = occupancy
         self._holders = holders
+        self._unsettled = unsettled
         self._capacity_mbps = view.network.fabric.capacity_mbps
         self._traffic = Traffic(chain)
         self._hosts = registers.assign_hosts(view, chain, self._traffic, hosts, holders)
@@ -257,7 +262,7 @@ class _Draft:
 
     def _take_over(self, graph: Graph, outage: Outage, pickups: Sequence[PickUp]) -> list[Reason]:
         """Adds the routes that close by themselves, once older cells and packets have crossed."""
-        moves = registers.hand_overs(self._chain, self._hosts, self._holders)
+        moves = registers.hand_overs(self._chain, self._hosts, self._holders, self._unsettled)
         if not moves and not pickups:
             return []
         alive = self._view.network.without(Outage(outage.nodes, outage.links))

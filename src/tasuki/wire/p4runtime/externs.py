@@ -33,6 +33,7 @@ class Extern(enum.IntEnum):
     INVITATION = 0x87
     SWEEP = 0x88
     PROBE = 0x8A
+    KEPT_REGISTER = 0x89
 
     @property
     def instance_id(self) -> int:
@@ -85,6 +86,7 @@ class Change:
     invited: Mapping[int, frozenset[str]] = field(default_factory=dict)
     sweeps: Mapping[str, int] = field(default_factory=dict)
     probes: frozenset[str] = frozenset()
+    kept_registers: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True, slots=True)
@@ -237,6 +239,7 @@ def encode_change(change: Change) -> list[p4r.Update]:
         *((modify, Extern.INVITATION, pack(invited)) for invited in change.invited.items()),
         *((modify, Extern.SWEEP, pack(sweep)) for sweep in change.sweeps.items()),
         *((modify, Extern.PROBE, pack(neighbour)) for neighbour in change.probes),
+        *((modify, Extern.KEPT_REGISTER, pack(register)) for register in change.kept_registers),
     ]
     return [p4r.Update(type=verb, entity=extern.entity(value)) for verb, extern, value in steps]
 
@@ -267,6 +270,7 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
         invited=dict(take(p4r.Update.MODIFY, Extern.INVITATION, tuple[int, frozenset[str]])),
         sweeps=dict(take(p4r.Update.MODIFY, Extern.SWEEP, tuple[str, int])),
         probes=frozenset(take(p4r.Update.MODIFY, Extern.PROBE, str)),
+        kept_registers=frozenset(take(p4r.Update.MODIFY, Extern.KEPT_REGISTER, str)),
     )
     if values:
         raise InputError("Only routes, banks, commits and senders can be written. Entries go in a bank.")

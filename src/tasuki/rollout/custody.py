@@ -1,0 +1,273 @@
+"""Who has each register's cells, who must keep them, and when they are lost.
+
+**A holder drops its cells only once newer holders have confirmed a whole copy**, or no version that can serve
+has the register. That holds because of three rules.
+
+1. At a commit, all who may have a register's cells become the new generation's `keepers`. A keeper holds on
+   to them whatever its routes are, and is neither reprogrammed nor called drained.
+2. They are released when the generation's owner and standby both report that they have the cells. A node
+   whose hand-over broke says so instead, runs nothing, and gets another from the keepers.
+3. A generation is committed only if its owner gets the cells of each `needed` replica set, or it has no owner
+   for the register at all. Its flows then wait, as for any silent switch.
+
+Only a switch that is known to have lost its memory is not waited for. Silence is not death.
+"""
+
+from collections.abc import Collection, Iterator
+from dataclasses import replace
+
+from tasuki.fabric import Reason
+from tasuki.forwarding import Export, Import
+from tasuki.p4 import is_added
+from tasuki.place import Routing
+from tasuki.rollout.accounts import book_lost_registers
+from tasuki.rollout.situation import Situation, in_words
+from tasuki.rollout.state import Generation, Release, ReplicaSet, Stage, State
+
+Hosts = tuple[tuple[str, ...], ...]
+
+# Who has the cells
+
+
+def replica_sets(situation: Situation, generation: Generation, register: str) -> list[ReplicaSet]:
+    """List those who have had a register's cells since they were last confirmed, the newest first.
+
+    Even a stale report will do, since a node never takes back that it has confirmed or taken over.
+    """
+    earlier = list(generation.keepers.get(register, ()))
+    holders, number = generation.routing.holders.get(register), generation.number
+    if not holders:
+        return earlier
+    owner, standbys = holders[0], holders[1:]
+    reports = {node: progress for node in holders if (progress := situation.progress(node, generation))}
+    confirmed = {node for node, progress in reports.items() if register in progress.confirmed}
+    took_over = tuple(node for node, progress in reports.items() if register in progress.took_over)
+
+    if register not in generation.keepers or not confirmed.isdisjoint(standbys):
+        own = [ReplicaSet(holders, number, is_whole=True)]
+    elif earlier and earlier[0].switches == holders:
+        own, earlier = [replace(earlier[0], is_whole=earlier[0].is_whole or owner in confirmed)], earlier[1:]
+    else:
+        own = [ReplicaSet((owner,), number, is_whole=owner in confirmed)]
+        if standbys and _has_lost_them(situation, owner, own[0]):
+            own.append(ReplicaSet(standbys, number, is_whole=False))
+    if took_over:
+        own.insert(0, ReplicaSet(took_over, number, is_whole=True))
+    return [*own, *earlier]
+
+
+def needed(situation: Situation, generation: Generation | None, register: str) -> list[tuple[str, ...]]:
+    """List the sets of switches of which one each must pass its cells on, lest writes be lost needlessly."""
+    found = []
+    for replicas in _latest(situation, generation, register):
+        if survivors := _survivors(situation, replicas):
+            found.append(survivors)
+    return found
+
+
+def _latest(situation: Situation, generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
+    """Yield the replica sets that may have the latest writes. A whole one makes all before it obsolete."""
+    for replicas in replica_sets(situation, generation, register) if generation else ():
+        yield replicas
+        if replicas.is_whole and _survivors(situation, replicas):
+            return
+
+
+def _survivors(situation: Situation, replicas: ReplicaSet) -> tuple[str, ...]:
+    return tuple(switch for switch in replicas.switches if not _has_lost_them(situation, switch, replicas))
+
+
+def _has_lost_them(situation: Situation, switch: str, replicas: ReplicaSet) -> bool:
+    """Say whether a switch has died, restarted or been reprogrammed since, or has been given up."""
+    if switch in situation.observed.dead:
+        return True
+    if not 0 < situation.state.node(switch).pipeline.number < replicas.generation:
+        return True
+    silent_s = situation.now_s - situation.observed.down.get(switch, situation.now_s)
+    return silent_s >= situation.policy.give_up_a_holder_after_s and switch in situation.state.may_drop()
+
+
+def keepers_of(state: State) -> dict[str, set[str]]:
+    """Return, by switch, the registers whose cells it must keep."""
+    kept: dict[str, set[str]] = {}
+    for register, replicas in _all_kept(state):
+        for switch in replicas.switches:
+            kept.setdefault(switch, set()).add(register)
+    return kept
+
+
+def is_keeper(situation: Situation, switch: str) -> bool:
+    """Say whether a switch must stay as it is, because it has cells that no newer holder has confirmed."""
+    return any(switch in _survivors(situation, replicas) for _, replicas in _all_kept(situation.state))
+
+
+def _all_kept(state: State) -> Iterator[tuple[str, ReplicaSet]]:
+    for generation in state.generations.values():
+        if generation.keepers and generation.stage is Stage.COMMITTED:
+            for register, all_replicas in generation.keepers.items():
+                yield from ((register, replicas) for replicas in all_replicas)
+
+
+# Laying new routes
+
+
+def sources(
+    situation: Situation, current: Generation | None, release: Release
+) -> tuple[dict[str, tuple[str, ...]], frozenset[str]]:
+    """Find the switches in reach that a new owner should get each register from, the likeliest first.
+
+    Also returns the registers of which it is not known that the first has the latest writes.
+    """
+    found, unsettled = {}, set()
+    for register in _registers(release):
+        rows = [tuple(filter(situation.up, each)) for each in needed(situation, current, register)]
+        found[register] = tuple(dict.fromkeys(switch for row in rows for switch in row))
+        if len({row[:1] for row in rows}) > 1:
+            unsettled.add(register)
+    return found, frozenset(unsettled)
+
+
+def usable_hosts(situation: Situation, current: Generation | None, release: Release) -> Hosts:
+    """Return the copies that could take traffic now. A segment whose cells are out of reach has none."""
+    hosts = situation.hosts(release)
+    if not situation.observed.down:
+        return hosts
+    rows = []
+    for segment, row in zip(release.chain.segments, hosts, strict=True):
+        registers = filter(_is_the_tenants, (register.id for register in segment.registers))
+        awaited = (each for register in registers for each in needed(situation, current, register))
+        rows.append(row if all(any(map(situation.up, each)) for each in awaited) else ())
+    return tuple(rows)
+
+
+def left_behind(situation: Situation, current: Generation | None, routing: Routing) -> set[str]:
+    """Return the registers whose owner on these routes would run without cells that still exist."""
+    registers = set()
+    for register in filter(_is_the_tenants, routing.holders):
+        passing_on = _passing_on(routing, register)
+        if any(passing_on.isdisjoint(each) for each in needed(situation, current, register)):
+            registers.add(register)
+    return registers
+
+
+def hosts_with_the_cells(
+    situation: Situation, current: Generation | None, release: Release, hosts: Hosts, cut_off: Collection[str]
+) -> Hosts:
+    """Narrow the hosts of registers that cannot be handed over: to those that have them, or to none."""
+    rows = []
+    for segment, row in zip(release.chain.segments, hosts, strict=True):
+        stuck = [register.id for register in segment.registers if register.id in cut_off]
+        sets = [each for register in stuck for each in needed(situation, current, register)]
+        fewer = tuple(host for host in row if all(host in each for each in sets))
+        rows.append(() if stuck and fewer == row else fewer)
+    return tuple(rows)
+
+
+def pinned_by(
+    situation: Situation, current: Generation | None, new: Generation, leaving: Collection[str]
+) -> tuple[Reason, ...]:
+    """Say why switches could never leave under new routes: they have cells for which those have no owner."""
+    release = situation.state.release(new.release)
+    for register in _registers(release) if release else ():
+        rows = () if register in new.routing.holders else needed(situation, current, register)
+        if stuck := sorted({switch for row in rows for switch in row if switch in leaving}):
+            message = f"No other switch can take over the register {register} from {in_words(stuck)} yet."
+            return (Reason("registers", message, subjects=(register,)),)
+    return ()
+
+
+def _is_the_tenants(register: str) -> bool:
+    """Say whether a register is worth dropping packets for. A meter's buckets, or a stash, are not."""
+    return not is_added(register.partition(":")[2])
+
+
+def _registers(release: Release) -> list[str]:
+    return [register.id for segment in release.chain.segments for register in segment.registers]
+
+
+def _passing_on(routing: Routing, register: str) -> set[str]:
+    """Return the owner of a register, and the switches that hand it over to that."""
+    owner = routing.holders[register][0]
+    switches = {owner}
+    for node, entries in routing.entries.items():
+        for entry in entries:
+            action = entry.action
+            if not (isinstance(action, Export) and action.hand_over):
+                continue
+            if any(each.id == register for each in action.registers):
+                end, last = node, entry
+                while not isinstance(last.action, Import):
+                    hop = last.groups[0][0]
+                    end, last = hop.node, routing.entries[hop.node][hop.entry]
+                if end == owner:
+                    switches.add(node)
+    return switches
+
+
+# Committing them, and letting the keepers go
+
+
+def pass_on(situation: Situation, current: Generation | None, pending: Generation) -> None:
+    """Name the keepers of a generation that is being committed, and book the writes that it does without."""
+    release = situation.state.release(pending.release)
+    keepers, lost = {}, set()
+    for register in _registers(release) if release else ():
+        arriving = _passing_on(pending.routing, register) if register in pending.routing.holders else None
+        for replicas in _latest(situation, current, register):
+            first = replicas.switches[0]
+            if _has_lost_them(situation, first, replicas) or (arriving and first not in arriving):
+                lost.add(register)
+        keepers[register] = tuple(_to_keep(situation, current, register, arriving or ()))
+    if current:
+        book_lost_registers(situation, current, lost | _replaced(situation, current, release))
+    if current and current.keepers:
+        situation.update_generation(current, keepers={})
+    if keepers:
+        situation.update_generation(pending, keepers=keepers)
+
+
+def _to_keep(
+    situation: Situation, current: Generation | None, register: str, arriving: Collection[str]
+) -> Iterator[ReplicaSet]:
+    """Yield what is left of each replica set. One that passes its cells on leads it from now on."""
+    for replicas in replica_sets(situation, current, register) if current else ():
+        if survivors := sorted(_survivors(situation, replicas), key=lambda switch: switch not in arriving):
+            yield replace(replicas, switches=tuple(survivors))
+
+
+def _replaced(situation: Situation, current: Generation, release: Release | None) -> set[str]:
+    """Return the registers that start afresh although the next version keeps them.
+
+    That version was built to follow another than the one that serves, which a flip or a resume can cause.
+    """
+    serving = situation.state.release(current.release)
+    if serving is None or release is None:
+        return set()
+    before = {}
+    for segment in serving.chain.segments:
+        before.update({(each.name, each.width_bits, each.size): each.id for each in segment.registers})
+    replaced = set()
+    for segment in release.chain.segments:
+        for register in segment.registers:
+            old_id = before.get((register.name, register.width_bits, register.size), register.id)
+            if old_id != register.id and not register.has_presets:
+                replaced.add(old_id)
+    return replaced
+
+
+def release_keepers(situation: Situation, current: Generation) -> None:
+    """Let go the keepers of each register that the generation's own holders have confirmed."""
+    if current.stage is not Stage.COMMITTED or not current.keepers:
+        return
+    unconfirmed = {r: kept for r, kept in current.keepers.items() if not _is_confirmed(situation, current, r)}
+    if len(unconfirmed) < len(current.keepers):
+        situation.update_generation(current, keepers=unconfirmed)
+
+
+def _is_confirmed(situation: Situation, generation: Generation, register: str) -> bool:
+    holders = generation.routing.holders.get(register, ())
+    for node in holders:
+        progress = situation.heard(node, generation)
+        if progress is None or register not in progress.confirmed:
+            return False
+    return bool(holders)

@@ -1,0 +1,164 @@
+"""A register's cells are dropped only once newer holders have them. Silence is not death."""
+
+import pytest
+
+from tasuki.forwarding import Export, Forward, Phase
+from tasuki.rollout import AdminState, Totals, intent, maintenance_progress
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_failures import fail
+from tests.rollout.test_waits import reprogram, slow_cluster
+
+REGISTER = "a:r0"
+
+
+def counting_cluster() -> Scenario:
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "X")
+    cluster.wait(1)
+    rest(cluster, 0.5)
+    return cluster
+
+
+def rest(cluster: Scenario, seconds: float) -> None:
+    for _ in range(round(seconds / cluster.tick_s)):
+        cluster.tick(lambda: None)
+
+
+def holders(cluster: Scenario, register: str = REGISTER) -> tuple[str, ...]:
+    return cluster.leader.state.current("a").routing.holders[register]
+
+
+def wake(cluster: Scenario, *switches: str) -> None:
+    for switch in switches:
+        cluster.wiring.processes[switch].paused = False
+
+
+def losses(cluster: Scenario) -> int:
+    return cluster.leader.state.totals.get("a", Totals()).register_losses
+
+
+def expect_counting_to_go_on(cluster: Scenario, register: str = REGISTER) -> None:
+    cluster.settle()
+    counted = len(cluster.promises.seen[register])
+    cluster.wait(1)
+    seen = cluster.promises.seen[register]
+    assert len(seen) > counted
+    assert seen == list(range(1, len(seen) + 1))
+
+
+@pytest.mark.parametrize("seconds", [4, 20, 100])
+def test_cells_outlast_a_pause_of_both_their_holders(seconds):
+    cluster = counting_cluster()
+    fail(cluster, paused := holders(cluster), "pause")
+    cluster.wait(seconds)
+    wake(cluster, *paused)
+    expect_counting_to_go_on(cluster)
+
+
+def test_cells_outlast_a_pause_of_both_their_holders_and_a_change_of_leader():
+    cluster = counting_cluster()
+    fail(cluster, paused := holders(cluster), "pause")
+    cluster.wait(15)
+    cluster.leader = None
+    cluster.wait(15)
+    wake(cluster, *paused)
+    expect_counting_to_go_on(cluster)
+
+
+def test_cells_outlast_the_loss_of_every_link_of_both_their_holders():
+    cluster = counting_cluster()
+    for switch in holders(cluster):
+        cluster.fail_node(switch, "isolate", 12)
+    cluster.wait(14)
+    expect_counting_to_go_on(cluster)
+
+
+@pytest.mark.parametrize("seconds", [3, 15])
+def test_cells_outlast_a_pause_of_their_owner_while_its_standby_is_reprogrammed(seconds):
+    cluster = slow_cluster("xY", reprogram_ms=2000)
+    cluster.wait(1)
+    busy, owner = holders(cluster, "a:r1")
+    reprogram(cluster, busy)
+    fail(cluster, [owner], "pause")
+    cluster.wait(seconds)
+    wake(cluster, owner)
+    expect_counting_to_go_on(cluster, "a:r1")
+    assert not losses(cluster)
+
+
+def move_until_ready(cluster: Scenario) -> set[str]:
+    """Moves the register, up to just before the commit. Returns the switches that only pass it on."""
+    before = holders(cluster)
+    build = cluster.build("a", "Y")
+    cluster.promises.propose(build)
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(before)))
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    pending = cluster.leader.state.pending("a")
+    with cluster.stalled():
+        cluster.until(
+            lambda: all(
+                (progress := cluster.situation.progress(node, pending)) and progress.phase is Phase.READY
+                for node in pending.routing.entries
+            )
+        )
+    between = set()
+    for node in before:
+        for entry in pending.routing.entries[node]:
+            if isinstance(entry.action, Export):
+                hop = entry.groups[0][0]
+                if isinstance(pending.routing.entries[hop.node][hop.entry].action, Forward):
+                    between.add(hop.node)
+    assert between
+    return between - {*before, *pending.routing.holders[REGISTER]}
+
+
+@pytest.mark.parametrize("has_traffic", [True, False])
+@pytest.mark.parametrize("has_leader", [True, False])
+def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has_traffic):
+    cluster = counting_cluster()
+    between = move_until_ready(cluster)
+    fail(cluster, between, "pause")
+    cluster.tick(lambda: None)
+    assert not cluster.leader.state.pending("a")
+    if not has_leader:
+        cluster.leader, cluster.has_election = None, False
+    cluster.wait(3) if has_traffic else rest(cluster, 3)
+    wake(cluster, *between)
+    rest(cluster, 1)
+    counted = len(cluster.promises.seen[REGISTER])
+    cluster.wait(2)
+    assert len(cluster.promises.seen[REGISTER]) > counted
+    cluster.has_election = True
+    expect_counting_to_go_on(cluster)
+    assert not losses(cluster)
+
+
+def test_a_switch_is_not_drained_while_only_it_has_the_cells():
+    cluster = counting_cluster()
+    fail(cluster, paused := holders(cluster), "pause")
+    cluster.change(intent.request_maintenance, "m", paused, "operator", allow_drops=False)
+    cluster.wait(90)
+    assert not maintenance_progress(cluster.situation, cluster.leader.state.maintenance["m"]).drained
+    wake(cluster, *paused)
+    cluster.until(lambda: all(cluster.situation.admin_state(each) is AdminState.DRAINED for each in paused))
+    cluster.change(intent.end_maintenance, "m", "operator")
+    expect_counting_to_go_on(cluster)
+
+
+def test_an_operator_can_give_up_holders_that_stay_silent_and_the_loss_is_reported():
+    cluster = counting_cluster()
+    fail(cluster, paused := holders(cluster), "pause")
+    counted = len(cluster.promises.seen[REGISTER])
+    cluster.wait(70)
+    assert len(cluster.promises.seen[REGISTER]) == counted
+    reported = losses(cluster)
+    cluster.change(intent.request_maintenance, "m", paused, "operator", allow_drops=True)
+    cluster.until(lambda: len(cluster.promises.seen[REGISTER]) > counted)
+    assert losses(cluster) == reported + 1
+
+
+def test_the_death_of_both_holders_is_reported_before_any_packet_comes():
+    cluster = counting_cluster()
+    fail(cluster, holders(cluster), "kill")
+    rest(cluster, 15)
+    assert losses(cluster)
