@@ -3,17 +3,23 @@
 import json
 import sqlite3
 from contextlib import closing
+from dataclasses import replace
 
 import pytest
 
 from tasuki import api
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
+from tasuki.cluster.etcd import find_etcd
+from tasuki.control import ledger, recovery
 from tasuki.digests import digest
 from tasuki.fabric import dump_fabric, load_fabric
+from tasuki.rollout import State
+from tasuki.rollout.hardware.records import FabricChange, Step, Topology, pack
+from tasuki.store import read_backup
 from tests.cluster.test_old_state import mark_of
 from tests.cluster.test_up import tasuki
-from tests.support.cluster import FABRIC, Rig, body, entries, running_rig
+from tests.support.cluster import FABRIC, RACKS, Rig, body, entries, running_rig
 from tests.support.waiting import eventually
 
 
@@ -139,3 +145,37 @@ def test_a_backup_has_the_writes_and_a_restore_takes_the_switches_back_to_them(r
     write_mark(11)
     eventually(lambda: mark_of(rig, "app", 100) == 11)
     assert store(rig, "verify").returncode == 0
+
+
+@pytest.mark.parametrize("kind", ["split", "bank"])
+def test_applying_a_deployment_again_heals_a_blob_that_the_compiler_would_read(tmp_path, kind):
+    with running_rig(tmp_path) as rig:
+        rig.deploy("app", 100)
+    assert store(rig, "backup", tmp_path / "file").returncode == 0
+    [release] = recovery.state_of(read_backup(tmp_path / "file")).releases.values()
+    flip_one_byte(rig, release.build.split if kind == "split" else release.build.banks[0])
+    with running_rig(tmp_path) as rig:
+        rig.deploy("app", 100)
+        assert mark_of(rig, "app", 100) == 7
+        eventually(lambda: store(rig, "verify").returncode == 0)
+
+
+def test_a_restore_is_refused_if_a_change_under_way_retires_a_rack_that_it_needs(rig, tmp_path):
+    assert store(rig, "backup", tmp_path / "file").returncode == 0
+    copy, replaced = read_backup(tmp_path / "file"), State()
+    wanted = replace(FABRIC, endpoints={name: FABRIC.endpoints[name] for name in RACKS[1:]})
+    replaced.set_topology(Topology(pack(FABRIC), change=FabricChange(pack(wanted), Step.MOVING, "", "")))
+    with pytest.raises(api.RefusedError, match=RACKS[0]):
+        recovery.ledger_after_restore(copy, FABRIC, ledger.changes(State(), replaced))
+
+
+@pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed: run `make etcd`")
+def test_a_stopped_cluster_on_etcd_is_backed_up_restored_and_started_with_a_damaged_disk(tmp_path):
+    with running_rig(tmp_path, "etcd") as rig:
+        rig.deploy("app", 100)
+    assert store(rig, "backup", tmp_path / "file").returncode == 0
+    assert store(rig, "restore", tmp_path / "file", "--yes").returncode == 0
+    (rig.cluster.state.disk("store-1") / "member" / "snap" / "db").write_bytes(b"garbage" * 9999)
+    with running_rig(tmp_path, "etcd") as rig:
+        assert mark_of(rig, "app", 100) == 7
+        assert "restored" in [event.kind for event in rig.client.events()]

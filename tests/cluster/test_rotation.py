@@ -3,8 +3,10 @@
 import itertools
 from random import Random
 
+import httpx
 import pytest
 
+from tasuki.cluster.agent import check_software
 from tasuki.cluster.layout import rotation
 from tasuki.cluster.layout.machines import draft_cluster, with_new_secrets
 from tasuki.errors import ConflictError
@@ -47,3 +49,26 @@ def test_a_file_that_does_not_follow_the_one_in_use_is_refused():
 def test_machines_that_were_given_different_files_go_no_further():
     one, other = rotation.begin(OLD, NEW), rotation.begin(OLD, with_new_secrets(OLD))
     assert rotation.advance(one, {"a": one.labels(), "b": one.labels(), "c": other.labels()}) == one
+
+
+@pytest.mark.parametrize("left_at", [OLD, rotation.begin(OLD, NEW), NEW])
+def test_a_folder_from_before_several_rotations_catches_up_with_the_present_file(left_at):
+    present = with_new_secrets(with_new_secrets(NEW))
+    returned = rotation.resumed(present, left_at)
+    for _ in range(2):
+        reported = dict.fromkeys("ab", present.labels()) | {"c": returned.labels()}
+        returned = rotation.advance(returned, reported)
+    assert returned == present
+
+
+def test_a_start_with_a_file_that_is_too_new_is_undone_by_one_with_the_right_file():
+    assert rotation.resumed(OLD, rotation.resumed(with_new_secrets(NEW), OLD)) == OLD
+
+
+async def test_a_supervisor_whose_token_has_ended_asks_with_the_new_one():
+    def leader(request):
+        is_known = request.headers["Authorization"] == f"Bearer {NEW.operator_token}"
+        return httpx.Response(204 if is_known else 401)
+
+    async with httpx.AsyncClient(transport=httpx.MockTransport(leader)) as client:
+        assert await check_software(client, rotation.resumed(NEW, OLD), "c")

@@ -4,10 +4,12 @@ import itertools
 import shutil
 import signal
 import ssl
+from contextlib import suppress
 
 import httpx
 import pytest
 
+from tasuki.cluster import running_machine
 from tasuki.cluster.etcd.admission import Standing, may_vote
 from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import Blueprint
@@ -90,6 +92,30 @@ async def test_after_a_power_loss_the_longest_log_wins(file, bad_disk):
     with running_members(file) as cluster:
         for member in MEMBERS:
             assert await read_from(cluster, member, "late") == b"saved"
+
+
+@pytest.mark.parametrize("damaged", [A, B])
+async def test_a_member_whose_disk_is_damaged_holds_nobody_up_and_starts_afresh(file, damaged):
+    with running_members(file) as cluster:
+        await acknowledge(cluster, "early")
+        cluster.stop(C)
+        await acknowledge(cluster, "late")
+        await read_from(cluster, B, "late")
+        cluster.stop(B)
+        with connect(cluster, A) as alone, suppress(UnavailableError):  # Its log may grow by one more.
+            await alone.call("KV/Put", messages.PutRequest(key=b"unsaved"), timeout_s=0.2)
+    (cluster.state.disk(damaged) / "member" / "snap" / "db").write_bytes(b"garbage" * 9999)
+    with running_machine(file, "here", cluster.state.path) as cluster:
+        for member in MEMBERS:
+            assert await read_from(cluster, member, "late") == b"saved"
+
+
+def test_a_log_of_garbage_reaches_nowhere(tmp_path):
+    log = tmp_path / "member" / "wal" / "0.wal"
+    log.parent.mkdir(parents=True)
+    entry_without_an_index = b"\x08\x02\x10\x00"
+    log.write_bytes(len(entry_without_an_index).to_bytes(8, "little") + entry_without_an_index + bytes(12))
+    assert log_position(tmp_path) == LogPosition()
 
 
 async def test_a_killed_member_returns_without_waiting_for_the_third(file):

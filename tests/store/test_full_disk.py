@@ -1,15 +1,22 @@
 """The kernel's limit on a process's file size stands in for a full disk, since it needs no root."""
 
 import asyncio
+import itertools
+import json
 import multiprocessing
 import random
 import resource
+import subprocess
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 
-from tasuki.cluster import Role
-from tasuki.errors import DeposedError
+from tasuki.cluster import Role, StateFolder
+from tasuki.cluster.etcd import Member
+from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.errors import DeposedError, UnavailableError
 from tasuki.store import Timing, campaign, open_store
-from tests.cluster.store_members import members_file, read_from, running_members
+from tasuki.store.backends.interface import Write
+from tests.cluster.store_members import MEMBERS, members_file, once_available, read_from, running_members
 
 ROOM_BYTES = 2 << 20
 IMPATIENT = Timing(give_up_s=2)
@@ -64,3 +71,34 @@ async def test_etcd_acknowledges_only_what_it_has_room_for(tmp_path):
         for name in members:
             cluster.start(name)
         await check_kept(cluster.store_url(), acknowledged)
+
+
+def test_an_etcd_that_has_reached_its_quota_takes_writes_again_once_it_has_room(tmp_path):
+    with members_file(tmp_path) as file:
+        blueprint, state = Blueprint.read(file), StateFolder(tmp_path / "state")
+        state.path.mkdir()
+        blueprint.install(state, "here")
+        with ExitStack() as stack:
+            for name in MEMBERS:
+                member, settings_file = Member(name, blueprint, state), state.path / f"{name}.json"
+                settings = member.settings(founding=True) | {"quota-backend-bytes": ROOM_BYTES}
+                settings_file.write_text(json.dumps(settings))
+                process = stack.enter_context(subprocess.Popen(member.command, stderr=subprocess.DEVNULL))
+                stack.callback(process.kill)
+            asyncio.run(overfill_and_lead(blueprint.store_url(state)))
+
+
+async def overfill_and_lead(url):
+    """Overwrite one key, with no compaction, until the alarm is raised."""
+    async with open_store(url) as store:
+        assert (await once_available(store.usage)).capacity_bytes == ROOM_BYTES
+        for number in itertools.count():
+            try:
+                await store.swap(f"key{number}", None, b"", Write({"large": value(number)}))
+            except UnavailableError as error:
+                if "space exceeded" in str(error):
+                    break
+    async with open_store(url) as store:
+        term = await campaign(store, "a", "", timing=Timing(give_up_s=60))
+        await term.commit({"key": b"saved"})
+        await term.resign()

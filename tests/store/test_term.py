@@ -7,6 +7,7 @@ from itertools import pairwise
 
 import pytest
 
+from tasuki.control.orchestrator import refuses_connections
 from tasuki.digests import digest
 from tasuki.errors import DamagedError, DeposedError, NotFoundError, UnavailableError
 from tasuki.store import (
@@ -20,6 +21,7 @@ from tasuki.store import (
     write_backup,
 )
 from tasuki.store.backends.interface import KeyRange
+from tasuki.store.election import bid
 from tests.support.waiting import until
 
 QUICK = Timing(heartbeat_s=0.02, poll_s=0.02, silence_s=0.2)
@@ -44,10 +46,29 @@ async def ledger_of(store):
         return await term.load()
 
 
+async def test_a_restore_that_died_with_the_lead_is_succeeded(store):
+    abandoned = await bid(store, None, "restore", "", timing=SILENT)
+    timing = Timing(poll_s=0.01, silence_s=0.2, silence_when_gone_s=0)
+    term = await campaign(store, "a", "127.0.0.1:1", timing=timing, is_gone=refuses_connections)
+    assert term.epoch == abandoned.epoch + 1
+    await asyncio.gather(term.resign(), abandoned.resign())
+
+
+async def test_a_restore_that_cannot_go_on_deposes_nobody(store):
+    def refuse(_replaced):
+        raise DamagedError("No.")
+
+    async with leading(store) as term:
+        with pytest.raises(DamagedError):
+            await restore(store, await read_store(store), refuse)
+        await term.commit({"key": b""})
+
+
 class Unreliable:
     """A real store behind a network that loses requests and answers, and delivers requests late."""
 
     def __init__(self, store, fate):
+        self.usage = store.usage
         self.get, self.scan, self.compact = store.get, store.scan, store.compact
         self.store, self.fate, self.delayed = store, fate, []
 

@@ -256,18 +256,34 @@ def use(
     Example:
       tasuki cluster use kestrel-2.cluster --state /var/lib/tasuki
     """
-    from tasuki.client import Client
     from tasuki.cluster import RunningCluster
     from tasuki.cluster.layout.blueprint import Blueprint
     from tasuki.errors import ConflictError
 
     rotated = Blueprint.read(file)
-    with Client.from_state(state) as client:
-        under_way = {label for machine in client.machines() for label in machine.secrets}
+    under_way = _secrets_in_use(state, rotated)
     if len(under_way) > 1 and rotated.secrets().label not in under_way:
         raise ConflictError("Other machines have been given another file. All must get the same one.")
     RunningCluster(state).rotate_to(rotated)
     typer.echo("This machine has the new secrets. `tasuki machines` shows how far all have come.")
+
+
+def _secrets_in_use(state: Path, rotated: "Blueprint") -> set[str]:
+    """Ask the leader for the machines' labels. A machine from before a rotation needs the file's secrets."""
+    from tempfile import NamedTemporaryFile
+
+    from tasuki.client import Client
+    from tasuki.errors import ForbiddenError, UnavailableError
+
+    try:
+        with Client.from_state(state) as client:
+            machines = client.machines()
+    except (ForbiddenError, UnavailableError):
+        with NamedTemporaryFile("w") as authority:
+            print(rotated.authority, file=authority, flush=True)
+            with Client(rotated.api_urls(), rotated.operator_token, authority=Path(authority.name)) as client:
+                machines = client.machines()
+    return {label for machine in machines for label in machine.secrets}
 
 
 @cluster_app.command("stop")

@@ -89,7 +89,7 @@ def restore(
     Example:
       tasuki store restore monday.backup --state fresh
     """
-    from tasuki import store
+    from tasuki import api, store
     from tasuki.control import recovery
     from tasuki.fabric import load_fabric
 
@@ -97,17 +97,19 @@ def restore(
     lost = recovery.losses(copy)
     if any(loss.vital for loss in lost):
         raise _damaged(f"{file} is incomplete, so nothing was restored.", lost, "Use an earlier backup.")
-    if reasons := recovery.misfits(copy, fabric):
+    _warn(lost)
+    ledger_after = partial(recovery.ledger_after_restore, copy, fabric)
+    try:
+        if not yes:
+            ledger_after(_on_store(state, store.read_ledger))
+            typer.confirm("Whatever was acknowledged after this backup will be lost. Restore it?", abort=True)
+        _on_store(state, lambda opened: store.restore(opened, copy, ledger_after))
+    except api.RefusedError as refusal:
         typer.echo(f"{file} does not fit this cluster's fabric, so nothing was restored.", err=True)
-        for reason in reasons:
+        for reason in refusal.reasons:
             typer.echo(f"  {reason.message}", err=True)
         typer.echo("Restore it onto the fabric that it was made on, and then change that.", err=True)
-        raise typer.Exit(ExitCode.REFUSED)
-    _warn(lost)
-    if not yes:
-        typer.confirm("Whatever was acknowledged after this backup will be lost. Restore it?", abort=True)
-    ledger_after = partial(recovery.ledger_after_restore, copy, fabric)
-    _on_store(state, lambda opened: store.restore(opened, copy, ledger_after))
+        raise typer.Exit(ExitCode.REFUSED) from None
     typer.echo(f"Restored {_summary(copy)} from {file}.")
 
 
@@ -123,10 +125,10 @@ def _blueprint(state: Path) -> "Blueprint":
 
 def _on_store(state: Path, work: Callable[["Store"], Awaitable[T]]) -> T:
     from tasuki.cluster import StateFolder
-    from tasuki.store import open_store
+    from tasuki.cluster.store_access import reach_store
 
     async def run() -> T:
-        async with open_store(_blueprint(state).store_url(StateFolder(state))) as opened:
+        async with reach_store(_blueprint(state), StateFolder(state)) as opened:
             return await work(opened)
 
     return asyncio.run(run())

@@ -41,17 +41,22 @@ TakePort = Callable[[], int]
 async def ask_leader(
     client: httpx.AsyncClient, blueprint: Blueprint, method: str, path: str, body: api.Document
 ) -> httpx.Response | None:
-    """Try each orchestrator once, and return the answer of the one that leads."""
-    headers = {"Authorization": f"Bearer {blueprint.operator_token}"}
+    """Try each orchestrator once, and return the answer of the one that leads.
+
+    A machine that returns from before a rotation still shows the old token, and must then try the new one.
+    """
 
     async def ask(url: str) -> httpx.Response | None:
         with suppress(httpx.HTTPError):
-            content = body.model_dump_json()
-            answer = await client.request(
-                method, url + path, content=content, headers=headers, timeout=_ANSWER_WITHIN_S
-            )
-            if answer.is_success or answer.status_code == httpx.codes.PRECONDITION_FAILED:
-                return answer
+            for token in blueprint.keys().operator_tokens:
+                content, headers = body.model_dump_json(), {"Authorization": f"Bearer {token}"}
+                answer = await client.request(
+                    method, url + path, content=content, headers=headers, timeout=_ANSWER_WITHIN_S
+                )
+                if answer.is_success or answer.status_code == httpx.codes.PRECONDITION_FAILED:
+                    return answer
+                if answer.status_code != httpx.codes.UNAUTHORIZED:
+                    break
         return None
 
     asking = [asyncio.create_task(ask(url)) for url in blueprint.api_urls()]

@@ -37,7 +37,7 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
     """Run a whole cluster on loopback, which only the endpoints' VXLAN may leave."""
     with state.held(), closing(PortClaims()) as ports:
         if state.blueprint_file.exists():
-            blueprint = _with_free_ports(_resume(state, choices.store), ports)
+            blueprint = with_free_ports(_resume(state, choices.store), ports)
             if (kept := load_fabric(blueprint.fabric)) != fabric:
                 log.warning("the cluster resumes with its own fabric: change that with `tasuki fabric apply`")
                 fabric = kept
@@ -111,7 +111,7 @@ def _with_running_store_tls(blueprint: Blueprint, state: StateFolder) -> Bluepri
     return replace(blueprint, machines=machines, store_authority=tls.authority.read_text())
 
 
-def _with_free_ports(blueprint: Blueprint, ports: PortClaims) -> Blueprint:
+def with_free_ports(blueprint: Blueprint, ports: PortClaims) -> Blueprint:
     """Replace the ports that something else has taken since the cluster stopped, and keep all the others."""
     taken = []
     for name, process in blueprint.processes.items():

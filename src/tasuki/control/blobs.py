@@ -2,11 +2,11 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Set
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Set
 
 from cachetools import LRUCache
 
-from tasuki.rollout import AdminState, State, version_key
+from tasuki.rollout import AdminState, Release, State, tenancy, version_key
 from tasuki.store import Term
 
 CACHE_BYTES = 512 << 20
@@ -87,9 +87,20 @@ def _named_by(state: State) -> set[str]:
     return named
 
 
+def named_by_tenant(state: State, tenant: str) -> set[str]:
+    """Return the blobs of a tenant's kept versions and releases. Its deleted deployments do not count."""
+    own = {deployment.id: deployment for deployment in tenancy.deployments_of(state, tenant)}
+    documents = {version.document for version in state.versions.values() if version.deployment in own}
+    return documents.union(*(_named_by_builds(state.releases_of(each)) for each in own.values()))
+
+
 def _named_by_releases(state: State) -> set[str]:
+    return _named_by_builds(state.releases.values())
+
+
+def _named_by_builds(releases: Iterable[Release]) -> set[str]:
     named: set[str] = set()
-    for release in state.releases.values():
+    for release in releases:
         named.update((release.build.split, *release.build.programs, *release.build.banks))
         if release.build.catalog:
             named.add(release.build.catalog)

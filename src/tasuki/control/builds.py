@@ -68,10 +68,12 @@ def compile_version(
 ) -> Compiled | Refusal:
     """Split a request's program and its entries, or those `kept`. `blobs` are those of `blobs_needed`.
 
+    It does without any of those that is missing, since it is damaged in the store.
     `written_rows` counts, by table, the rows that writes have put beside the earlier builds' banks.
     """
     source = digest(request.program + read_settings(request.entries).encode())
-    previous = decode_split(blobs[job.earlier[-1].split]) if job.earlier else None
+    earlier_split = blobs.get(job.earlier[-1].split) if job.earlier else None
+    previous = decode_split(earlier_split) if earlier_split else None
 
     def load(without: tuple[str, ...]) -> tuple[Program, Entries]:
         program = load_program(request.program, request.entries, without=without)
@@ -199,9 +201,10 @@ def _fits_beside(
     A segment's tables are the source's, so the source stands in for it, which saves loading the segment.
     """
     written_here = {table: written_rows[table] for table in written_rows.keys() & segment.tables}
-    if bank == blobs[other_bank] and not written_here:
+    other = bank if digest(bank) == other_bank else blobs.get(other_bank)
+    if bank == other and not written_here:
         return True
-    return fit_together(program, bank, blobs[other_bank], written_here)
+    return other is not None and fit_together(program, bank, other, written_here)
 
 
 def _register(job: CompileJob, shape: RegisterShape, presets: Mapping[int, int] | None) -> Register:

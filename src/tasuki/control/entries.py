@@ -15,6 +15,7 @@ import structlog
 from tasuki.control.blobs import Blobs
 from tasuki.control.builds import catalog_of
 from tasuki.control.callers import commit_guard, require_token
+from tasuki.control.store_room import require_room
 from tasuki.control.workers import Workers
 from tasuki.digests import digest
 from tasuki.entries import MOST_UPDATES, Catalog, CheckedUpdate, Rejection, Schema, Update, View, read_write
@@ -243,6 +244,8 @@ class Entries:
             schema = writes.schema
             updates = await check(schema)
             if not is_charged:
+                if any(isinstance(each, CheckedUpdate) and each.body for each in updates):
+                    require_room(self._term, tenant)
                 is_charged = True
                 if wait_s := self._rates.wait_s(tenant or deployment.id, len(updates), time.monotonic()):
                     await asyncio.sleep(wait_s)

@@ -23,6 +23,7 @@ from tasuki.control.domain import Fleet
 from tasuki.control.entries import Entries
 from tasuki.control.request import Request, read_request
 from tasuki.control.settings import OrchestratorSettings
+from tasuki.control.store_room import require_room_for_version
 from tasuki.control.timings import EditTimings
 from tasuki.control.workers import Workers
 from tasuki.errors import DeposedError, NotFoundError, UnavailableError
@@ -361,8 +362,12 @@ class Leader:
     ) -> Compiled | Refusal:
         if document and document.request.digest != job.document:
             document = None  # A request that makes room has other deployments split too.
+        is_submitted = document is not None
         with self.blobs.reading(self.state):
-            earlier = {digest: await self.blobs.get(digest) for digest in blobs_needed(job)}
+            earlier = {}
+            for digest in blobs_needed(job):
+                with contextlib.suppress(NotFoundError):  # It is damaged, and this very edit may heal it.
+                    earlier[digest] = await self.blobs.get(digest)
             if document is None:
                 document = await self.read(job.name, await self.blobs.get(job.document), tenant)
                 document = replace(document, kept=await self._same_entries(job))
@@ -377,6 +382,9 @@ class Leader:
                 document.written_rows,
             )
             compiled = await self.workers.run(compiling, tenant, is_long=job.improve)
+            if is_submitted and isinstance(compiled, Compiled):
+                blobs = {**compiled.blobs, job.document: document.body}
+                require_room_for_version(self.term, self.state, tenant, blobs)
             if isinstance(compiled, Refusal) or document.revise is None:
                 return compiled
             if (revised := await document.revise(document, compiled)) is None:

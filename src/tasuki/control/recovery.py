@@ -2,10 +2,11 @@
 
 import time
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
+from tasuki import api
 from tasuki.control import ledger, schema
-from tasuki.fabric import Fabric, Reason
+from tasuki.fabric import Fabric
 from tasuki.rollout import State, restoring
 from tasuki.store import Backup
 
@@ -29,17 +30,20 @@ def losses(copy: Backup) -> list[Loss]:
     return [loss for loss in _possible_losses(state_of(copy)) if loss.digest not in sound]
 
 
-def misfits(copy: Backup, fabric: Fabric) -> list[Reason]:
-    """List why a copy cannot be restored onto this fabric."""
-    return restoring.misfits(restoring.restored(state_of(copy), fabric, after_serial=0, now_s=0.0), fabric)
-
-
 def ledger_after_restore(copy: Backup, fabric: Fabric, replaced: Mapping[str, bytes]) -> dict[str, bytes]:
-    """Return the ledger that takes the place of `replaced`. Running nodes take it for a later one."""
-    saved = state_of(copy)
+    """Return the ledger that takes the place of `replaced`. Running nodes take it for a later one.
+
+    The fabric stays as it is: the one in `replaced`, with any change that is under way, or else `fabric`.
+    A copy that does not fit it is refused.
+    """
+    saved, topology = state_of(copy), ledger.topology_of(replaced)
+    if topology:
+        fabric = replace(topology, drained_links=frozenset()).planned()
     state = restoring.restored(saved, fabric, after_serial=ledger.serial_of(replaced), now_s=time.time())
-    if topology := ledger.topology_of(replaced):  # The fabric stays as it is, whatever it was then.
+    if topology:
         state.set_topology(topology)
+    if reasons := [api.Reason.model_validate(each) for each in restoring.misfits(state, fabric)]:
+        raise api.RefusedError(f"The backup does not fit the fabric. {reasons[0].message}", reasons)
     values = {**schema.migrated(copy.values), **ledger.changes(saved, state)}
     return {key: value for key, value in values.items() if value is not None}
 

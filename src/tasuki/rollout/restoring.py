@@ -10,6 +10,7 @@ from dataclasses import replace
 from tasuki.fabric import Fabric, Reason
 from tasuki.place import Network, gate
 from tasuki.rollout import accounts
+from tasuki.rollout.hardware.misfits import conflicts_of_edit
 from tasuki.rollout.hardware.records import RETIREMENT
 from tasuki.rollout.room import occupancy
 from tasuki.rollout.situation import Observed, Situation
@@ -33,6 +34,9 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
         switches = tuple(switch for switch in request.switches if switch in fabric.switches)
         links = tuple((a, b) for a, b in request.links if b in fabric.neighbours.get(a, ()))
         state.maintenance[name] = replace(request, switches=switches, links=links)
+    for name, tenant in saved.tenants.items():
+        if tenant.endpoints:
+            state.tenants[name] = replace(tenant, endpoints=tenant.endpoints.intersection(fabric.endpoints))
     state.maintenance.pop(RETIREMENT, None)
     state.topologies, state.machines = {}, {}
     state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
@@ -40,12 +44,13 @@ def restored(saved: State, fabric: Fabric, *, after_serial: int, now_s: float) -
 
 
 def misfits(state: State, fabric: Fabric) -> list[Reason]:
-    """List why the deployments of a restored state could not run where they are placed."""
+    """List why the deployments of a restored state could not run as placed, now or after a change."""
     reasons = []
     deployments = [each for each in state.deployments.values() if each.target is not None]
     for deployment in deployments:
         for release in state.releases_of(deployment):
             reasons += _about(release, _missing_parts(release, fabric))
+            reasons += _about(release, conflicts_of_edit(state, release.chain, fabric))
     if reasons:
         return reasons
 

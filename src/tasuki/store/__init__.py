@@ -9,9 +9,9 @@ backends                   get, scan and compare-and-swap: all that SQLite and e
 ```
 """
 
-from tasuki.store.backends.interface import Store, TlsFiles
+from tasuki.store.backends.interface import Store, TlsFiles, Usage
 from tasuki.store.backends.urls import open_store
-from tasuki.store.backup import Backup, read_backup, read_store, repair, restore, write_backup
+from tasuki.store.backup import Backup, read_backup, read_ledger, read_store, repair, restore, write_backup
 from tasuki.store.election import Timing, campaign, current_leader
 from tasuki.store.term import Term
 
@@ -21,10 +21,12 @@ __all__ = [
     "Term",
     "Timing",
     "TlsFiles",
+    "Usage",
     "campaign",
     "current_leader",
     "open_store",
     "read_backup",
+    "read_ledger",
     "read_store",
     "repair",
     "restore",

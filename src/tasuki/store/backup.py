@@ -4,6 +4,7 @@ A copy does not trust the names of its blobs: it works them out from their conte
 missing one, and whoever knows which blobs the ledger needs can tell whether the copy is complete.
 """
 
+import asyncio
 import os
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Set
 from contextlib import asynccontextmanager, suppress
@@ -70,6 +71,11 @@ async def read_store(store: Store) -> Backup:
     )
 
 
+async def read_ledger(store: Store) -> dict[str, bytes]:
+    """Read the ledger alone, while the leader carries on. It is empty if there has never been one."""
+    return ledger.replay(await _records_at_one_instant(store, ledger.PREFIX)).values
+
+
 async def write_backup(backup: Backup, path: Path) -> None:
     """Replace the file in one step, and only by one that has been read back."""
     draft = path.with_name(f"{path.name}.partial")
@@ -106,14 +112,21 @@ async def restore(
     """Depose the leader, replace the whole ledger in one commit, and resign.
 
     The new ledger is the backup's, or what `ledger_after` gives when it is shown the one to be replaced.
+    That is tried out first, so that a restore which cannot go on leaves the leader in place.
     """
+    present = await read_ledger(store)
+    if ledger_after:
+        await asyncio.to_thread(ledger_after, present)
+    contents = backup.contents()
     async with _leading(store, above_epoch=backup.epoch) as term:
-        for base, content in backup.contents():
+        # In a thread, or the heartbeat would stall on a large blob, and an orchestrator take the lead back.
+        while blob := await asyncio.to_thread(next, contents, None):
+            base, content = blob
             [name] = await term.put_blobs([content])
             if base:
                 await term.shrink_blobs([(base, name)])
         replaced = await term.load()
-        values = ledger_after(replaced) if ledger_after else backup.values
+        values = await asyncio.to_thread(ledger_after, replaced) if ledger_after else backup.values
         await term.commit({**dict.fromkeys(replaced), **values})
 
 
@@ -136,14 +149,14 @@ async def _leading(store: Store, *, above_epoch: int = 0) -> AsyncIterator[Term]
         await term.resign()
 
 
-async def _records_at_one_instant(store: Store) -> dict[str, bytes]:
+async def _records_at_one_instant(store: Store, prefix: str = "") -> dict[str, bytes]:
     """One long scan would outlast the store's history. But a listing is quick, and a record never changes.
 
     If one is deleted before it has been read, the next listing leaves only what is new to read.
     """
     found: dict[str, bytes] = {}
     while True:
-        keys = await store.scan(KeyRange.under(""), keys_only=True)
+        keys = await store.scan(KeyRange.under(prefix), keys_only=True)
         by_record = groupby(keys, records.name_of)
         listed = {name: list(pieces) for name, pieces in by_record if records.is_whole(name, keys)}
         for name, pieces in listed.items():

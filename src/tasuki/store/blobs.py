@@ -9,6 +9,7 @@ blob takes its place.
 """
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import replace
@@ -40,6 +41,10 @@ class Blobs:
         self._whole = set(whole)
         self._partial = {name_and_base(record)[0] for record in found} - self._whole
         self._base_of = {name: base for name, base in whole.items() if base}
+        pieces = Counter(map(records.name_of, keys))
+        self._sizes = {
+            name_and_base(record)[0]: records.least_size(count) for record, count in pieces.items()
+        }
         self._unlike: set[tuple[str, str]] = set()
         self._put_since_sweep: set[str] = set()
         self._turn = asyncio.Lock()
@@ -68,6 +73,7 @@ class Blobs:
             for write in records.writes_for(packed):
                 await self._fence.write(write)
             self._whole.update(names)
+            self._sizes.update((name, len(compressed[name])) for name in missing)
             self._put_since_sweep.update(names)
         return names
 
@@ -82,6 +88,14 @@ class Blobs:
                     raise
             else:
                 return await asyncio.to_thread(_unpack, name, packed, base_content)
+
+    def stored_bytes(self, names: Set[str]) -> int:
+        """Sum what these take with their bases. Of those from earlier terms, only whole pieces count."""
+        bases = {self._base_of[name] for name in names if name in self._base_of}
+        return sum(self._sizes.get(name, 0) for name in bases.union(names))
+
+    def holds(self, name: str) -> bool:
+        return name in self._whole
 
     async def shrink(self, successions: Iterable[tuple[str, str]]) -> None:
         """No put waits for this: a blob that is being replaced exists throughout."""
@@ -105,6 +119,8 @@ class Blobs:
             await self._fence.write(Write(deletes=[_keys_of(name) for name in batch]))
             self._whole.difference_update(batch)
             self._partial.difference_update(batch)
+            for name in batch:
+                self._sizes.pop(name, None)
             self._base_of = {name: base for name, base in self._base_of.items() if name in self._whole}
 
     async def _not_seen_intact(self, contents: Mapping[str, bytes]) -> list[str]:
@@ -168,7 +184,7 @@ class Blobs:
         *writes, last = records.writes_for({_record(name, base): difference})
         for write in (*writes, replace(last, deletes=[records.keys_of(old_record)])):
             await self._fence.write(write)
-        self._base_of[name] = base
+        self._base_of[name], self._sizes[name] = base, len(difference)
         return True
 
 

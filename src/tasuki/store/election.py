@@ -113,7 +113,9 @@ async def _wait_for_vacancy(
                     return latest
         if silent_s >= timing.silence_s:
             return value
-        if is_gone and silent_s >= timing.silence_when_gone_s and await is_gone(head.address):
+        # A restore leads too, and has no address to probe.
+        may_probe = head.address and silent_s >= timing.silence_when_gone_s
+        if is_gone and may_probe and await is_gone(head.address):
             return value
         await asyncio.sleep(timing.poll_s)
         # Time in which the store or this process was stalled is not the leader's silence.

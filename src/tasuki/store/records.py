@@ -58,6 +58,11 @@ def name_of(key: str) -> str:
     return key.rpartition("/")[0]
 
 
+def least_size(pieces: int) -> int:
+    """Return the fewest bytes that a record of so many pieces takes."""
+    return (pieces - 1) * _PIECE_BYTES
+
+
 def is_whole(name: str, pairs: Mapping[str, bytes]) -> bool:
     return f"{name}/0" in pairs
 

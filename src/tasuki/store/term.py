@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 import structlog
 
 from tasuki.errors import DeposedError, UnavailableError
-from tasuki.store.backends.interface import Store, Write
+from tasuki.store.backends.interface import Store, Usage, Write
 from tasuki.store.blobs import Blobs
 from tasuki.store.fence import Fence
 from tasuki.store.ledger import Changes, Ledger
@@ -28,7 +28,7 @@ log = structlog.get_logger()
 class Term:
     """A method returns only if it took effect. Otherwise it raises `DeposedError`, as will all later calls.
 
-    Cancelling a caller does not cancel its write.
+    Cancelling a caller does not cancel its write. `usage` is the store's about a second ago, if it has said.
     """
 
     _ledger: Ledger
@@ -36,6 +36,7 @@ class Term:
 
     def __init__(self, store: Store, fence: Fence) -> None:
         self.epoch = fence.epoch
+        self.usage: Usage | None = None
         self._store = store
         self._fence = fence
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -55,6 +56,8 @@ class Term:
             raise
         self._start(self._repeat(_CHECKPOINT_PERIOD_S, self._ledger.checkpoint_if_due))
         self._start(self._repeat(COMPACT_PERIOD_S, self._compact))
+        self._start(self._repeat(COMPACT_PERIOD_S, self._measure))
+        self._start(self._measure())
 
     async def lost(self) -> None:
         """Wait until this term is known to be over."""
@@ -98,6 +101,13 @@ class Term:
     async def get_blob(self, digest: str) -> bytes:
         return await self._blobs.get(digest)
 
+    def holds_blob(self, digest: str) -> bool:
+        return self._blobs.holds(digest)
+
+    def stored_bytes(self, digests: Set[str]) -> int:
+        """Return the room that these blobs take at least, compressed, with what they share counted once."""
+        return self._blobs.stored_bytes(digests)
+
     async def shrink_blobs(self, successions: Iterable[tuple[str, str]]) -> None:
         """In each pair of digests the second probably resembles the first. Store what they share once.
 
@@ -126,6 +136,10 @@ class Term:
             await self._store.compact()
         except UnavailableError as error:
             log.warning("compaction failed", error=str(error))
+
+    async def _measure(self) -> None:
+        with suppress(UnavailableError):
+            self.usage = await self._store.usage()
 
     async def _repeat(self, period_s: float, chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
         while not self._fence.ended.is_set():

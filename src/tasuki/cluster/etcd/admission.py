@@ -12,6 +12,8 @@ that it could be part of lacks a write:
 2. Or its own log is the longest.
 3. Or its log is the second longest, and the shortest is held back too. It can then pair only with the
    longest, and catches up from it. The shortest follows by rule 1.
+4. Or a third member keeps crashing as it starts. That one has the bad disk, so the other two hold every write
+   between them. It returns by rule 1 alone.
 
 The first rule is for a single member's return, and `member` applies it. The others, here, are for a
 restart of all three.
@@ -31,6 +33,7 @@ class Standing:
 
     position: LogPosition
     in_doubt: bool
+    is_failing: bool = False
 
     @property
     def has_had_a_leader(self) -> bool:
@@ -41,6 +44,9 @@ def may_vote(name: str, standings: Mapping[str, Standing]) -> bool:
     """Given the standings of all three."""
     if not any(standing.has_had_a_leader for standing in standings.values()):
         return True
+    sound = [member for member, standing in standings.items() if not standing.is_failing]
+    if len(sound) == len(standings) - 1 and all(standings[member].has_had_a_leader for member in sound):
+        return name in sound
     shortest, second, longest = sorted(standings, key=lambda member: (standings[member].position, member))
     if standings[name].position == standings[longest].position:
         return True

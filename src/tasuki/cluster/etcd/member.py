@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import socket
 import sys
+import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
@@ -27,6 +28,9 @@ _MOST_ASKERS = 64
 _WITNESS_TIMEOUT_S = 5.0
 _RETRY_PAUSE_S = 0.1
 _COMPLAIN_EVERY_S = 10.0
+_CRASHES_OF_A_BAD_DISK = 3
+"""So many in a row, each within `_STEADY_AFTER_S` of its start."""
+_STEADY_AFTER_S = 60.0
 
 _TUNING = {
     "heartbeat-interval": 50,
@@ -64,6 +68,8 @@ class Member:
         self._seal_at_start: _Identity | None = None
         self._trusted_disk: _Identity | None = None
         self._running = False
+        self._started_s = 0.0
+        self._early_crashes = 0
         self.command = (etcd, "--config-file", str(self._settings_file))
 
     async def admit(self, release: Callable[[], None]) -> None:
@@ -87,12 +93,14 @@ class Member:
 
     def note_running(self) -> None:
         self._seal_at_start = _identify([self._seal])
-        self._running = True
+        self._running, self._started_s = True, time.monotonic()
 
     def note_exit(self, *, crashed: bool) -> None:
         """A disk is trusted if its etcd was killed, and it is still the disk that etcd was started on."""
         if self._running:
             self._running, self._trusted_disk = False, None
+            is_early = crashed and time.monotonic() < self._started_s + _STEADY_AFTER_S
+            self._early_crashes = self._early_crashes + 1 if is_early else 0
             if not crashed and self._seal_at_start == _identify([self._seal]):
                 self.vouch_for_disk()
 
@@ -146,6 +154,8 @@ class Member:
         while True:
             with suppress(UnavailableError):
                 await self._see_others_catch_up()
+                if self._early_crashes == _CRASHES_OF_A_BAD_DISK:
+                    self._set_disk_aside()
                 return False
             with suppress(OSError, msgspec.DecodeError):
                 standings = {name: await self._ask_witness(name) for name in [self._name, *self._others]}
@@ -157,6 +167,17 @@ class Member:
                 complain_at += _COMPLAIN_EVERY_S
                 log.warning("a store member waits to hear from both others", name=self._name)
             await asyncio.sleep(_RETRY_PAUSE_S)
+
+    def _set_disk_aside(self) -> None:
+        """Start afresh, now that both others are known to hold every write. The old files are kept."""
+        aside = self._disk / "damaged"
+        try:
+            shutil.rmtree(aside, ignore_errors=True)
+            (self._disk / "member").rename(aside)
+        except OSError as error:
+            log.error("a store member's files cannot be set aside", name=self._name, error=str(error))
+        else:
+            log.warning("a store member keeps crashing, and starts afresh", name=self._name, old_files=aside)
 
     async def _see_others_catch_up(self) -> None:
         """Rule 1. The two then swap the lead, since a leader never resends what it was once told is saved."""
@@ -202,7 +223,8 @@ class Member:
     async def _standing(self) -> Standing:
         # In this order, a member that is still in doubt cannot have moved since its position was read.
         position = await asyncio.to_thread(log_position, self._disk)
-        return Standing(position, self._in_doubt())
+        is_failing = not self._running and self._early_crashes >= _CRASHES_OF_A_BAD_DISK
+        return Standing(position, self._in_doubt(), is_failing)
 
     def _in_doubt(self) -> bool:
         if self._running:

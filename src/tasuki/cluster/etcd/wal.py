@@ -33,6 +33,14 @@ def log_files(data: Path) -> list[Path]:
 
 
 def log_position(data: Path) -> LogPosition:
+    """A log that cannot be read counts as empty. etcd will not start on it either."""
+    try:
+        return _last_position(data)
+    except (IndexError, KeyError, OSError):
+        return LogPosition()
+
+
+def _last_position(data: Path) -> LogPosition:
     snapshot = LogPosition()
     for path in reversed(log_files(data)):
         entry = None

@@ -49,8 +49,19 @@ def advance(blueprint: Blueprint, reported: Mapping[str, Sequence[str]]) -> Blue
 
 
 def resumed(from_file: Blueprint, last: Blueprint) -> Blueprint:
-    """Return what a machine starts with, given a cluster file and the blueprint that it last ran."""
-    kept = replace(_showing(from_file, last.secrets()), also_accepted=last.also_accepted)
+    """Return what a machine starts with, given a cluster file and the blueprint that it last ran.
+
+    A folder may be from several rotations ago. It then accepts the file's secrets, and changes to them if the
+    other machines have them. If none has, the file was the wrong one, and the next start forgets it.
+    """
+    other = last.also_accepted
+    if from_file.secrets_number > last.secrets_number + 1:
+        other = from_file.secrets()
+    elif other and other.number > last.secrets_number + 1:
+        other = None
+    elif other and other.number < last.secrets_number < from_file.secrets_number:
+        other = None  # The folder is from the last step of the rotation before the file's.
+    kept = replace(_showing(from_file, last.secrets()), also_accepted=other)
     return begin(kept, from_file) if from_file.secrets_number > last.secrets_number else kept
 
 

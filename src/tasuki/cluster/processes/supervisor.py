@@ -41,6 +41,7 @@ class Supervisor:
     """Whoever starts or stops a process holds that name's turn. New ones come from the last fork server.
 
     `first_death` names the first process to end unasked, and `unfit` one that cannot work with the store.
+    The store does without any one of its members, so the first of those does not count.
     """
 
     def __init__(
@@ -67,6 +68,7 @@ class Supervisor:
         self._lives: dict[str, Life] = {}
         self._nodes: dict[int, Child] = {}
         self._stopped: set[str] = set()
+        self._members_that_died: set[str] = set()
         self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._api_ports: dict[str, socket.socket] = {}
         self._announced = False
@@ -261,7 +263,9 @@ class Supervisor:
         if name in self._stopped or self._latest.get(name) is not child:
             return
         log.warning("a process ended", name=name, pid=child.pid, code=code, log=self._state.log_file(name))
-        if not self.first_death.done():
+        if name in self._members:
+            self._members_that_died.add(name)
+        if not self.first_death.done() and self._members_that_died != {name}:
             self.first_death.set_result(name)
         if code == INCOMPATIBLE_EXIT_CODE:
             if not self.unfit.done():

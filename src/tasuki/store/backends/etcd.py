@@ -2,15 +2,21 @@
 
 A call that etcd took just before its leader failed hangs for many seconds. So deadlines are short, and
 a call moves on to the next member. That is safe because every call here can be repeated.
+
+Once a member's file has reached its quota, etcd raises an alarm, and takes no write until that is lifted.
+Whoever meets it compacts the history, has each member shrink its file, and lifts it.
 """
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
+
+import structlog
 
 from tasuki.errors import UnavailableError
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
-from tasuki.store.backends.interface import KeyRange, TlsFiles, Write
+from tasuki.store.backends.interface import KeyRange, TlsFiles, Usage, Write
 
 _PREFIX = b"tasuki/"
 _SHORTEST_DEADLINE_S = 0.4
@@ -18,6 +24,12 @@ _LONGEST_DEADLINE_S = 3.0
 _SLOWEST_BYTES_PER_S = 1 << 20
 _PAGE_KEYS = 128
 _PAGE_ALLOWANCE_S = 1.0
+_DEFAULT_QUOTA_BYTES = 2 << 30
+_NO_SPACE = "database space exceeded"
+_SHRINKING_TAKES_S = 600.0
+_SHRINK_AGAIN_AFTER_S = 5.0
+
+log = structlog.get_logger()
 
 
 class EtcdStore:
@@ -28,6 +40,8 @@ class EtcdStore:
         self._deadline_s = _SHORTEST_DEADLINE_S
         self._revision_to_compact = 0
         self._scans_under_way = 0
+        self._quota_bytes: int | None = None
+        self._recovery: asyncio.Task[None] | None = None
 
     async def get(self, key: str) -> bytes | None:
         return _only_value(await self._call("KV/Range", messages.RangeRequest(key=_encode(key))))
@@ -79,6 +93,13 @@ class EtcdStore:
         answers = zip(self._addresses, await asyncio.gather(*calls, return_exceptions=True), strict=True)
         return [address for address, answer in answers if isinstance(answer, Exception)]
 
+    async def usage(self) -> Usage:
+        status = await self._call("Maintenance/Status", messages.StatusRequest())
+        if self._quota_bytes is None:
+            quota_bytes = await self._members[self._preferred].quota_bytes(timeout_s=_LONGEST_DEADLINE_S)
+            self._quota_bytes = quota_bytes or _DEFAULT_QUOTA_BYTES
+        return Usage(status.dbSizeInUse, self._quota_bytes)
+
     async def compact(self) -> None:
         """Forget the history from before the last call, unless a scan of ours may still be reading it."""
         if self._scans_under_way:
@@ -88,7 +109,28 @@ class EtcdStore:
         if 0 < earlier < now:
             await self._call("KV/Compact", messages.CompactionRequest(revision=earlier))
 
+    async def _recover_from_alarm(self) -> None:
+        """Give back the room that is no longer used. If that is too little, a write raises it again."""
+        log.warning("etcd is full, and is being compacted and defragmented")
+        with suppress(UnavailableError):  # It may be compacted so far already.
+            now = (await self._call("KV/Range", messages.RangeRequest(key=_PREFIX))).header.revision
+            compaction = messages.CompactionRequest(revision=now, physical=True)
+            await self._call("KV/Compact", compaction, allowance_s=_LONGEST_DEADLINE_S)
+        for member in self._members:
+            with suppress(UnavailableError):
+                shrinking = messages.DefragmentRequest()
+                await member.call("Maintenance/Defragment", shrinking, timeout_s=_SHRINKING_TAKES_S)
+        with suppress(UnavailableError):
+            alarms = messages.AlarmRequest
+            for raised in (await self._call("Maintenance/Alarm", alarms(action=alarms.GET))).alarms:
+                if raised.alarm == messages.NOSPACE:
+                    lifting = alarms(action=alarms.DEACTIVATE, memberID=raised.memberID, alarm=raised.alarm)
+                    await self._call("Maintenance/Alarm", lifting)
+        await asyncio.sleep(_SHRINK_AGAIN_AFTER_S)
+
     async def close(self) -> None:
+        if self._recovery:
+            self._recovery.cancel()
         for member in self._members:
             member.close()
 
@@ -105,6 +147,10 @@ class EtcdStore:
                 self._preferred = index
                 self._deadline_s = max(_SHORTEST_DEADLINE_S, self._deadline_s * 0.9)
                 return reply
+        if any(_NO_SPACE in failure for failure in failures) and (
+            not self._recovery or self._recovery.done()
+        ):
+            self._recovery = asyncio.create_task(self._recover_from_alarm())
         # The members may be slow rather than dead, and must then be given the time that they need.
         self._deadline_s = min(_LONGEST_DEADLINE_S, deadline_s * 1.5)
         raise UnavailableError(" ".join(failures))

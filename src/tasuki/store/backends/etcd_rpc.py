@@ -1,9 +1,11 @@
 """Calls to one etcd member: aetcd's messages over grpclib, and only those that etcd 3.4 to 3.6 share."""
 
 import asyncio
+import re
 import ssl
 from typing import Any
 
+import httpx
 from aetcd.rpc import rpc_pb2
 from grpclib.client import UnaryUnaryMethod
 from grpclib.exceptions import GRPCError
@@ -16,6 +18,8 @@ from tasuki.store.backends.interface import TlsFiles
 
 messages: Any = rpc_pb2
 
+_QUOTA = re.compile(r"^etcd_server_quota_backend_bytes (\d\S*)$", re.MULTILINE)
+
 
 class EtcdConnection:
     """Connects when first used, and afresh after a failure, since a dead peer may never say goodbye."""
@@ -23,6 +27,7 @@ class EtcdConnection:
     def __init__(self, address: str, tls: TlsFiles | None) -> None:
         host, port = host_and_port(address, "The etcd member")
         self._address = address
+        self._tls = tls
         self._channel = _RotatingChannel(host, port, tls)
 
     async def call(self, method: str, request: Any, *, timeout_s: float) -> Any:
@@ -37,6 +42,17 @@ class EtcdConnection:
         except CONNECTION_FAILURES as error:
             self.close()
             raise UnavailableError(f"etcd at {self._address} did not answer: {error!r}.") from error
+
+    async def quota_bytes(self, *, timeout_s: float) -> int | None:
+        """Read the most that it will store from its metrics, since no call tells. None if it shows none."""
+        url = f"{'https' if self._tls else 'http'}://{self._address}/metrics"
+        try:
+            verify = _context(self._tls, "http/1.1") if self._tls else False
+            async with httpx.AsyncClient(verify=verify, trust_env=False, timeout=timeout_s) as client:
+                found = _QUOTA.search((await client.get(url)).text)
+        except (httpx.HTTPError, OSError) as error:
+            raise UnavailableError(f"etcd at {self._address} did not answer: {error!r}.") from error
+        return int(float(found[1])) if found else None
 
     def close(self) -> None:
         self._channel.close()
@@ -54,8 +70,8 @@ class _RotatingChannel(GrpcChannel):
         return await super()._create_connection()
 
 
-def _context(tls: TlsFiles) -> ssl.SSLContext:
+def _context(tls: TlsFiles, protocol: str = "h2") -> ssl.SSLContext:
     context = ssl.create_default_context(cafile=tls.authority)
     context.load_cert_chain(tls.certificate, tls.key)
-    context.set_alpn_protocols(["h2"])
+    context.set_alpn_protocols([protocol])
     return context

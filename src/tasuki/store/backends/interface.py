@@ -41,6 +41,14 @@ class Write:
     deletes: Sequence[KeyRange] = ()
 
 
+@dataclass(frozen=True, slots=True)
+class Usage:
+    """How much a store holds, and how much it can. Room that deletions have freed does not count as used."""
+
+    used_bytes: int
+    capacity_bytes: int
+
+
 class Store(Protocol):
     """Every call is linearizable, and ends within seconds.
 
@@ -64,6 +72,8 @@ class Store(Protocol):
 
     async def silent_members(self, timeout_s: float) -> list[str]:
         """Return the addresses of the members that do not answer, or that are cut off from a quorum."""
+
+    async def usage(self) -> Usage: ...
 
     async def compact(self) -> None:
         """Free the room that deleted and overwritten values take."""

@@ -1,6 +1,7 @@
 """The store as one SQLite file, which the processes of one machine may share."""
 
 import asyncio
+import shutil
 import sqlite3
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from tasuki.errors import UnavailableError
-from tasuki.store.backends.interface import KeyRange, Write
+from tasuki.store.backends.interface import KeyRange, Usage, Write
 
 T = TypeVar("T")
 
@@ -59,6 +60,17 @@ class SqliteStore:
     async def silent_members(self, timeout_s: float) -> list[str]:
         return []
 
+    async def usage(self) -> Usage:
+        """It can hold whatever its disk has room for."""
+
+        def measure(database: sqlite3.Connection) -> Usage:
+            query = "SELECT * FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
+            pages, free_pages, page_bytes = database.execute(query).fetchone()
+            free_bytes = shutil.disk_usage(self._path.parent).free
+            return Usage((pages - free_pages) * page_bytes, pages * page_bytes + free_bytes)
+
+        return await self._run(measure)
+
     async def compact(self) -> None:
         await self._run(lambda database: database.executescript("PRAGMA incremental_vacuum"))
 
@@ -75,7 +87,7 @@ class SqliteStore:
                 self._connection = sqlite3.connect(self._path, _LOCK_TIMEOUT_S, isolation_level=None)
                 self._connection.executescript(_SET_UP)
             return work(self._connection)
-        except sqlite3.Error as error:
+        except (sqlite3.Error, OSError) as error:
             self._disconnect()
             raise UnavailableError(f"The store {self._path} failed: {error}.") from error
 

@@ -1,0 +1,15 @@
+# One damaged etcd disk of three kept the cluster from starting
+
+**Seen.** With one member's database cut short, `tasuki up` exited with 1 and a Go trace.
+
+**Cause.** Any first death during the start was fatal. Behind that, a member whose log is shorter than the others' waited for
+both to answer, which the damaged one never does.
+
+**Fix.** The death of one member is not fatal. One that crashes three times in a row as it starts is taken for the one bad
+disk, and the other two may vote without it. Once both hold every write, its files are set aside and it starts afresh. A log
+that cannot be parsed counts as empty.
+
+**Test.** `tests/cluster/test_store_members.py`, `test_a_member_whose_disk_is_damaged…`.
+
+**Cost.** If one member keeps crashing and a second returns with an old disk, the store now runs, and may lack writes. That
+is two bad disks at once, which was never covered, but it used to wait.
