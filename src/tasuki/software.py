@@ -12,9 +12,12 @@ from dataclasses import dataclass
 from tasuki import __version__
 from tasuki.errors import IncompatibleError
 
-PROTOCOL = 1
-OLDEST_PROTOCOL = 1
+PROTOCOL = 2
+OLDEST_PROTOCOL = 2
 SCHEMA = 4
+
+NO_COMMON_PROTOCOL = "Go by way of a version that speaks both."
+"""How a refusal for the protocol ends. Earlier versions say just the same, so it must not change."""
 
 INCOMPATIBLE_EXIT_CODE = 78
 """A process that ends so would only end so again, and is not restarted."""
@@ -36,7 +39,7 @@ class Software:
                 raise IncompatibleError(
                     f"Tasuki {self.version} speaks protocols {self.oldest_protocol} to {self.protocol}, and "
                     f"{where} runs Tasuki {peer.version}, which speaks {peer.oldest_protocol} to "
-                    f"{peer.protocol}. Go by way of a version that speaks both."
+                    f"{peer.protocol}. {NO_COMMON_PROTOCOL}"
                 )
         if store_schema > self.store_schema:
             raise IncompatibleError(

@@ -40,6 +40,15 @@ def trace(rig, name, frame=FRAME):
     return rig.client.trace(name, api.TraceRequest(port=1, frame=frame.hex()))
 
 
+def test_a_trace_follows_the_copy_that_is_delivered(rig):
+    flooding = samples.running(p4.Assign(p4.Field(p4.STANDARD_METADATA, "mcast_grp"), p4.Const(1)))
+    replicas = [{"egress_port": port, "instance": 1} for port in (9, 2)]
+    groups = {"multicast_group_entries": [{"multicast_group_id": 1, "replicas": replicas}]}
+    rig.deploy("flood", rig.vni(), program=json.loads(p4.dump_program(flooding)), entries=groups)
+    found = trace(rig, "flood")
+    assert (found.out_port, found.drop) == (2, None)
+
+
 def test_a_trace_ends_as_the_real_packet_does(rig):
     with socket.socket(type=socket.SOCK_DGRAM) as host:
         host.bind(("127.0.0.1", 0))

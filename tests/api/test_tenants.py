@@ -127,6 +127,14 @@ def test_deployments_are_bounded_even_if_submitted_side_by_side(rig):
     assert sorted(answer.status_code for answer in answers) == [201, 429, 429]
 
 
+def test_a_plan_meets_the_quota_of_deployments_as_the_request_would(rig):
+    vni = rig.vni()
+    acme = rig.http(rig.add_tenant("acme", vni, most_deployments=1))
+    assert acme.put("/v1/deployments/first", content=body(vni)).status_code == 201
+    assert acme.post("/v1/deployments/first/plan", content=body(vni)).status_code == 200
+    assert acme.post("/v1/deployments/second/plan", content=body(vni + 2)).status_code == 429
+
+
 def test_a_repeated_key_gets_its_answer_although_the_request_would_now_be_turned_down(rig):
     vni, key = rig.vni(), {"Idempotency-Key": "k"}
     acme = rig.http(rig.add_tenant("acme", vni, most_deployments=1))

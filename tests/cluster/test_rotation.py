@@ -62,7 +62,7 @@ def test_a_folder_from_before_several_rotations_catches_up_with_the_present_file
 
 
 def test_a_start_with_a_file_that_is_too_new_is_undone_by_one_with_the_right_file():
-    assert rotation.resumed(OLD, rotation.resumed(with_new_secrets(NEW), OLD)) == OLD
+    assert rotation.resumed(OLD, rotation.resumed(with_new_secrets(NEW), OLD)).labels() == OLD.labels()
 
 
 async def test_a_supervisor_whose_token_has_ended_asks_with_the_new_one():

@@ -4,7 +4,7 @@ import pytest
 import yaml
 
 from tasuki.errors import InputError
-from tasuki.fabric import dump_fabric, dump_service, load_fabric, load_service
+from tasuki.fabric import dump_fabric, dump_service, load_fabric, load_service, parse_document
 from tasuki.workload import clos
 
 FABRIC = clos()
@@ -82,3 +82,15 @@ def test_a_bad_service_is_rejected_by_place(spoil, message):
 def test_broken_text_is_an_input_error(text):
     with pytest.raises(InputError):
         load_fabric(text)
+
+
+@pytest.mark.parametrize(
+    "text", ["52:54:00:12:34:56", "1:2:3:4:5:6:7:8", "010", "no", "2027-01-05", "1:30.5"]
+)
+def test_yaml_keeps_as_text_what_only_its_old_rules_take_for_something_else(text):
+    assert parse_document(f"key: {text}".encode(), "It") == {"key": text}
+
+
+def test_yaml_has_its_usual_numbers_and_words():
+    values = parse_document(b"key: [0, -7, 1_000, 0x1F, 0o17, 0b11, 0.5, 1.0e+3, true, null]\nnone:", "It")
+    assert values == {"key": [0, -7, 1000, 31, 15, 3, 0.5, 1000.0, True, None], "none": None}

@@ -139,6 +139,7 @@ def test_a_version_that_cannot_work_with_its_peers_says_so_and_changes_nothing(t
         before = machines["c"].processes()
         code, printed = alien.run("upgrade", "--state", tmp_path / "c")
         assert (code, "Go by way of a version that speaks both" in printed) == (1, True)
+        assert "make a planned stop" in printed
         code, printed = alien.run(
             "up", "--cluster", tmp_path / "file", "--machine", "c", "--state", tmp_path / "d"
         )

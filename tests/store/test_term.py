@@ -272,7 +272,7 @@ async def test_a_blob_is_read_though_its_base_is_replaced_and_swept_meanwhile(st
     class Slow:
         """Between a reader's first record and its second, the leader moves on."""
 
-        get, swap, compact, is_armed = store.get, store.swap, store.compact, False
+        get, swap, compact, usage, is_armed = store.get, store.swap, store.compact, store.usage, False
 
         async def scan(self, keys, *, keys_only=False):
             found = await store.scan(keys, keys_only=keys_only)

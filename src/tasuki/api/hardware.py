@@ -75,7 +75,7 @@ class Machine(Document):
     """Of its supervisor. During an upgrade, the `outdated` processes run an earlier one."""
     outdated: tuple[str, ...]
     is_upgrading: bool
-    secrets: tuple[str, ...]
+    secrets: tuple[str, ...] = ()
     """The label of the secrets that it shows, and during a rotation that of those which it also accepts."""
     waiting_for: str | None
     """What its restarts wait for. Null if there are none."""

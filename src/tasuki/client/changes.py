@@ -1,12 +1,13 @@
 """What differs between two versions of a deployment, by meaning and not by text."""
 
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from dataclasses import dataclass, fields, replace
 from typing import Any, Literal, TypeVar
 
 import msgspec
 
-from tasuki import p4
+from tasuki import api, p4
 from tasuki.client.client import Client
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Service, read_service
@@ -19,6 +20,7 @@ _TABLE_PARTS = {
     "keys": "keys",
     "actions": "actions",
     "default": "default action",
+    "const_default": "const default action",
     "max_size": "size",
     "const_entries": "const entries",
     "selector": "selector",
@@ -27,7 +29,7 @@ _TABLE_PARTS = {
     "has_idle_timeouts": "idle time-outs",
 }
 _AMONG_THE_ROWS = ("multicast_group_entries", "clone_session_entries")
-_PROGRAM_PARTS = ("headers", "parser", "deparser", "checksums")
+_PROGRAM_PARTS = ("headers", "parser", "deparser", "checksums", "stacks", "errors", "aliases")
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,26 +50,50 @@ def changes_from_live(client: Client, name: str, body: bytes) -> list[Change]:
         return []
     present = msgspec.json.decode(client.document(name, latest.number))
     if wanted.get("keep_entries"):
-        present["entries"] = wanted["entries"] = None
-    elif latest.writes or present.get("keep_entries"):
-        rows = client.entries(name).table_entries
-        given = {
-            key: part for key, part in (present.get("entries") or {}).items() if key not in _AMONG_THE_ROWS
-        }
-        present["entries"] = given | {"table_entries": rows}
-    return changes(present, wanted)
+        return changes(present, wanted, keeps_entries=True)
+    if not (latest.writes or present.get("keep_entries")):
+        return changes(present, wanted)
+
+    # Some present rows cannot be said in a file, such as one whose group is empty. They all go.
+    tables = p4.load_program(present["program"], present.get("entries")).tables()
+    rows, unsayable = [], Counter[str]()
+    for row in client.entries(name).table_entries:
+        if row["table"] in tables and row.get("actions") != []:
+            rows.append(row)
+        else:
+            unsayable[row["table"]] += 1
+    found = changes(present, wanted, old_rows=rows)
+    for table, count in sorted(unsayable.items()):
+        found.append(Change("~", f"entries of {table}", f"{count:,} that a controller wrote are replaced"))
+    return found
 
 
-def changes(old: Document, new: Document) -> list[Change]:
-    """List the differences in program, entries and ports between two documents, with both given inline."""
+def changes(
+    old: Document, new: Document, *, keeps_entries: bool = False, old_rows: list[api.Row] | None = None
+) -> list[Change]:
+    """List the differences in program, entries and ports between two documents, with both given inline.
+
+    If the new one `keeps_entries`, only its new tables take its rows, and its settings add to the old ones.
+    `old_rows` are what the old one's tables hold by now.
+    """
     programs = [p4.load_program(each["program"], each.get("entries")) for each in (old, new)]
-    entries = (
-        p4.load_entries(old.get("entries"), programs[0]),
-        p4.load_entries(new.get("entries"), programs[1]),
-    )
+    settings = [p4.read_settings(each.get("entries")) for each in (old, new)]
+    old_file = old.get("entries") or {}
+    if old_rows is not None:
+        old_file = {key: part for key, part in old_file.items() if key not in _AMONG_THE_ROWS}
+        old_file["table_entries"] = old_rows
+    before, after = p4.load_entries(old_file, programs[0]), p4.load_entries(new.get("entries"), programs[1])
+    if keeps_entries:
+        added_tables = programs[1].tables().keys() - programs[0].tables().keys()
+        before = p4.Entries(
+            {}, {name: before.presets[name] for name in before.presets.keys() & after.presets}
+        )
+        after = after.restrict(added_tables, after.presets)
+        settings[1] = settings[0].overridden_by(settings[1])
     return [
-        *_of_programs(*programs),
-        *_of_entries(*entries),
+        *_of_programs(*(p4.load_program(each["program"]) for each in (old, new))),
+        *_of_entries(before, after),
+        *_of_settings(*settings),
         *_of_services(read_service(old), read_service(new)),
     ]
 
@@ -120,17 +146,48 @@ def _table_differences(old: p4.Table, new: p4.Table) -> list[str]:
 
 def _outline(pipeline: p4.Pipeline) -> list[object]:
     """Describe a pipeline without the names that p4c made up, and without the insides of named tables."""
-    position = {name: index for index, name in enumerate(pipeline.nodes)}
-    outline: list[object] = []
+    position: dict[str | None, int] = {name: index for index, name in enumerate(pipeline.nodes)}
+    outline: list[object] = [position.get(pipeline.start)]
     for node in pipeline.nodes.values():
         if isinstance(node, p4.Conditional):
-            content: object = node.condition
+            outline.append((node.condition, position.get(node.true_next), position.get(node.false_next)))
         elif node.keys:
-            content = node.name
+            outline.append((node.name, _exits(node, position)))
         else:
-            content = [replace(action, name="") for action in node.actions]
-        outline.append((content, [position.get(successor or "") for successor in node.successors]))
+            outline.append((_nameless(node), _exits(node, position)))
     return outline
+
+
+def _exits(table: p4.Table, position: Mapping[str | None, int]) -> object:
+    """Say which outcome of a table leads to which position."""
+    match table.next:
+        case p4.ByHit(hit, miss):
+            return {"hit": position.get(hit), "miss": position.get(miss)}
+        case p4.ByAction(targets, no_action):
+            places = [position.get(target) for _, target in targets]
+            if len(set(places)) == 1 and (table.default or position.get(no_action) == places[0]):
+                return places[0]
+            names = [action if table.keys else "" for action, _ in targets]
+            return list(zip(names, places, strict=True)), position.get(no_action)
+        case following:
+            return position.get(following)
+
+
+def _nameless(table: p4.Table) -> p4.Table:
+    """Return a table that has no key with its actions numbered, and with no name and no successor."""
+    numbers = {action.name: str(number) for number, action in enumerate(table.actions)}
+    actions = tuple(replace(action, name=numbers[action.name]) for action in table.actions)
+    default = replace(table.default, action=numbers[table.default.action]) if table.default else None
+    return replace(table, name="", actions=actions, default=default, next=None)
+
+
+def _of_settings(old: p4.Settings, new: p4.Settings) -> Iterator[Change]:
+    def differences(before: object, after: object) -> list[str]:
+        return [] if before == after else ["other values"]
+
+    yield from _compare(old.value_sets, new.value_sets, "value set", differences)
+    yield from _compare(old.crcs, new.crcs, "CRC", differences)
+    yield from _compare(dict.fromkeys(old.digests), dict.fromkeys(new.digests), "digest", differences)
 
 
 def _of_entries(old: p4.Entries, new: p4.Entries) -> Iterator[Change]:
@@ -144,6 +201,8 @@ def _of_entries(old: p4.Entries, new: p4.Entries) -> Iterator[Change]:
             "changed": sum(was[key] != now[key] for key in was.keys() & now.keys()),
         }
         details = [f"{count:,} {what}" for what, count in counts.items() if count]
+        if [key for key in was if key in now] != [key for key in now if key in was]:
+            details.append("another order among those of equal priority")
         if before.default != after.default:
             details.append("another default action")
         if details:

@@ -23,12 +23,16 @@ from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError
 from tasuki.fabric import Fabric, dump_fabric, load_fabric
-from tasuki.software import THIS_SOFTWARE
+from tasuki.software import NO_COMMON_PROTOCOL, THIS_SOFTWARE
 from tasuki.wire.directory import Address
 
 _IDLE_S, _BUSY_S = 1.0, 0.1
 _ANSWER_WITHIN_S = 3.0
 _LISTENS_WITHIN_S = 30.0
+_BY_A_PLANNED_STOP = (
+    "If there is none, make a planned stop: run the old version's `tasuki cluster stop`, end `tasuki up` on "
+    "every machine, and start this version on the same state folders."
+)
 _SOFTWARE = api.Software(**asdict(THIS_SOFTWARE))
 
 log = structlog.get_logger()
@@ -74,7 +78,8 @@ async def check_software(client: httpx.AsyncClient, blueprint: Blueprint, machin
     """Raise if this version cannot work in the cluster. Say whether there was a leader to ask."""
     answer = await ask_leader(client, blueprint, "POST", f"/v1/machines/{machine}/plan", _SOFTWARE)
     if answer is not None and not answer.is_success:
-        raise ConflictError(api.Problem.model_validate_json(answer.content).detail)
+        why = api.Problem.model_validate_json(answer.content).detail
+        raise ConflictError(f"{why} {_BY_A_PLANNED_STOP}" if why.endswith(NO_COMMON_PROTOCOL) else why)
     return answer is not None
 
 

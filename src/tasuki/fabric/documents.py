@@ -12,6 +12,7 @@ from tasuki.addresses import host_and_port
 from tasuki.errors import InputError
 from tasuki.fabric.service import MOST_PASSES, NO_VNI, Demand, Port, Service
 from tasuki.fabric.topology import Endpoint, Fabric, Link, Switch, SwitchModel
+from tasuki.fabric.yaml_scalars import load_yaml
 
 _DROP_PORT = 511
 _MOST = 1 << 31
@@ -103,7 +104,7 @@ def parse_document(text: bytes, what: str) -> Mapping[str, Any]:
         if text.lstrip().startswith((b"{", b"[")):
             raise InputError(f"{what} is not valid JSON: {error}.") from error
         try:
-            document = yaml.safe_load(text)
+            document = load_yaml(text)
         except (yaml.YAMLError, ValueError, RecursionError) as yaml_error:
             raise InputError(f"{what} is neither JSON nor YAML: {yaml_error}.") from yaml_error
     if not isinstance(document, dict):

@@ -185,6 +185,7 @@ class Admission:
     def dry_run(self, submission: Submission) -> Procedure[Proposal | Refusal]:
         """Do all that `submit` does, but store nothing."""
         edit = self._edit(submission)
+        self._check_quota(submission)
         subject, tried = _subject(edit, submission), []
 
         def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:

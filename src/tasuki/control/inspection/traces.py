@@ -106,14 +106,17 @@ def _narrated(
     route: api.Trace, narrator: Narrator, copies: list[Passes], switches: list[dict[str, str]]
 ) -> api.Trace:
     """Add the steps of the copy that took this route, and why the first is dropped if that is another."""
-    passes = next((each for each in copies if not each[-1].dropped), copies[0])
+    kept = [each for each in copies if not each[-1].dropped]
+    passes = next((each for each in kept if each[-1].port == route.out_port), (kept or copies)[0])
     steps: list[api.TraceStep] = []
     for number, outcome in enumerate(passes):
         if number:
             steps.append(api.TraceStep(kind="replication", text=f"pass {number + 1}"))
         steps += narrator.steps(outcome, switches[number] if number < len(switches) else {})
     if passes is not copies[0]:
-        text = f"an earlier copy, or the original, is dropped: {narrator.why_dropped(copies[0][-1])}"
+        first = copies[0][-1]
+        why = narrator.why_dropped(first) if first.dropped else f"it cannot reach port {first.port}"
+        text = f"an earlier copy, or the original, is dropped: {why}"
         steps.append(api.TraceStep(kind="replication", text=text))
     is_dropped = route.drop == "program" and passes[-1].dropped
     dropped_by = narrator.why_dropped(passes[-1]) if is_dropped else None
@@ -130,10 +133,10 @@ class _Walker:
         self._segments = [_interpreter(program, snapshot, state) for program in programs]
 
     def route(self, port: int, frame: bytes) -> api.Trace:
-        """Return the way of the first copy that the program does not drop, or else of the first of all."""
+        """Return the way of the first copy that is delivered, or else that the program does not drop."""
         entrance = _entrance(self._snapshot.generation, port)
         endings = list(islice(self._walk(entrance, frame, ()), MOST_COPIES))
-        return next((ending for ending in endings if ending.drop != "program"), endings[0])
+        return min(endings, key=lambda ending: (ending.drop is not None, ending.drop == "program"))
 
     def switches_by_pass(self, route: api.Trace) -> list[dict[str, str]]:
         """For each pass, give the first switch on the route that has each table."""

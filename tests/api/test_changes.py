@@ -1,0 +1,66 @@
+"""`plan` and `rollout diff` name every difference that a packet could meet."""
+
+import json
+from dataclasses import replace
+from types import SimpleNamespace
+
+from tasuki import p4
+from tasuki.client.changes import changes, changes_from_live
+from tests.support.cluster import deployment
+from tests.support.programs import samples
+
+MARK = p4.Action("mark", (p4.Parameter("to", 16),), (p4.Assign(samples.OUT, p4.Param(0)),))
+RULES = p4.Table("rules", (p4.Key("a", samples.A, "ternary"),), (MARK,), p4.Call("mark", (0,)), None)
+
+
+def with_program(*nodes: p4.Node, entries: dict | None = None) -> dict:
+    return deployment(100, program=json.loads(p4.dump_program(samples.program(nodes))), entries=entries)
+
+
+def rule(mask: int) -> dict:
+    action = {"action_name": "mark", "action_params": {"to": mask}}
+    return {"table": "rules", "match": {"a": [1, mask]}, "priority": 1, **action}
+
+
+def planned(present: dict, wanted: dict, rows: list[dict] | None = None) -> list[str]:
+    """The subjects that `plan` lists. The present version has been written to if it has `rows`."""
+    client = SimpleNamespace(
+        versions=lambda _: [SimpleNamespace(number=1, writes=len(rows or ()))],
+        document=lambda *_: json.dumps(present).encode(),
+        entries=lambda _: SimpleNamespace(table_entries=rows),
+    )
+    return [change.subject for change in changes_from_live(client, "app", json.dumps(wanted).encode())]
+
+
+def test_another_argument_of_a_keyless_tables_action_is_a_change():
+    old, new = (with_program(replace(RULES, keys=(), default=p4.Call("mark", (to,)))) for to in (1, 2))
+    assert [change.subject for change in changes(old, new)] == ["ingress"]
+    assert changes(old, old) == []
+
+
+def test_another_successor_for_one_action_is_a_change():
+    actions = tuple(replace(MARK, name=name) for name in ("mark", "second", "third"))
+    last = samples.step("last", p4.Assign(samples.OUT, p4.Const(1)))
+    old, new = (
+        with_program(replace(RULES, actions=actions, next=p4.ByAction(targets)), last)
+        for targets in [(("mark", "last"), ("second", then), ("third", None)) for then in ("last", None)]
+    )
+    assert [change.subject for change in changes(old, new)] == ["ingress"]
+
+
+def test_another_order_among_rules_of_equal_priority_is_a_change():
+    old, new = (with_program(RULES, entries={"table_entries": [rule(a), rule(4 - a)]}) for a in (1, 3))
+    assert planned(old, new) == ["entries of rules"]
+
+
+def test_presets_beside_keep_entries_are_a_change_and_its_rows_are_not():
+    presets = {"register_entries": [{"register": "ingress.latest", "index": 0, "value": 9}]}
+    assert planned(deployment(100), deployment(100, mark=8, keep_entries=True)) == []
+    assert planned(deployment(100), deployment(100, entries=presets, keep_entries=True)) == [
+        "presets of ingress.latest"
+    ]
+
+
+def test_a_row_whose_group_is_empty_is_listed_as_replaced():
+    row = {"table": "rules", "match": {"a": [1, 1]}, "priority": 1, "actions": []}
+    assert planned(with_program(RULES), with_program(RULES), [row]) == ["entries of rules"]
