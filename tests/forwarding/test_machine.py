@@ -198,7 +198,8 @@ def with_no_route(packets):
     scene = Scene(stateless(1))
     scene.kill("d")
     scene.cut("a", "b")
-    scene.traffic(packets)
+    for number in range(packets):  # All have left before the endpoint hears that a refuses them.
+        scene.send("west", VNI, frame(scene.rng.randrange(4), number))
     scene.run()
     return scene
 

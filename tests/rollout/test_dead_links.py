@@ -103,3 +103,26 @@ def test_an_idle_rack_that_freezes_hides_no_losses():
     cluster.wiring.kill(host)
     idle(cluster, 5)
     assert is_all_counted(cluster)
+
+
+def test_packets_do_not_wait_on_a_switch_that_has_no_way_on_and_so_do_not_die_with_it():
+    cluster = Scenario()
+    build = cluster.build("a", "x")
+    cluster.acknowledge(
+        "a", build, cluster.propose("a", build, frozenset(cluster.fabric.neighbours[RACKS[0]]))
+    )
+    cluster.settle()
+    leaf = first_switch(cluster.leader.state.current("a"), RACKS[0])
+    cluster.leader, cluster.has_election = None, False
+    cut_links(cluster, leaf, set(cluster.fabric.neighbours[leaf]) - {RACKS[0]})
+    cluster.wait(10)
+    first = len(cluster.promises.packets)
+    cluster.wait(5)
+    cluster.wiring.kill(leaf)  # With it goes all that it has buffered.
+    cluster.has_election = True
+    idle(cluster, 5)
+    sent = [
+        each for each in cluster.promises.packets[first:-2] if (each.endpoint, each.to_port) == (RACKS[0], 2)
+    ]
+    assert sent
+    assert all(packet.delivered for packet in sent)

@@ -64,6 +64,7 @@ class Process:
         self.machine = NodeMachine(
             name, fabric, segments=self._runner, new_cells=Cells, new_loop=self._new_loop
         )
+        self.machine.await_ports(None)
         self.sessions: dict[str, Session] = {}
         self.silent_since_s: dict[str, float] = {}
         self.datagrams: list[bytes] = []
@@ -170,6 +171,8 @@ class Wiring:
                 process.machine.tick()
             if tick and process.machine.needs_retry:
                 process.machine.retry()
+            if process.machine.needs_turn:
+                process.machine.next_turn()
             self._receive(process)
             while not process.machine.settled or process.stirred or process.machine.waiting:
                 self._act(process)

@@ -89,6 +89,7 @@ async def serving(
         )
     ) as device:
         await device.node.start()
+        device.node.await_ports(None)
         async with P4RuntimeServer(device, directory).listening():
             yield device
 

@@ -53,6 +53,14 @@ class Claim(_Message, frozen=True):
     segment: int
 
 
+class Refuse(_Message, frozen=True):
+    """This entry of the *sender's* has no way on, or has one again. It still takes what is on its way."""
+
+    generation: int
+    entry: int
+    stands: bool = True
+
+
 class Commit(_Message, frozen=True):
     """`invited` are the endpoints that the newest of these generations was committed without."""
 
@@ -122,6 +130,6 @@ class Goodbye(_Message, frozen=True):
 
 
 GenerationMessage = (
-    Bind | Unbind | Recall | Invite | Rebind | Claim | Close | Confirm | Writes | Repeat | Repeated
+    Bind | Unbind | Recall | Invite | Rebind | Claim | Refuse | Close | Confirm | Writes | Repeat | Repeated
 )
 Message = GenerationMessage | Commit | Ping | Pong

@@ -117,6 +117,8 @@ class NodeConfig:
     probes: frozenset[str] = frozenset()
     """The neighbours that it is to probe, with or without traffic."""
     kept_registers: frozenset[str] = frozenset()
+    ports: Mapping[int, str] = field(default_factory=dict)
+    """The deployment of each VNI that is served at this endpoint, whether or not it has the routes yet."""
 
 
 class Phase(enum.IntEnum):

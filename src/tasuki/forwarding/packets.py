@@ -44,6 +44,9 @@ NO_TAG = -1
 # A rule that is sampled also puts each frame that its segment takes and gives in this outlet. The tag of
 # such a record is the output port, or else one of the other two.
 SAMPLES_OUTLET, SAMPLE_ARRIVAL, SAMPLE_DROP = 1 << 20, TAGS, TAGS - 1
+# A datagram of an unknown VNI goes whole to this outlet while there is room, of which it takes a little more
+# than its size.
+STRAYS_OUTLET, STRAY_OVERHEAD_BYTES = SAMPLES_OUTLET + 1, 256
 # All other packets wait while segments run. So excess gets this long at a time, and no more.
 MOST_EXCESS_S = 0.1
 _BURST_S = 1.0
@@ -177,6 +180,7 @@ class Loop(Protocol):
     def set_rule(self, tag: int, rule: Rule | None, /) -> None: ...
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None: ...
     def set_sampled(self, tag: int, is_sampled: bool, /) -> None: ...
+    def keep_strays(self, room_bytes: int, /) -> None: ...
     def process(self, link: int, records: Records, /) -> None: ...
     def enter(self, datagrams: Records, /) -> None: ...
     def take(self) -> list[tuple[int, bytes, bytes]]: ...
@@ -242,6 +246,7 @@ class PacketLoop:
         self._rules: dict[int, Rule | None] = {}
         self._ingress: dict[int, IngressRule | None] = {}
         self._sampled: set[int] = set()
+        self._stray_room_bytes = 0
         self.outlets: dict[int, tuple[bytearray, array[int]]] = {}
         self.queue_between: Callable[[int, int], Queue] | None = None
         self.ran = False  # Set when a segment runs.
@@ -265,6 +270,10 @@ class PacketLoop:
 
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:
         self._ingress[vni] = rule
+
+    def keep_strays(self, room_bytes: int, /) -> None:
+        """Puts datagrams of unknown VNIs out from now on, until they have used up this room."""
+        self._stray_room_bytes = room_bytes
 
     def process(self, link: int, records: Records, /) -> None:
         """Takes a batch that came over a link."""
@@ -293,7 +302,7 @@ class PacketLoop:
             if mark == NO_TAG or len(frame) < ETHERNET_HEADER_BYTES or not datagram[0] & VXLAN_HAS_VNI:
                 self._counts[NO_TAG, Event.MALFORMED] += 1
             elif (rule := self._ingress.get(int.from_bytes(datagram[4:7], "big"))) is None:
-                self._counts[NO_TAG, Event.UNKNOWN_VNI] += 1
+                self._stray(_Packet(datagram, mark & EXCESS))
             else:
                 self._counts[rule.tag, Event.ENTERED] += 1
                 if len(frame) > rule.most_bytes:
@@ -437,6 +446,13 @@ class PacketLoop:
         else:
             self._counts[tag, Event.DEPARTED + exit_.outlet] += 1
             self._append(tag, group, exit_, packet)
+
+    def _stray(self, datagram: _Packet) -> None:
+        if self._stray_room_bytes > 0:
+            self._stray_room_bytes -= len(datagram.frame) + STRAY_OVERHEAD_BYTES
+            self._append(0, 0, Exit(STRAYS_OUTLET, 0), datagram)
+        else:
+            self._counts[NO_TAG, Event.UNKNOWN_VNI] += 1
 
     def _sample(self, tag: int, kind: int, frame: bytes) -> None:
         if tag in self._sampled:

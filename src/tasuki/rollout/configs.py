@@ -46,8 +46,21 @@ def node_configs(fabric: Fabric, state: State, nodes: Iterable[str]) -> dict[str
             sweeps=node.sweeps,
             probes=node.probes,
             kept_registers=frozenset(kept.get(name, ())),
+            ports=_served_ports(state, name, deployments) if name in fabric.endpoints else {},
         )
     return configs
+
+
+def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> dict[int, str]:
+    """Return the deployment of each VNI that these have at an endpoint now."""
+    served = {}
+    for deployment in dict.fromkeys(deployments):
+        current = state.current(deployment)
+        release = state.release(current.release) if current else None
+        for port in release.chain.service.host_ports if release else ():
+            if port.endpoint == endpoint:
+                served[port.vni] = deployment
+    return served
 
 
 def _stays_on(state: State, release: Release, generation: Generation, switch: str) -> bool:

@@ -86,6 +86,7 @@ def drive(loop, seed):
                 batch = b"".join(record(tag, draw_frame(random)) for tag in tags)
                 loop.process(random.randrange(3), memoryview(batch)[:cut])
             case 3:
+                loop.keep_strays(seed % 3 * 1000)
                 loop.enter(
                     b"".join(record(random.choice(MARKS), draw_datagram(random)) for _ in range(20))[:cut]
                 )

@@ -207,6 +207,7 @@ class Assignments:
             sweeps=config.sweeps,
             probes=config.probes,
             kept_registers=config.kept_registers,
+            ports=config.ports,
         )
         self._send(assignment.controller, message)
 

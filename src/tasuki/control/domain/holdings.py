@@ -57,6 +57,7 @@ class Holdings:
             sweeps=config.sweeps,
             probes=config.probes,
             kept_registers=config.kept_registers,
+            ports=config.ports,
         )
 
     def note_written(self, config: Configure, routes: Routes) -> None:

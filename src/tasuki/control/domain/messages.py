@@ -69,6 +69,7 @@ class Configure(_Message, frozen=True):
     sweeps: Mapping[str, int] = {}
     probes: frozenset[str] = frozenset()
     kept_registers: frozenset[str] = frozenset()
+    ports: Mapping[int, str] = {}
 
 
 class Blob(_Message, frozen=True):

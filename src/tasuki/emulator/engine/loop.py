@@ -44,6 +44,9 @@ class NativeLoop:
             bounds, exits = _words(rule.bounds), _exits(rule.exits)
             self._loop.add(_VNI_KEY | vni, rule.tag, bounds, exits, None, 0, rule.too_big, rule.most_bytes)
 
+    def keep_strays(self, room_bytes: int, /) -> None:
+        self._loop.keep_strays(room_bytes)
+
     def set_sampled(self, tag: int, is_sampled: bool, /) -> None:
         self._loop.set_sampled(tag, is_sampled)
 

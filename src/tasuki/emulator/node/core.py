@@ -22,6 +22,7 @@ from tasuki.emulator.node.link import FENCE_S
 from tasuki.emulator.node.links import Links
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.overload import Overload
+from tasuki.emulator.node.senders import senders_of
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric
 from tasuki.forwarding import (
@@ -82,6 +83,7 @@ class Node:
         self.cpu_ports = CpuPorts(self._count_unfetched)
         self._hosts: Hosts | None = None
         self._senders: tuple[SenderRule, ...] = ()
+        self._senders_in_force: tuple[SenderRule, ...] = ()
         self._has_lock = self._has_announced_traffic = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
         self._next_tick: asyncio.TimerHandle | None = None
@@ -179,6 +181,10 @@ class Node:
         with self.exclusive():
             self._machine.sweep(deployment, number)
 
+    def await_ports(self, ports: Mapping[int, str] | None) -> None:
+        with self.exclusive():
+            self._machine.await_ports(ports)
+
     def probe(self, neighbours: frozenset[str]) -> None:
         with self.exclusive():
             self._machine.probe(neighbours)
@@ -191,8 +197,12 @@ class Node:
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
         """Says who may send on which VNIs. Raises InputError if the rules cannot be followed here."""
-        if self._hosts:
-            self._hosts.restrict_senders(tuple(dict.fromkeys(self._machine.invited_senders() + rules)))
+        before, after = self._senders_in_force, tuple(dict.fromkeys(self._machine.invited_senders() + rules))
+        if self._hosts and after != before:
+            with self.exclusive():
+                self._hosts.restrict_senders(after)
+                self._machine.bar_strays(lambda vni: senders_of(vni, before) != senders_of(vni, after))
+            self._senders_in_force = after
         self._senders = rules
 
     def take_down(self) -> None:

@@ -45,6 +45,13 @@ class PacketBuffer:
     def __contains__(self, end: NoRoute) -> bool:
         return end in self._lots
 
+    def places(self) -> list[NoRoute]:
+        return list(self._lots)
+
+    def oldest_lot(self, end: NoRoute) -> int:
+        """A number that is lower for the place whose first packets have waited longer."""
+        return self._lots[end][0].number
+
     def places_of(self, vertex: Vertex) -> list[NoRoute]:
         """The groups of an entry at which packets are buffered."""
         groups = sorted(group for index, group in vertex.generation.buffered if index == vertex.index)

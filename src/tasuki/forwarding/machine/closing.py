@@ -7,7 +7,7 @@ from tasuki.forwarding.machine.buffering import NoRoute
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.registers import Registers, Update
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Close, Confirm, Writes
+from tasuki.forwarding.messages import Close, Confirm, Refuse, Writes
 
 # How many ticks a new generation's deliveries wait for an older one's, before order gives way to delay.
 ORDER_WAIT_TICKS = 3
@@ -44,6 +44,7 @@ class Closing:
                 self.order_wait_ticks[vertex] = ORDER_WAIT_TICKS
             elif isinstance(action, Resume) and (end := _resumed_group(generation, action, held)):
                 self._resuming[vertex] = end
+                vertex.vni = end.vertex.vni
             if isinstance(action, Run):
                 vertex.holding = bool(vertex.registers)  # Until it is examined, and found to have its cells.
             elif isinstance(action, Deliver):
@@ -166,6 +167,10 @@ class Closing:
                 self.releasing[vertex] = None
         if not vertex.holding:
             self.order_wait_ticks.pop(vertex, None)
+        self._refuse_while_stuck(vertex)
+        is_entrance = isinstance(vertex.entry.action, Ingress)
+        if is_entrance and vertex not in self.releasing and self._traffic.take_backlog(vertex):
+            self.releasing[vertex] = None
         if vertex.generation.buffered:
             self._let_buffered_go(vertex)
         if vertex.has_input or vertex.held or self._is_still_resuming(vertex):
@@ -177,12 +182,36 @@ class Closing:
         else:
             self._close(vertex)
 
+    def _refuse_while_stuck(self, vertex: Vertex) -> None:
+        """Asks its sources to buffer their packets while it can pass none on.
+
+        So packets wait as near their ingress as they can. There they have the most ways left, any version can
+        take them, and they do not die with this switch.
+        """
+        generation = vertex.generation
+        if generation.superseded or not (generation.dead or generation.refused or vertex.has_refused):
+            return
+        carries_packets = isinstance(vertex.entry.action, Forward | Run) and not vertex.entry.watched
+        if carries_packets and vertex.has_no_way_on != vertex.has_refused:
+            vertex.has_refused = not vertex.has_refused
+            for source in sorted(set(vertex.sources) - generation.dead):
+                self._traffic.send(source, Refuse(generation.number, vertex.index, vertex.has_refused))
+
+    def _is_left_to_an_entrance(self, place: NoRoute) -> bool:
+        """Whether a later `Ingress` is to take these packets, in order with the others of their port."""
+        entrance = self._traffic.entrance_for(place) if place in self._traffic.buffer else None
+        if entrance:
+            self.examine([entrance])
+        return entrance is not None
+
     def _let_buffered_go(self, vertex: Vertex) -> None:
         """Sends on the packets whose hop has come back, or which can start again in a later generation."""
         action = vertex.entry.action
         for place in self._traffic.buffer.places_of(vertex):
             if vertex in self.releasing:
                 return
+            if self._is_left_to_an_entrance(place):
+                continue
             if vertex.next_hop(place.group):
                 self._traffic.send_buffered(place)
             elif isinstance(action, Ingress) and self._can_enter_again(place):
@@ -210,6 +239,8 @@ class Closing:
         """Takes what is buffered. More can come until the entry with no route has closed."""
         if (end := self._resuming.get(vertex)) is None:
             return False
+        if self._is_left_to_an_entrance(end):
+            return True
         if vertex not in self.releasing:
             self._traffic.resume(vertex, end)
         if end in self._traffic.buffer:

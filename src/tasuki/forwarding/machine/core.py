@@ -14,7 +14,7 @@ from typing import Any
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric, Port
 from tasuki.forwarding.cpu_port import PacketsIn
-from tasuki.forwarding.entries import Run
+from tasuki.forwarding.entries import Hop, Run
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Vertex
@@ -38,6 +38,7 @@ from tasuki.forwarding.messages import (
     Pong,
     Rebind,
     Recall,
+    Refuse,
     Repeat,
     Repeated,
     Stamp,
@@ -101,7 +102,7 @@ class NodeMachine:
         self._probes = Probes(self._traffic)
         self._notices: list[HangUp | Invited] = []
         self._awaited: frozenset[str] | None = None
-        self._needs_retry = False
+        self._needs_retry = self._has_opened_ports = False
 
     def recable(self, cabling: Cabling) -> None:
         """Takes on new links, and a new budget and MTU. Generations that it holds keep the MTU they had."""
@@ -184,6 +185,19 @@ class NodeMachine:
         """Drops, as `no_path`, those of a deployment's buffered packets that the last sweep found."""
         self._traffic.sweep(deployment, number)
 
+    def await_ports(self, ports: Mapping[int, str] | None) -> None:
+        """Has an endpoint keep strays. `ports` has its VNIs' deployments, or is None until a config comes."""
+        if self._name in self._traffic.endpoints:
+            self._traffic.sort_output()
+            self._traffic.strays.announce(ports)
+            self._traffic.loop.keep_strays(self._traffic.strays.room_bytes)
+
+    def bar_strays(self, has_other_senders: Callable[[int], bool]) -> None:
+        """Keeps out the strays of each VNI whose senders were not checked as they are from now on."""
+        self._traffic.sort_output()
+        for vni in filter(has_other_senders, self._traffic.strays.lots):
+            self._traffic.strays.bar(vni)
+
     def probe(self, neighbours: frozenset[str]) -> None:
         """Probes these neighbours from now on, and no others."""
         if neighbours != self._probes.neighbours:
@@ -261,6 +275,9 @@ class NodeMachine:
             self._hand_overs.receive_cells(vertex, message)
         elif neighbour in generation.dead:
             self._receive_from_lost(neighbour, generation, message)
+        elif isinstance(message, Refuse):
+            self._rebinding.hear_refusal(generation, Hop(neighbour, message.entry), stands=message.stands)
+            self._awaited = None
         elif isinstance(message, Close | Writes):
             self._receive_on_edge(neighbour, generation, message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
@@ -286,6 +303,8 @@ class NodeMachine:
             self._rebinding.recall(generation)
             self._hand_overs.ask_again(generation)
         self._probes.ping()
+        if self._traffic.strays.are_ageing:
+            self._traffic.age_strays()
         self._awaited, self._needs_retry = None, False
 
     def tick(self) -> None:
@@ -305,6 +324,10 @@ class NodeMachine:
         traffic.sort_output()
         if self.settled:
             return []
+        # The ports of an invitation are guarded only once its notice has been acted on.
+        if self._has_opened_ports and not self._notices:
+            self._has_opened_ports = False
+            traffic.enter_strays()
         while traffic.to_claim:
             generation, segment = traffic.to_claim.pop()
             if closing.may_claim(generation, segment):
@@ -369,6 +392,7 @@ class NodeMachine:
             or traffic.to_claim
             or traffic.for_hosts
             or self._notices
+            or self._has_opened_ports
         )
 
     @property
@@ -377,9 +401,9 @@ class NodeMachine:
 
     @property
     def needs_retry(self) -> bool:
-        return self._needs_retry or any(
-            map(Generation.hand_overs_to_repeat, self._closing.with_broken_hand_overs)
-        )
+        if self._needs_retry or self._traffic.strays.are_ageing:
+            return True
+        return any(map(Generation.hand_overs_to_repeat, self._closing.with_broken_hand_overs))
 
     @property
     def needs_tick(self) -> bool:
@@ -507,6 +531,7 @@ class NodeMachine:
             self._traffic.send(neighbour, Unbind(generation.number))
             generation.give_up(neighbour)
         self._closing.wake(generation, self._generations)
+        self._has_opened_ports |= bool(self._traffic.strays.lots)
 
     # Invitations
 
@@ -536,6 +561,9 @@ class NodeMachine:
         generation = self._add(routes)
         self._invitations.accepted.add(generation.number)
         self._notices.append(Invited(generation.number))
+        for port in routes.ports:
+            if packets := self._traffic.strays.unclaimed.pop(port.vni, 0):
+                self._traffic.count_strays(routes.deployment, packets)
         for neighbour in generation.neighbours:
             generation.start_down(neighbour)
         generation.unbound.clear()

@@ -4,7 +4,18 @@ import enum
 from collections import Counter, deque
 from collections.abc import Iterator
 
-from tasuki.forwarding.entries import UNRUN, Entry, Export, Hop, Import, Ingress, Register, Resume, Run
+from tasuki.forwarding.entries import (
+    TO_STANDBY,
+    UNRUN,
+    Entry,
+    Export,
+    Hop,
+    Import,
+    Ingress,
+    Register,
+    Resume,
+    Run,
+)
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.messages import Stamp
 from tasuki.forwarding.node import NodeRoutes, Phase, Progress
@@ -31,6 +42,7 @@ class Vertex:
         "closed",
         "entry",
         "generation",
+        "has_refused",
         "held",
         "holding",
         "index",
@@ -39,6 +51,7 @@ class Vertex:
         "sent_stamps",
         "sources",
         "tag",
+        "vni",
         "whole",
     )
 
@@ -56,6 +69,12 @@ class Vertex:
         self.sent_stamps: tuple[Stamp, ...] = ()
         self.whole = False
         self.closed = False
+        self.has_refused = False
+        # The VNI by which its packets came, if it is an `Ingress`, or resumes what one has buffered.
+        self.vni: int | None = None
+        if isinstance(entry.action, Ingress):
+            ports = (port for port in generation.routes.ports if port.port == entry.action.port)
+            self.vni = next((port.vni for port in ports if not port.is_cpu), None)
 
     @property
     def is_open(self) -> bool:
@@ -111,10 +130,12 @@ class Vertex:
         generation = self.generation
         is_invited = any(hop.node in generation.routes.invitations for hop in hops)
         is_unjoined = any(hop.node in generation.unjoined for hop in hops)
-        return is_invited and is_unjoined and self.next_hop(group) is None
+        return is_invited and is_unjoined and not any(map(self.is_live, hops))
 
     def next_hop(self, group: int) -> Hop | None:
-        return next(filter(self.is_live, self.entry.groups.get(group, ())), None)
+        """The first live hop, unless it refuses. It has earlier packets, which a backup's would overtake."""
+        hop = next(filter(self.is_live, self.entry.groups.get(group, ())), None)
+        return None if hop in self.generation.refused else hop
 
     def hops(self) -> list[Hop]:
         """Each distinct hop of every group, once."""
@@ -122,6 +143,15 @@ class Vertex:
 
     def live_hops(self) -> list[Hop]:
         return list(filter(self.is_live, self.hops()))
+
+    @property
+    def has_no_way_on(self) -> bool:
+        """Whether it has lost the hops of all its groups, and could only buffer a packet."""
+        groups = []
+        for group, hops in self.entry.groups.items():
+            if hops and (group == TO_STANDBY) == self.is_deposed:
+                groups.append(group)
+        return bool(groups) and not any(self.next_hop(group) or self.drops(group) for group in groups)
 
     def is_live(self, hop: Hop) -> bool:
         """Whether this entry may send to a hop now."""
@@ -136,7 +166,7 @@ class Generation:
     `restored` has each neighbour that has ever come back, with the packets that its link had lost by then.
     `claimed` has the segments whose standby has taken over. `unjoined` has the far end of each link of an
     invited endpoint, until that link first comes up. `broken_hand_overs` has each `Import` whose stream
-    from an earlier holder did not arrive whole.
+    from an earlier holder did not arrive whole. `refused` has the hops that want no packets for now.
     """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
@@ -151,6 +181,7 @@ class Generation:
         self.restored: dict[str, int] = {}
         self.claimed: set[int] = set()
         self.unjoined: set[str] = set()
+        self.refused: set[Hop] = set()
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
         self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())
         self.neighbours = sorted({*self.inbound, *self.outbound})
@@ -184,7 +215,7 @@ class Generation:
             frozenset(self.took_over),
             frozenset(each.id for vertex in self.vertices if vertex.lacks_cells for each in vertex.registers),
             dict(self.admitted),
-            frozenset(self.buffered),
+            frozenset(place for place in self.buffered if not self._is_moving(*place)),
             {neighbour: self.net_sent[neighbour] for neighbour in self.dead},
             {neighbour: lost for neighbour, lost in self.restored.items() if neighbour not in self.dead},
             confirmed=frozenset(self.confirmed),
@@ -195,6 +226,11 @@ class Generation:
         if self.superseded:
             return []
         return [v for v in self.broken_hand_overs if any(r.id not in self.confirmed for r in v.registers)]
+
+    def _is_moving(self, index: int, group: int) -> bool:
+        """Whether buffered packets have a hop, and only wait their turn. Those need no leader."""
+        vertex = self.vertices[index]
+        return vertex.is_open and vertex.next_hop(group) is not None
 
     def live_neighbours(self) -> list[str]:
         return [neighbour for neighbour in self.neighbours if neighbour not in self.dead]
@@ -229,6 +265,7 @@ class Generation:
         """Brings a neighbour's edges up again. Gives the far end of each that this node has closed."""
         del self.recovering[neighbour]
         self.dead.remove(neighbour)
+        self.refused = {hop for hop in self.refused if hop.node != neighbour}  # It repeats those that stand.
         self.restored[neighbour] = lost_packets
         self.unjoined.discard(neighbour)
         if neighbour in self.routes.invitations:
@@ -264,6 +301,7 @@ class Generation:
             yield from self.unconfirmed
             yield from +self.inbound
         elif self.awake:
+            yield from (hop.node for hop in self.refused if hop.node not in self.dead)
             for vertex in self.vertices:
                 if vertex.entry.watched and not vertex.closed:
                     yield from vertex.sources

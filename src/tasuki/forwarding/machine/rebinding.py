@@ -25,10 +25,11 @@ took out. Nothing crosses meanwhile, so the sum of the two is what the link has 
 
 from collections.abc import Mapping
 
+from tasuki.forwarding.entries import Hop
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.generation import Generation, Recovery
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Claim, Close, Commit, Invite, Rebind, Recall, Unbind
+from tasuki.forwarding.messages import Claim, Close, Commit, Invite, Rebind, Recall, Refuse, Unbind
 
 
 class Rebinding:
@@ -105,6 +106,15 @@ class Rebinding:
             self._traffic.send(neighbour, Claim(generation.number, segment))
         self._refresh(generation)
 
+    def hear_refusal(self, generation: Generation, hop: Hop, *, stands: bool) -> None:
+        """Sends no packets to a hop while it refuses them. Its edge stays open, and closes as any other."""
+        self._traffic.sort_output()
+        if stands:
+            generation.refused.add(hop)
+        else:
+            generation.refused.discard(hop)
+        self._refresh(generation)
+
     def _promise(self, generation: Generation, neighbour: str) -> None:
         """Sends `Rebind`, behind all that the neighbour may have missed and must know first."""
         if commit := self._commits.get(generation.routes.deployment):
@@ -118,6 +128,9 @@ class Rebinding:
         self._stop_awaiting(generation, neighbour)
         for hop in generation.restore(neighbour, lost_packets):
             self._traffic.send(neighbour, Close(generation.number, hop.entry))
+        for vertex in generation.vertices:
+            if vertex.has_refused and neighbour in vertex.sources:
+                self._traffic.send(neighbour, Refuse(generation.number, vertex.index))
         self._refresh(generation)
 
     def _stop_awaiting(self, generation: Generation, neighbour: str) -> None:

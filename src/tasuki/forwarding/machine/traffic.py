@@ -12,11 +12,13 @@ from tasuki.forwarding.flows import share_bounds
 from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
+from tasuki.forwarding.machine.strays import Strays
 from tasuki.forwarding.messages import Commit, Message, Ping, Pong
 from tasuki.forwarding.packets import (
     EXCESS,
     ORIGIN_BYTES,
     SAMPLES_OUTLET,
+    STRAYS_OUTLET,
     TAGS,
     Event,
     Exit,
@@ -73,6 +75,10 @@ class Traffic:
         self.for_hosts: list[Delivery | TooBig | PacketsIn] = []
         self.deliveries: dict[int, Port] = {}
         self.buffer = PacketBuffer()
+        self.strays = Strays()
+        # The entrances whose new packets wait behind older ones of their port.
+        self._behind_a_backlog: set[Vertex] = set()
+        self._taking_a_backlog: Vertex | None = None
         # The segments whose standby here has been sent its first packets.
         self.to_claim: list[tuple[Generation, int]] = []
         # Set whenever packets move. One is cleared when counts are read, and the other at each tick.
@@ -192,7 +198,52 @@ class Traffic:
     def send_buffered(self, place: NoRoute) -> None:
         """Sends one turn's worth of buffered packets along their group, which has a live hop again."""
         self.sort_output()
-        self._resend(place.vertex, place.group, self._take_one_turn(place))
+        self._send_on(place.vertex, place.group, self._take_one_turn(place))
+        self.open(place.vertex)
+
+    def entrance_for(self, place: NoRoute) -> Vertex | None:
+        """Finds the later `Ingress` that can take a place's packets, and pass them all on, in their order.
+
+        They must not have left this endpoint. They then follow the paths of their flows' later packets.
+        """
+        vni = place.vertex.vni
+        entrance = None if vni is None else self._entrances.get(vni)
+        if (
+            entrance is None
+            or not entrance.has_input
+            or not all(map(entrance.next_hop, entrance.entry.groups))
+        ):
+            return None
+        old, new = place.vertex.generation, entrance.generation
+        is_heir = old.routes.deployment == new.routes.deployment and entrance is not place.vertex
+        return entrance if is_heir and old.number <= new.number else None
+
+    def take_backlog(self, entrance: Vertex) -> bool:
+        """Lets one turn's worth of a port's buffered packets enter again, oldest first. Says if any are left.
+
+        Until none is, the entrance buffers its new packets, so that they overtake none.
+        """
+        self.sort_output()
+        places = [place for place in self.buffer.places() if self.entrance_for(place) is entrance]
+        if not places and entrance not in self._behind_a_backlog:
+            return False
+        self._taking_a_backlog = entrance
+        self.open(entrance)
+        turn_bytes = 0
+        while places and turn_bytes < TURN_BYTES:
+            oldest = min(places, key=self.buffer.oldest_lot)
+            batch = self.buffer.take(oldest)
+            turn_bytes += batch.frame_bytes
+            self._enter_again(oldest.vertex, oldest.vertex.vni or 0, [batch])
+            places = [place for place in places if place in self.buffer]
+        self._taking_a_backlog = None
+        if places:
+            self._behind_a_backlog.add(entrance)
+        else:
+            self._behind_a_backlog.discard(entrance)
+            self.buffer.news = True  # If the entrance has lost its way, others must see to what is left.
+        self.open(entrance)
+        return bool(places)
 
     def has_new_entrance(self, vertex: Vertex) -> bool:
         """Whether this is a superseded `Ingress`, and a later generation takes the same port's packets."""
@@ -204,18 +255,49 @@ class Traffic:
 
     def enter_again(self, place: NoRoute, ingress: Ingress) -> None:
         """Gives one turn's worth of an old `Ingress`'s buffered packets to the new one, as if just come."""
-        vertex, marked_frames = place.vertex, []
-        for batch in self._take_one_turn(place):
+        self._enter_again(place.vertex, _entrance_key(place.vertex, ingress), self._take_one_turn(place))
+
+    def _enter_again(self, vertex: Vertex, key: int | str, batches: list[Batch]) -> None:
+        marked_frames = []
+        for batch in batches:
             marked_frames += [(tag & EXCESS, frame) for tag, frame in split_records(batch.records)]
         self._book(vertex, -len(marked_frames))
         self.counts[vertex.generation.routes.deployment]["entered"] -= len(marked_frames)
-        if isinstance(key := _entrance_key(vertex, ingress), str):
+        if isinstance(key, str):
             self.enter_by_cpu_port(key, [frame for _, frame in marked_frames])
             return
         header = vxlan_header(key)
         self.loop.enter(b"".join(record(mark, header + frame) for mark, frame in marked_frames))
         self.uncounted = True
         self.sort_output()
+
+    def enter_strays(self) -> None:
+        """Gives the ports that have opened what came for them before."""
+        self.sort_output()
+        for vni, entrance in self._entrances.items():
+            if isinstance(vni, int) and entrance.has_input:
+                for lot in self.strays.take(vni):
+                    if lot.is_barred:
+                        self.count_strays(entrance.generation.routes.deployment, lot.packets)
+                    else:
+                        self.loop.enter(lot.records)
+        self.loop.keep_strays(self.strays.room_bytes)
+        self.uncounted = True
+        self.sort_output()
+
+    def age_strays(self) -> None:
+        self.sort_output()
+        for deployment, packets in self.strays.age():
+            self.count_strays(deployment, packets)
+        self.loop.keep_strays(self.strays.room_bytes)
+
+    def count_strays(self, deployment: str | None, packets: int) -> None:
+        """Counts datagrams that were given up before their port opened, for its tenant if that is known."""
+        self.uncounted = True
+        if deployment is None:
+            self.counts[NO_DEPLOYMENT]["unknown_vni"] += packets
+        else:
+            self.counts[deployment].update(entered=packets, no_path=packets)
 
     def enter_by_cpu_port(self, deployment: str, frames: list[bytes]) -> bool:
         """Takes a controller's packets, as excess, since no demand covers them. False if nothing here can."""
@@ -271,6 +353,7 @@ class Traffic:
             if isinstance(key, int):
                 self.loop.set_ingress(key, None)
             del self._entrances[key]
+        self._behind_a_backlog.discard(vertex)
         self.deliveries.pop(_HOSTS + vertex.tag, None)
         for end in self.buffer.places_of(vertex):
             while end in self.buffer:
@@ -287,6 +370,9 @@ class Traffic:
                 continue
             if outlet == SAMPLES_OUTLET:
                 self._take_samples(Batch(records, origins))
+                continue
+            if outlet == STRAYS_OUTLET:
+                self.strays.put(records)
                 continue
             if outlet == _NO_ROUTE:
                 self._reroute(self._pieces(Batch(records, origins)))
@@ -370,12 +456,23 @@ class Traffic:
                 self._resend(self.vertices[tag], group, of_group)
 
     def _resend(self, vertex: Vertex, group: int, pieces: list[Batch]) -> None:
+        if vertex.next_hop(group) and not self._is_backed_up(vertex, group):
+            self._send_on(vertex, group, pieces)
+            return
+        for piece in pieces:
+            if vertex.drops(group) or not self.buffer.put(NoRoute(vertex, group), piece):
+                self._count_out(vertex.tag, "no_path", piece.packets)
+
+    def _is_backed_up(self, vertex: Vertex, group: int) -> bool:
+        """Whether earlier packets are still buffered, so that a group's new ones must queue behind them."""
+        if vertex is self._taking_a_backlog:
+            return False
+        return NoRoute(vertex, group) in self.buffer or vertex in self._behind_a_backlog
+
+    def _send_on(self, vertex: Vertex, group: int, pieces: list[Batch]) -> None:
+        """The group must have a live hop."""
         exit_ = self._exit(vertex, group)
         for piece in pieces:
-            if exit_.outlet == _NO_ROUTE:
-                if vertex.drops(group) or not self.buffer.put(NoRoute(vertex, group), piece):
-                    self._count_out(vertex.tag, "no_path", piece.packets)
-                continue
             fitting = self._readdress(piece, vertex, group, exit_)
             if fitting.packets < piece.packets:
                 self._count_out(vertex.tag, "too_big", piece.packets - fitting.packets)
@@ -431,11 +528,17 @@ class Traffic:
         return exit_ or Exit(_NO_ROUTE, vertex.tag)
 
     def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
-        return {
-            group: None if vertex.drops(group) else self._exit(vertex, group)
-            for group in vertex.entry.groups
-            if group != TO_STANDBY
-        }
+        exits: dict[int, Exit | None] = {}
+        for group in vertex.entry.groups:
+            if group == TO_STANDBY:
+                continue
+            if vertex.drops(group):
+                exits[group] = None
+            elif self._is_backed_up(vertex, group) or not vertex.next_hop(group):
+                exits[group] = Exit(_NO_ROUTE, vertex.tag)
+            else:
+                exits[group] = self._exit(vertex, group)
+        return exits
 
     def _set_entrance(self, vertex: Vertex, ingress: Ingress) -> None:
         """Gives a port to an entry, unless a newer one has it.

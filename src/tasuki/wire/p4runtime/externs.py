@@ -34,6 +34,7 @@ class Extern(enum.IntEnum):
     SWEEP = 0x88
     PROBE = 0x8A
     KEPT_REGISTER = 0x89
+    PORT = 0x8B
 
     @property
     def instance_id(self) -> int:
@@ -87,6 +88,7 @@ class Change:
     sweeps: Mapping[str, int] = field(default_factory=dict)
     probes: frozenset[str] = frozenset()
     kept_registers: frozenset[str] = frozenset()
+    ports: Mapping[int, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -240,6 +242,7 @@ def encode_change(change: Change) -> list[p4r.Update]:
         *((modify, Extern.SWEEP, pack(sweep)) for sweep in change.sweeps.items()),
         *((modify, Extern.PROBE, pack(neighbour)) for neighbour in change.probes),
         *((modify, Extern.KEPT_REGISTER, pack(register)) for register in change.kept_registers),
+        *((modify, Extern.PORT, pack(port)) for port in change.ports.items()),
     ]
     return [p4r.Update(type=verb, entity=extern.entity(value)) for verb, extern, value in steps]
 
@@ -271,6 +274,7 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
         sweeps=dict(take(p4r.Update.MODIFY, Extern.SWEEP, tuple[str, int])),
         probes=frozenset(take(p4r.Update.MODIFY, Extern.PROBE, str)),
         kept_registers=frozenset(take(p4r.Update.MODIFY, Extern.KEPT_REGISTER, str)),
+        ports=dict(take(p4r.Update.MODIFY, Extern.PORT, tuple[int, str])),
     )
     if values:
         raise InputError("Only routes, banks, commits and senders can be written. Entries go in a bank.")

@@ -3,6 +3,7 @@
 
 enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14 };
 enum { SAMPLES_OUTLET = 1 << 20, SAMPLE_ARRIVAL = EXCESS - 1, SAMPLE_DROP = EXCESS - 2 };
+enum { STRAYS_OUTLET = SAMPLES_OUTLET + 1, STRAY_OVERHEAD_BYTES = 256 };
 static const double MOST_EXCESS_S = 0.1, BURST_S = 1;
 
 static inline Rule **find_rule(Loop *self, i64 key) {
@@ -305,6 +306,11 @@ void loop_enter(Loop *self, Frame datagram, u16 mark) {
     Frame frame = from(datagram, VXLAN_HEADER_BYTES);
     bool is_vxlan = frame.length >= ETHERNET_HEADER_BYTES && datagram.bytes[0] & VXLAN_HAS_VNI;
     Rule *rule = is_vxlan ? *find_rule(self, VNI_KEY | vni_of(datagram)) : NULL;
+    if (!rule && is_vxlan && self->stray_room_bytes > 0) {
+        self->stray_room_bytes -= datagram.length + STRAY_OVERHEAD_BYTES;
+        add_packet(open_outlet(self, &(Exit){.outlet = STRAYS_OUTLET}), mark, datagram, 0);
+        return;
+    }
     if (!rule) {
         count(self, &self->untagged, is_vxlan ? UNKNOWN_VNI : MALFORMED);
         return;
@@ -532,6 +538,12 @@ static PyObject *set_sampled(Loop *self, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *keep_strays(Loop *self, PyObject *arguments) {
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "L", &self->stray_room_bytes))
+        return NULL;
+    Py_RETURN_NONE;
+}
+
 static int loop_init(Loop *self, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
     self->untagged.tag = NO_TAG;
     return PyArg_ParseTuple(arguments, "L", &self->most_carried_bytes) ? 0 : -1;
@@ -565,6 +577,7 @@ PyTypeObject LoopType = {
         {"set_most_carried", (PyCFunction)loop_set_most_carried, METH_VARARGS, NULL},
         {"remove", (PyCFunction)loop_remove, METH_O, NULL},
         {"set_sampled", (PyCFunction)set_sampled, METH_VARARGS, NULL},
+        {"keep_strays", (PyCFunction)keep_strays, METH_VARARGS, NULL},
         {"process", (PyCFunction)process, METH_VARARGS, NULL},
         {"enter", (PyCFunction)enter, METH_O, NULL},
         {"with_markers", (PyCFunction)with_markers, METH_VARARGS, NULL},

@@ -40,6 +40,7 @@ typedef struct {
 typedef struct {
     PyObject_HEAD
     i64 most_carried_bytes;
+    i64 stray_room_bytes; /* While there is any, datagrams of unknown VNIs are put out, and not dropped. */
     double excess_s; /* The time that segments have spent on excess since the outlets were emptied. */
     bool ran;       /* Set when a segment runs. */
     bool in_thread; /* Set while a datapath's thread may use the loop, and Python therefore may not. */

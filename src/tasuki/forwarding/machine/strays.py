@@ -1,0 +1,88 @@
+"""Datagrams that came to an endpoint on a VNI for which it had no port, and may be about to get one.
+
+An endpoint that has restarted, or that wakes from a pause, reads its sockets before it hears of its ports.
+So it keeps such *strays*: all of them until its first config, those of a port that the leader has announced
+until its routes have come, and any others for a moment. When the port opens they enter, ahead of later ones.
+
+Time is counted in the node's retries, so a pause ages nothing.
+"""
+
+from collections import Counter, deque
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+from tasuki.forwarding.packets import STRAY_OVERHEAD_BYTES, record, split_records
+
+MOST_STRAY_BYTES = 16 << 20
+UNANNOUNCED_RETRIES = 10
+ANNOUNCED_RETRIES = 100
+_MOST_REMEMBERED_VNIS = 1024
+
+
+@dataclass(slots=True)
+class Lot:
+    """The records of one VNI that came between two retries. Those that are barred must never enter."""
+
+    since: int
+    records: bytearray
+    packets: int = 0
+    size_bytes: int = 0
+    is_barred: bool = False
+
+
+class Strays:
+    """`ports` has the deployment of each VNI that the leader has announced, and is None before any config."""
+
+    def __init__(self) -> None:
+        self.ports: Mapping[int, str] | None = None
+        self.room_bytes = MOST_STRAY_BYTES
+        self.lots: dict[int, deque[Lot]] = {}
+        # By VNI, those given up since the last config. An invitation may yet tell whose they were.
+        self.unclaimed: Counter[int] = Counter()
+        self._retries = 0
+
+    def announce(self, ports: Mapping[int, str] | None) -> None:
+        self.ports = ports
+        self.unclaimed.clear()
+
+    @property
+    def are_ageing(self) -> bool:
+        return bool(self.lots) and self.ports is not None
+
+    def put(self, records: bytes) -> None:
+        for mark, datagram in split_records(records):
+            lots = self.lots.setdefault(int.from_bytes(datagram[4:7], "big"), deque())
+            if not lots or lots[-1].since != self._retries or lots[-1].is_barred:
+                lots.append(Lot(self._retries, bytearray()))
+            lot, size_bytes = lots[-1], len(datagram) + STRAY_OVERHEAD_BYTES
+            lot.records += record(mark, datagram)
+            lot.packets += 1
+            lot.size_bytes += size_bytes
+            self.room_bytes -= size_bytes
+
+    def take(self, vni: int) -> deque[Lot]:
+        lots = self.lots.pop(vni, deque())
+        self.room_bytes += sum(lot.size_bytes for lot in lots)
+        return lots
+
+    def bar(self, vni: int) -> None:
+        """The VNI has other senders now, and nobody knows any more who sent these."""
+        for lot in self.lots[vni]:
+            lot.is_barred = True
+
+    def age(self) -> Iterator[tuple[str | None, int]]:
+        """Lets one retry pass. Yields the deployment, if known, and the packets of each lot given up."""
+        if self.ports is None:
+            return
+        self._retries += 1
+        for vni, lots in list(self.lots.items()):
+            deployment = self.ports.get(vni)
+            oldest_kept = self._retries - (ANNOUNCED_RETRIES if deployment else UNANNOUNCED_RETRIES)
+            while lots and lots[0].since < oldest_kept:
+                lot = lots.popleft()
+                self.room_bytes += lot.size_bytes
+                if not deployment and (vni in self.unclaimed or len(self.unclaimed) < _MOST_REMEMBERED_VNIS):
+                    self.unclaimed[vni] += lot.packets
+                yield deployment, lot.packets
+            if not lots:
+                del self.lots[vni]

@@ -1,0 +1,65 @@
+"""Buffered packets go on a turn at a time, and no later packet of their flow gets in between."""
+
+import pytest
+
+from tasuki.forwarding.machine.traffic import TURN_BYTES
+from tasuki.forwarding.packets import record
+from tests.forwarding.test_machine import Scene
+from tests.support.graphs import TENANT_MTU_BYTES, VNI, stateless
+from tests.support.network import Step, datagram, frame
+
+PADDING = [Step("x" * (TENANT_MTU_BYTES - 200), "", {})]
+TURN_PACKETS = TURN_BYTES // (TENANT_MTU_BYTES - 200)
+
+
+def enter(scene, packets):
+    """Nothing else happens at the endpoint meanwhile."""
+    for _ in range(packets):
+        scene.nodes["west"].enter(record(0, datagram(VNI, frame(0, scene.sent, steps=PADDING))))
+        scene.nodes["west"].advance()
+        scene.sent += 1
+
+
+def cut_off_and_buffer(scene, packets):
+    for switch in scene.fabric.neighbours["west"]:
+        scene.cut("west", switch)
+    enter(scene, packets)
+
+
+def let_them_go_while_more_come(scene):
+    for _ in range(4):
+        enter(scene, 3)
+        scene.nodes["west"].next_turn()
+        scene.nodes["west"].advance()
+    scene.pump("west")
+    scene.run()
+    scene.tick_all()
+
+
+def test_a_hop_that_returns_gets_the_buffered_packets_first():
+    scene = Scene(stateless(1))
+    cut_off_and_buffer(scene, 3 * TURN_PACKETS)
+    scene.retry("west")
+    while scene.busy_links():
+        sender, receiver = scene.busy_links()[0]
+        if receiver != "west":
+            scene.step(sender, receiver)
+            continue
+        for message in scene.queues.pop((sender, receiver)):
+            scene.nodes["west"].receive(sender, message)
+    let_them_go_while_more_come(scene)
+    assert [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
+
+
+@pytest.mark.parametrize("turns", [0.1, 3])
+def test_a_new_ingress_takes_the_buffered_packets_of_its_port_first(turns):
+    scene = Scene(stateless(1))
+    cut_off_and_buffer(scene, int(turns * TURN_PACKETS))
+    scene.prepare(stateless(2))
+    scene.nodes["west"].commit("tenant", (1, 2))
+    scene.nodes["west"].advance()
+    let_them_go_while_more_come(scene)
+    for _ in range(4):
+        scene.tick_all()
+    assert [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
+    assert scene.counts("tenant") == {"entered": scene.sent, "delivered": scene.sent}

@@ -1,0 +1,102 @@
+"""What hosts send to a rack that has yet to hear of their port, or of a flip, is delivered or counted."""
+
+from dataclasses import replace
+
+from tasuki.forwarding import NO_DEPLOYMENT
+from tasuki.forwarding.packets import record
+from tasuki.rollout import packet_counts
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_partitions import RACKS, cut_off, heal, idle, is_live, whole_rack
+from tests.rollout.test_returning import elect_and_check_accounts, wake_with_no_leader
+from tests.support.network import datagram
+
+
+def cluster_with_a_new_vni_at_a_silent_rack(silence) -> tuple[Scenario, list]:
+    """Returns it with the packets that were sent on that VNI once its version was live."""
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2))
+    silence(cluster)
+    cluster.until(lambda: cluster.leader.state.current("a").invited)
+    build = cluster.build("a", "x", racks=(0, 2))
+    first, second = build.chain.service.ports
+    service = replace(build.chain.service, ports=(first, port := replace(second, vni=77)))
+    cluster.answer(cluster.send_version("a", replace(build, chain=replace(build.chain, service=service))))
+    cluster.until(lambda: is_live(cluster, "a"))
+    idle(cluster, 3)
+    for _ in range(20):
+        cluster.wiring.processes[RACKS[2]].datagrams.append(cluster.promises.datagram("a", port, 1))
+    return cluster, cluster.promises.packets[-20:]
+
+
+def test_a_rack_that_wakes_delivers_what_was_sent_on_its_new_vni():
+    def pause(cluster: Scenario) -> None:
+        cluster.wiring.processes[RACKS[2]].paused = True
+
+    cluster, sent = cluster_with_a_new_vni_at_a_silent_rack(pause)
+    cluster.wiring.processes[RACKS[2]].paused = False
+    idle(cluster, 3)
+    assert all(packet.delivered for packet in sent)
+
+
+def test_a_rack_that_was_cut_off_counts_what_was_sent_on_its_new_vni_for_the_tenant():
+    cluster, sent = cluster_with_a_new_vni_at_a_silent_rack(lambda cluster: cut_off(cluster, {RACKS[2]}))
+    idle(cluster, 5)
+    cluster.leader, cluster.has_election = None, False
+    before = cluster.wiring.processes[RACKS[2]].machine.counts()["a"].get("no_path", 0)
+    heal(cluster)
+    idle(cluster, 1)
+    assert cluster.wiring.processes[RACKS[2]].machine.counts()["a"]["no_path"] == before + len(sent)
+
+
+def restarted_with_no_leader() -> tuple[Scenario, list]:
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2))
+    cluster.leader, cluster.has_election = None, False
+    cluster.wiring.kill(RACKS[0])
+    cluster.wiring.start(RACKS[0])
+    return cluster, wake_with_no_leader(cluster, [], sending_s=30)
+
+
+def test_a_rack_that_restarts_keeps_its_hosts_packets_until_a_leader_comes():
+    cluster, sent = restarted_with_no_leader()
+    cluster.has_election = True
+    cluster.settle()
+    assert all(packet.delivered for packet in sent)
+
+
+def test_packets_whose_senders_went_unchecked_are_counted_and_never_enter():
+    cluster, sent = restarted_with_no_leader()
+    cluster.wiring.processes[RACKS[0]].machine.bar_strays(lambda vni: True)
+    cluster.has_election = True
+    cluster.settle()
+    idle(cluster, 2)
+    unchecked = [packet for packet in sent if packet.endpoint == RACKS[0]]
+    assert not any(packet.delivered for packet in unchecked)
+    assert packet_counts(cluster.leader.state)["a"]["no_path"] >= len(unchecked) > 0
+
+
+def test_a_vni_that_nobody_has_is_counted_for_the_operator_in_time():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    cluster.wiring.processes[RACKS[0]].machine.enter(record(0, datagram(77, bytes(20))))
+    cluster.wait(4)
+    assert packet_counts(cluster.leader.state)[NO_DEPLOYMENT] == {"unknown_vni": 1}
+
+
+def test_a_rack_whose_switches_wake_after_a_flip_keeps_its_packets_untouched():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.settle()
+    rack, build = whole_rack(cluster, RACKS[0]), cluster.build("a", "xy", racks=(0, 2), copies=1)
+    leaves = sorted(rack - {RACKS[0]})
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(cluster.fabric.switches) - rack))
+    cluster.until(lambda: is_live(cluster, "a"))
+    assert cluster.leader.state.current("a").hosts[0][0] in leaves
+    for name in rack:
+        cluster.wiring.processes[name].paused = True
+    cluster.wait(10)
+    assert cluster.submit("a", "zw", racks=(0, 2)) is None
+    cluster.until(lambda: cluster.deployment("a").serving == cluster.deployment("a").target)
+    cluster.wait(1)
+    sent = wake_with_no_leader(cluster, list(rack), sending_s=3)
+    elect_and_check_accounts(cluster)
+    assert all(packet.delivered for packet in sent)
