@@ -62,6 +62,8 @@ def test_a_packet_with_a_path_outlasts_several_failures_and_a_leader_that_is_awa
     cluster = busy_cluster(("xYz", "Xy")[seed % 2])
     fail(cluster, choose_victims(cluster, random.Random(seed)), how)
     cluster.wait(ALLOWED_S * (how == "pause"))
+    # By now no node takes them for heard lately, though a packet may only now come to their link.
+    cluster.wiring.long_silent.update(cluster.fabric.switches)
     first = len(cluster.promises.packets)
     for _ in range(40):
         cluster.leader = None
