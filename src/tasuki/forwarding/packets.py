@@ -46,9 +46,11 @@ NO_TAG = -1
 SAMPLES_OUTLET, SAMPLE_ARRIVAL, SAMPLE_DROP = 1 << 20, TAGS, TAGS - 1
 # A datagram of an unknown VNI goes whole to this outlet while there is room, of which it takes a little more
 # than its size.
-STRAYS_OUTLET, STRAY_OVERHEAD_BYTES = SAMPLES_OUTLET + 1, 256
-# All other packets wait while segments run. So excess gets this long at a time, and no more.
+STRAYS_OUTLET, STRAY_OVERHEAD_BYTES = SAMPLES_OUTLET + 4, 256
+# All other packets wait while segments run. So excess gets this long until the node has caught up.
 MOST_EXCESS_S = 0.1
+# And one segment gets this long in a *turn*. Its further packets go to this outlet unrun, just as they came.
+MOST_RUN_S, DEFERRED_OUTLET = 0.025, SAMPLES_OUTLET + 1
 _BURST_S = 1.0
 PIECE_BYTES = 16 << 10
 """Packets that must wait are kept in *pieces*: batches of about this size at most, from one group each."""
@@ -83,10 +85,10 @@ class Runner(Protocol):
 
 
 class Event(enum.IntEnum):
-    """What the loop counts. All but the first two and the last three are drops, reported in lower case.
+    """What the loop counts. All but the first two and the last four are drops, reported in lower case.
 
     A packet that arrives over link n is counted as `ARRIVED + n`, and one that takes a group to outlet n as
-    `DEPARTED + n`.
+    `DEPARTED + n`. `RUN_US` is the processor time of a rule that may defer.
     """
 
     ENTERED = 0
@@ -103,7 +105,8 @@ class Event(enum.IntEnum):
     TOO_LATE = 11
     TOO_MANY_PASSES = 12
     REPLICATED = 13
-    ARRIVED = 14
+    RUN_US = 14
+    ARRIVED = 15
     DEPARTED = ARRIVED + EXCESS
 
 
@@ -122,7 +125,7 @@ class Exit(NamedTuple):
 
 
 class Allowance:
-    """What may leave a segment that makes copies, before further copies count as excess.
+    """The packets that a segment may make, dropped or not, before further copies count as excess.
 
     It is a rate, and not a number for each packet, so that copies of copies do not multiply it.
     """
@@ -149,7 +152,7 @@ class Rule:
     """For packets from the links in `sources`: run, and take the output port's group, or else take group 0.
 
     A group whose exit is None has no path. All the rules of one runner share its `allowance`, without
-    which every further copy is excess.
+    which every further copy is excess. One that `may_defer` runs only for `MOST_RUN_S` in a turn.
     """
 
     sources: frozenset[int]
@@ -157,6 +160,8 @@ class Rule:
     runner: Runner | None = None
     in_port: int = 0
     allowance: Allowance | None = None
+    may_defer: bool = False
+    sheds_excess: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -187,6 +192,8 @@ class Loop(Protocol):
     def take_counts(self) -> list[tuple[int, int, int]]: ...
     def with_markers(self, link: int, records: bytes | bytearray, origins: bytes, /) -> bytes: ...
     def forget_markers(self, link: int, /) -> None: ...
+    def begin_turn(self) -> None: ...
+    def has_deferred(self) -> bool: ...
     def divide(self, records: bytes, origins: bytes, /) -> list[tuple[bytes, bytes]]: ...
     def readdress(
         self, records: bytes, origins: bytes, tag: int, group: int, exit_: Exit, /
@@ -241,7 +248,9 @@ class PacketLoop:
         self, budget_bytes: int, cpu_clock: Callable[[], float] = float, clock: Callable[[], float] = float
     ) -> None:
         self._cpu_clock, self._clock = cpu_clock, clock
-        self.excess_s = 0.0  # The time that segments have spent on excess since the outlets were emptied.
+        self.excess_s = 0.0  # The time that segments have spent on excess since the node last caught up.
+        self.is_behind = False  # Set while some link has more waiting than was read.
+        self._turn_s: defaultdict[int, float] = defaultdict(float)  # By the runner's `id`.
         self._most_carried_bytes = budget_bytes - TAG_BYTES
         self._rules: dict[int, Rule | None] = {}
         self._ingress: dict[int, IngressRule | None] = {}
@@ -331,8 +340,18 @@ class PacketLoop:
 
     def take(self) -> list[tuple[int, bytes, bytes]]:
         """Empties the outlets. For each that has packets: its number, their records, and their origins."""
-        outlets, self.outlets, self.excess_s = self.outlets, {}, 0
+        outlets, self.outlets = self.outlets, {}
+        if not self.is_behind:
+            self.excess_s = 0
         return [(outlet, bytes(records), origins.tobytes()) for outlet, (records, origins) in outlets.items()]
+
+    def begin_turn(self) -> None:
+        """Gives every segment its time again, unless later packets would then overtake deferred ones."""
+        if not self.has_deferred():
+            self._turn_s.clear()
+
+    def has_deferred(self) -> bool:
+        return DEFERRED_OUTLET in self.outlets
 
     def take_counts(self) -> list[tuple[int, int, int]]:
         """Each tag, event and how often it happened since the last call."""
@@ -395,12 +414,18 @@ class PacketLoop:
     def _pass(self, tag: int, rule: Rule, packet: _Packet) -> None:
         if rule.runner is None:
             self._leave(tag, 0, rule.exits.get(0), packet)
+        elif packet.mark and (rule.sheds_excess or self.excess_s > MOST_EXCESS_S):
+            self._counts[tag, Event.OVER_DEMAND] += 1
+        elif rule.may_defer and self._turn_s[id(rule.runner)] > MOST_RUN_S:
+            self._append(tag, 0, Exit(DEFERRED_OUTLET, tag), packet)
         elif (revision := rule.runner.meet(packet.revision, rule.in_port != PASS_PORT)) is None:
             self._counts[tag, Event.TOO_LATE] += 1
-        elif packet.mark and self.excess_s > MOST_EXCESS_S:
-            self._counts[tag, Event.OVER_DEMAND] += 1
         else:
+            started_s = self._cpu_clock()
             self._run(tag, rule, rule.runner, packet._replace(revision=revision))
+            if rule.may_defer and (run_s := self._cpu_clock() - started_s):
+                self._turn_s[id(rule.runner)] += run_s
+                self._counts[tag, Event.RUN_US] += round(run_s * 1e6)
 
     def _run(self, tag: int, rule: Rule, runner: Runner, packet: _Packet) -> None:
         """Runs a packet and each of its copies. From the first copy beyond the allowance, they are excess."""
@@ -408,8 +433,9 @@ class PacketLoop:
         self._sample(tag, SAMPLE_ARRIVAL, packet.frame)
         port, frame, carried_bytes = runner.process(rule.in_port, packet.frame)
         for number in itertools.count():
-            if not mark and port is not None:
-                is_allowed = rule.allowance is not None and rule.allowance.spend(len(frame), self._clock())
+            if not mark:
+                size_bytes = 0 if port is None else len(frame)
+                is_allowed = rule.allowance is not None and rule.allowance.spend(size_bytes, self._clock())
                 if number and not is_allowed:
                     mark, started_s = EXCESS, self._cpu_clock()
             self._leave_segment(tag, rule, port, carried_bytes, _Packet(frame, mark, packet.revision))

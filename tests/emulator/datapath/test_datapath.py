@@ -4,17 +4,22 @@ The test keeps the lock and polls, so that the order of events is its own.
 """
 
 import contextlib
+import fcntl
 import select
 import socket
+import sys
+import termios
 import time
 from collections import Counter
 from random import Random
 
 import pytest
 
+from tasuki import p4
 from tasuki.emulator.datapath import Rate, Upcall, frames, native_datapath, python_datapath
-from tasuki.emulator.engine import connected_socket, listening_socket, send_datagrams
+from tasuki.emulator.engine import Segment, connected_socket, listening_socket, send_datagrams
 from tasuki.forwarding.packets import (
+    DEFERRED_OUTLET,
     EXCESS,
     Event,
     Exit,
@@ -24,6 +29,7 @@ from tasuki.forwarding.packets import (
     split_records,
     vxlan_header,
 )
+from tests.support.programs import replicating, samples
 from tests.support.waiting import PATIENCE_S
 
 IN, OUT, BACKUP, LAST_BACKUP, TAG, NEXT_TAG, VNI = 1, 2, 3, 4, 5, 6, 77
@@ -45,10 +51,11 @@ class Bench:
     def __init__(self, new_datapath, *, fence_s=1000, credit_bytes=1e9, reserve_bytes=0):
         self.datapath, self.loop = new_datapath(48, fence_s)
         self.datapath.lock()
-        self.sockets, self.far_ends = contextlib.ExitStack(), {}
+        self.sockets, self.near_ends, self.far_ends = contextlib.ExitStack(), {}, {}
         for link in (IN, OUT, BACKUP, LAST_BACKUP):
             near, self.far_ends[link] = map(self.sockets.enter_context, socket.socketpair())
             near.setblocking(False)
+            self.near_ends[link] = near
             self.far_ends[link].setblocking(False)
             self.datapath.add_link(link, 0, credit_bytes, reserve_bytes)
             self.datapath.set_session(link, near.fileno())
@@ -258,6 +265,54 @@ def test_only_a_backlog_that_stands_is_reported_as_overload(new_bench):
     bench.feed(batch)
     ((kind, stood_ms, _),) = bench.upcalls()
     assert (kind, stood_ms >= 150) == (Upcall.OVERLOADED, True)
+
+
+def unread_bytes(bench):
+    return int.from_bytes(fcntl.ioctl(bench.near_ends[IN], termios.FIONREAD, bytes(4)), sys.byteorder)
+
+
+def slow_runner():
+    """Takes about a tenth of a millisecond for a frame of 1,400 bytes."""
+    hashing = p4.Calculation("crc32", (), with_payload=True)
+    steps = [
+        *[p4.Hash(samples.OUT, p4.Const(0), hashing, p4.Const(9))] * 100,
+        p4.Assign(p4.EGRESS_SPEC, p4.Const(0)),
+    ]
+    segment = Segment(p4.load_program(replicating.document(replicating.simple_program(steps, []))))
+    return segment.bind(segment.load_bank(p4.Entries()))
+
+
+def test_excess_gets_no_more_time_until_a_link_that_is_behind_has_been_caught_up_with(new_bench):
+    bench = new_bench()
+    bench.far_ends[IN].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
+    bench.loop.set_rule(TAG, Rule(frozenset({IN}), {}, slow_runner()))
+    one_read, counts = packets(samples.frame(rest=bytes(1400)), tag=TAG | EXCESS) * 200, Counter()
+    for _ in range(2000):
+        while unread_bytes(bench) < 256 << 10:
+            bench.far_ends[IN].sendall(one_read[: len(one_read) // 10])
+        bench.datapath.poll()
+        bench.loop.take()
+        counts += counts_of(bench.loop)
+        if counts[TAG, Event.OVER_DEMAND]:
+            break
+    assert counts[TAG, Event.OVER_DEMAND]
+    while bench.datapath.is_behind():
+        bench.datapath.poll()
+    counts_of(bench.loop)
+    bench.feed(packets(samples.frame(), tag=TAG | EXCESS))
+    assert counts_of(bench.loop)[TAG, Event.RAN] == 1
+
+
+def test_a_segment_that_is_out_of_time_defers_its_packets_in_order_and_others_go_on(new_bench):
+    bench, bodies = new_bench(), [samples.frame(rest=bytes([number]) * 1400) for number in range(100)]
+    bench.loop.set_rule(9, Rule(frozenset({IN}), {}, slow_runner(), may_defer=True))
+    while not bench.loop.has_deferred():
+        bench.loop.process(IN, b"".join(record(9, body) for body in bodies))
+    bench.feed(packets(b"later", tag=9) + packets(b"other"))
+    assert bench.sent() == [(NEXT_TAG, b"other")]
+    ((outlet, records, _),) = bench.loop.take()
+    *deferred, last = (body for _, body in split_records(records))
+    assert (outlet, deferred, last) == (DEFERRED_OUTLET, bodies[-len(deferred) :], b"later")
 
 
 def draw_stream(random):

@@ -55,6 +55,16 @@ def test_the_copies_of_excess_are_excess(new_loop):
 
 
 @pytest.mark.parametrize("new_loop", LOOPS)
+def test_copies_that_egress_drops_use_the_allowance_up_too(new_loop):
+    hashing = p4.Calculation("crc32", (), with_payload=True)
+    slow = [*[p4.Hash(samples.OUT, p4.Const(0), hashing, p4.Const(9))] * 50, p4.Drop()]
+    loop, packets, replicas = flooding(new_loop, 1024, Allowance(10, 1e9), slow), 100, 1024
+    loop.process(0, record(TAG, samples.frame(rest=bytes(1400))) * packets)
+    _, counts = marks_and_counts(loop)
+    assert counts[Event.OVER_DEMAND] == packets * replicas - counts[Event.PROGRAM] > 0
+
+
+@pytest.mark.parametrize("new_loop", LOOPS)
 def test_a_flood_of_excess_copies_is_cut_off_and_each_is_counted(new_loop):
     hashing = p4.Calculation("crc32", (), with_payload=True)
     slow = [p4.Hash(samples.OUT, p4.Const(0), hashing, p4.Const(9))] * 50

@@ -4,17 +4,28 @@ import asyncio
 import contextlib
 import dataclasses
 import statistics
+import time
 
 import pytest
 
 from tasuki.emulator.datapath import Rate
+from tasuki.emulator.engine import connected_socket, send_datagrams
 from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
 from tasuki.emulator.node.overload import Overload, heaviest, send_notices
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S, Limit, Policer, policer_of
 from tasuki.forwarding import Phase
-from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, Event, Exit, PacketLoop, Rule, record
+from tasuki.forwarding.packets import (
+    EXCESS,
+    MOST_EXCESS_S,
+    Event,
+    Exit,
+    PacketLoop,
+    Rule,
+    record,
+    split_records,
+)
 from tasuki.priorities import cores_for_nodes
-from tasuki.wire.overload import OverloadRelay
+from tasuki.wire.overload import OverloadRelay, take_notices
 from tests.emulator.node.rig import Packet
 from tests.support.graphs import VNI, square, stateless
 from tests.support.keyrings import keyring
@@ -86,6 +97,36 @@ async def test_a_node_that_lacks_a_core_has_everyones_excess_shed_and_nobodys_de
                 rig.send(Packet(0, 0).frame())
             await asyncio.sleep(0.05)
     await until(lambda: rig.counts() == {"entered": rig.sent, "delivered": rig.sent})
+
+
+async def test_an_endpoint_that_runs_late_does_not_take_traffic_within_demand_for_excess(start_rig):
+    rig, pps, marks = await start_rig(), 50, []
+    await rig.flip(stateless(1, demand_pps=pps, deliver_to=rig.deliver_to))
+    with rig.nodes["west"].exclusive():
+        rig.nodes["west"]._links.by_neighbour["a"].taps.append(lambda _, records: marks.append(records))
+        rig.nodes["west"]._links.by_neighbour["a"].update_attention()
+    with rig.stopped("west"):
+        for number in range(2 * pps):
+            rig.send(Packet(0, number).frame())
+            time.sleep(1 / pps)  # noqa: ASYNC251
+    await rig.all_delivered()
+    rig.counts()
+    assert [tag & EXCESS for tag, _ in split_records(b"".join(marks))] == [0] * rig.sent
+
+
+async def test_junk_that_an_endpoint_cannot_keep_up_with_limits_no_tenant(start_rig):
+    rig = await start_rig()
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    west, junk = rig.nodes["west"], record(0, bytes(14)) * 3000
+    with connected_socket(str(rig.directory.nodes["west"].vxlan)) as stranger, west.exclusive():
+        for _ in range(10):
+            send_datagrams(stranger, datagram(VNI + 7, b""), junk)
+            rig.send(Packet(0, 0).frame())
+            west._datapath.poll()
+            west._take_upcalls()
+            time.sleep(0.03)  # noqa: ASYNC251
+        assert take_notices(rig.directory, west._hosts._notices) == {}
+    await rig.all_delivered()
 
 
 async def test_a_notice_without_the_secret_sheds_nothing(start_rig):

@@ -3,10 +3,12 @@
 import math
 import os
 import select
+import struct
 import sys
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from socket import AF_INET, CMSG_SPACE, SOCK_DGRAM, fromfd
+from socket import AF_INET, CMSG_SPACE, SOCK_DGRAM, SOL_SOCKET, fromfd
 
 from tasuki.emulator.datapath.interface import TrafficClass, Upcall
 from tasuki.emulator.datapath.shared import Backlog, Bucket, Shared
@@ -20,6 +22,7 @@ from tasuki.forwarding.packets import (
 )
 
 _ENOUGH_DATAGRAMS = 2048
+_STAMP = struct.Struct("ll")
 
 
 @dataclass(slots=True)
@@ -30,11 +33,14 @@ class Policer:
     admitted: list[int] = field(default_factory=lambda: [0, 0])
     shed: list[int] = field(default_factory=lambda: [0, 0])
 
-    def police(self, frame_bytes: int, now: float) -> int | None:
-        """Returns the mark with which a packet enters, or None if it is shed."""
+    def police(self, frame_bytes: int, came_at: float, now: float) -> int | None:
+        """Returns the mark with which a packet enters, or None if it is shed.
+
+        Demand is measured by when packets came, since an endpoint that runs late reads them all at once.
+        """
         packets, bytes_, *limits = self.buckets
         kind = TrafficClass.BEYOND_DEMAND
-        if packets.refill(now) >= 1 and bytes_.refill(now) >= frame_bytes:
+        if packets.refill(came_at) >= 1 and bytes_.refill(came_at) >= frame_bytes:
             kind = TrafficClass.WITHIN_DEMAND
             packets.level -= 1
             bytes_.level -= frame_bytes
@@ -51,7 +57,7 @@ class Intake:
 
     def __init__(self, shared: Shared, socket: int, policers: Mapping[int, Policer]) -> None:
         self._shared, self._socket, self._policers = shared, socket, policers
-        self._backlog = Backlog(shared)
+        self._backlog = Backlog(shared, socket.to_bytes(4, sys.byteorder))
         self.phase_s = self.interval_s = 0.0
         self.elder = -1
         self.due_at = math.inf
@@ -72,18 +78,20 @@ class Intake:
     def read(self, socket: int, enough: int) -> int:
         """Lets a socket's datagrams enter, and returns how many it had. It stops soon after `enough`."""
         count = 0
-        while count < enough and (train := _receive(socket)):
+        while count < enough and (received := _receive(socket)):
+            train, age_s = received
+            self._shared.read_clock()
             count += len(train)
             self._shared.moved = True
             for datagram in train:
-                if (mark := self._police(datagram)) is not None:
+                if (mark := self._police(datagram, self._shared.now - age_s)) is not None:
                     self._shared.loop.enter(record(mark, datagram))
         return count
 
-    def _police(self, datagram: bytes) -> int | None:
+    def _police(self, datagram: bytes, came_at: float) -> int | None:
         frame_bytes = len(datagram) - VXLAN_HEADER_BYTES
         policer = self._policers.get(int.from_bytes(datagram[4:7], "big")) if frame_bytes > 0 else None
-        return policer.police(frame_bytes, self._shared.now) if policer else EXCESS
+        return policer.police(frame_bytes, came_at, self._shared.now) if policer else EXCESS
 
 
 def deliver(shared: Shared, socket: int, vni: int, records: bytearray) -> None:
@@ -98,15 +106,21 @@ def deliver(shared: Shared, socket: int, vni: int, records: bytearray) -> None:
         shared.upcall(Upcall.UNREACHABLE, vni, failed.to_bytes(4, sys.byteorder))
 
 
-def _receive(descriptor: int) -> list[bytes]:
-    """Returns the next datagram, or all those of the next train, or none."""
+def _receive(descriptor: int) -> tuple[list[bytes], float] | None:
+    """Returns the next datagram, or all those of the next train, and how long ago that came."""
     with fromfd(descriptor, AF_INET, SOCK_DGRAM) as sock:
         try:
-            data, controls, _, _ = sock.recvmsg(LARGEST_PACKET_BYTES, CMSG_SPACE(4))
+            data, controls, _, _ = sock.recvmsg(LARGEST_PACKET_BYTES, CMSG_SPACE(4) + CMSG_SPACE(_STAMP.size))
         except OSError:
-            return []
-    size = int.from_bytes(controls[0][2], sys.byteorder) if controls else LARGEST_PACKET_BYTES
-    return [data[at : at + size] for at in range(0, len(data) or 1, size)]
+            return None
+    size, age_s = LARGEST_PACKET_BYTES, 0.0
+    for level, _, value in controls:
+        if level == SOL_SOCKET:
+            seconds, nanoseconds = _STAMP.unpack(value)
+            age_s = max(time.time() - seconds - nanoseconds * 1e-9, 0)
+        else:
+            size = int.from_bytes(value, sys.byteorder)
+    return [data[at : at + size] for at in range(0, len(data) or 1, size)], age_s
 
 
 def _send(socket: int, datagram: bytes) -> bool:

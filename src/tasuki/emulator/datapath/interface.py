@@ -26,7 +26,10 @@ class Upcall(enum.IntEnum):
     UNREACHABLE = 10
     """The subject is a VNI, and the body a native word: how many packets its host could not be sent."""
     OVERLOADED = 11
-    """The subject is for how many milliseconds a socket has had more waiting than one read could take."""
+    """The subject is for how many milliseconds a socket has had more waiting than one read could take.
+
+    The body is empty for a link, and for an intake is its descriptor, as a native word.
+    """
     WRITES = 12
     """The body is register writes that end here, or could not be passed on at once."""
 
@@ -62,6 +65,9 @@ class Datapath(Protocol):
 
     def poll(self) -> None:
         """Serves the sockets that are ready now, on the caller's thread."""
+
+    def is_behind(self) -> bool:
+        """Whether some link had more waiting than the last round read."""
 
     # Links
 

@@ -214,6 +214,7 @@ class Link:
             return
         self._unread += data
         self._backlog_in_bytes = self._inflow.depth - self._inflow.refill(self._shared.now)
+        self._shared.loop.is_behind |= len(data) == _READ_BYTES
         self._backlog.note(is_behind=len(data) == _READ_BYTES)
         if self._silent:
             self._tell(Upcall.HEARD)

@@ -21,7 +21,7 @@ class Shared:
         self.epoll = select.epoll()
         self.handlers: dict[int, Callable[[int], None]] = {}
         self.moved = self.wants_python = False
-        self.overloaded_at = -math.inf
+        self.overloaded_at: dict[bytes, float] = {}  # By source.
         self.upcalls: list[tuple[int, int, bytes]] = []
         self.dead_links: list[int] = []  # Those that Python has yet to hear of.
         self._upcall_bytes = 0
@@ -62,17 +62,18 @@ class Shared:
 class Backlog:
     """Tells Python when a socket has stayed fuller than one read for a while. A burst passes unreported."""
 
-    def __init__(self, shared: Shared) -> None:
-        self._shared = shared
+    def __init__(self, shared: Shared, source: bytes = b"") -> None:
+        self._shared, self._source = shared, source
         self._behind_since = math.inf
 
     def note(self, *, is_behind: bool) -> None:
         shared = self._shared
         self._behind_since = min(self._behind_since, shared.now) if is_behind else math.inf
         stood_s = shared.now - self._behind_since
-        if stood_s >= _STANDING_S and shared.now - shared.overloaded_at >= _OVERLOADED_EVERY_S:
-            shared.overloaded_at = shared.now
-            shared.upcall(Upcall.OVERLOADED, int(stood_s * 1000))
+        told_at = shared.overloaded_at.get(self._source, -math.inf)
+        if stood_s >= _STANDING_S and shared.now - told_at >= _OVERLOADED_EVERY_S:
+            shared.overloaded_at[self._source] = shared.now
+            shared.upcall(Upcall.OVERLOADED, int(stood_s * 1000), self._source)
 
 
 @dataclass(slots=True)
@@ -84,6 +85,7 @@ class Bucket:
 
     def refill(self, now: float, *, keep_all: bool = False) -> float:
         """Adds what it has earned, up to its depth unless it is to keep all. Returns the level."""
+        now = max(now, self.at)
         self.level = min(self.level + (now - self.at) * self.per_s, math.inf if keep_all else self.depth)
         self.at = now
         return self.level

@@ -96,7 +96,10 @@ class PythonDatapath:
     def poll(self) -> None:
         shared = self._shared
         shared.read_clock()
-        shared.loop.excess_s = 0
+        if not shared.loop.is_behind:
+            shared.loop.excess_s = 0
+        shared.loop.is_behind = False
+        shared.loop.begin_turn()
         for socket, events in shared.epoll.poll(0):
             shared.handlers[socket](events)
         for intake in self._intakes.values():
@@ -105,6 +108,9 @@ class PythonDatapath:
         self._watch_links()
         shared.read_clock()  # Segments take time, and a neighbour is trusted only if it was heard lately.
         self._empty_outlets()
+
+    def is_behind(self) -> bool:
+        return self._shared.loop.is_behind
 
     def _watch_links(self) -> None:
         """Probes the idle links whose silence matters, and reports the probes that have had no answer."""

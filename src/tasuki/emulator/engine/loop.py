@@ -34,9 +34,8 @@ class NativeLoop:
         machine = rule.runner.machine if rule.runner else None
         if machine and rule.allowance:
             machine.set_allowance(rule.allowance.pps, rule.allowance.bytes_per_s)
-        self._loop.add(
-            tag, tag, _words(rule.sources), _exits(rule.exits), machine, rule.in_port, _NO_OUTLET, 0
-        )
+        sources, exits, flags = _words(rule.sources), _exits(rule.exits), (rule.may_defer, rule.sheds_excess)
+        self._loop.add(tag, tag, sources, exits, machine, rule.in_port, _NO_OUTLET, 0, *flags)
 
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:
         self._earlier_counts += self._loop.remove(_VNI_KEY | vni)
@@ -64,6 +63,12 @@ class NativeLoop:
 
     def forget_markers(self, link: int, /) -> None:
         self._loop.forget_markers(link)
+
+    def begin_turn(self) -> None:
+        self._loop.begin_turn()
+
+    def has_deferred(self) -> bool:
+        return self._loop.has_deferred()
 
     def divide(self, records: bytes, origins: bytes, /) -> list[tuple[bytes, bytes]]:
         return _native.divide_batch(records, origins)

@@ -45,7 +45,7 @@ from tasuki.wire.directory import Directory, NodeAddresses
 
 # How often a lost neighbour is dialled again.
 RETRY_S = 0.2
-_GOODBYE_POLL_S = 0.002
+_GOODBYE_POLL_S = _REST_S = 0.002
 _LONGEST_SAMPLING_S = 15.0
 
 
@@ -86,6 +86,7 @@ class Node:
         self._senders_in_force: tuple[SenderRule, ...] = ()
         self._has_lock = self._has_announced_traffic = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
+        self._resting_until = 0.0
         self._next_tick: asyncio.TimerHandle | None = None
         self._next_retry: asyncio.TimerHandle | None = None
         self._sampling_ends: dict[str, asyncio.TimerHandle] = {}
@@ -361,7 +362,7 @@ class Node:
                 if kind <= Upcall.SEGMENT_RAN:
                     self._machine.note_traffic(ran=kind == Upcall.SEGMENT_RAN)
                 elif kind == Upcall.OVERLOADED:
-                    self._overload.report(self._directory, self._machine.take_arrivals(), subject / 1000)
+                    self._report_overload(body, subject / 1000)
                 elif kind == Upcall.UNREACHABLE and self._hosts:
                     self._hosts.count_unreachable(subject, int.from_bytes(body, sys.byteorder))
                 else:
@@ -369,6 +370,13 @@ class Node:
             # Held-up links go on next, so the datapath must first know of all that the outboxes hold.
             if self._machine.waiting or not self._machine.settled:
                 self._carry_out()
+
+    def _report_overload(self, intake: bytes, stood_s: float) -> None:
+        if intake and self._hosts:
+            deployment = self._hosts.deployment_at(int.from_bytes(intake, sys.byteorder))
+            self._overload.report_intake(self._directory, deployment, stood_s)
+        else:
+            self._overload.report(self._directory, self._machine.take_work(), stood_s)
 
     def _carry_out(self) -> None:
         """Does whatever the machine has to say, and sets the timers that it needs."""
@@ -405,9 +413,18 @@ class Node:
             self._hosts.send(notice)
 
     def _go_on(self) -> None:
+        """Goes on with long work. While links are behind, deferred packets get half of the time at most."""
         with self.exclusive():
+            started_at = time.monotonic()
+            if started_at < self._resting_until and self._datapath.is_behind():
+                self._next_turn = self._loop.call_later(_REST_S, self._go_on)
+                return
             self._next_turn = None
             self._machine.next_turn()
+            self._carry_out()
+            now = time.monotonic()
+            self._resting_until = now + (now - started_at if self._machine.deferred_bytes() else 0)
+            self._overload.report_deferred(self._directory, self._machine, now)
 
     def _retry(self) -> None:
         with self.exclusive():

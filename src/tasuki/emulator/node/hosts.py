@@ -115,6 +115,9 @@ class Hosts:
         elif failed := _send(notice.port, notice.records):
             self.count_unreachable(notice.port.vni, failed)
 
+    def deployment_at(self, descriptor: int) -> str:
+        return self._intake.deployment_at(descriptor)
+
     def count_unreachable(self, vni: int, packets: int) -> None:
         self._machine.count_outside(self._deployments.get(vni, NO_DEPLOYMENT), "host_unreachable", packets)
 

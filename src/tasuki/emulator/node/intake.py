@@ -41,6 +41,7 @@ TRAINS_FROM_PPS = 2000
 LONGEST_TRAIN = 128
 
 _VNI_OFFSET_BYTES = 4
+_SO_TIMESTAMPNS = 35  # Linux's, which the socket module lacks.
 
 
 @dataclass(slots=True)
@@ -100,6 +101,11 @@ class Intake:
         for queue in self._queues:
             elder = None if queue.takes_trains else self._queue_of(queue.vni, takes_trains=True)
             yield Source(queue.socket, queue.vni, elder.socket if elder else None)
+
+    def deployment_at(self, descriptor: int) -> str:
+        """Returns whose socket this is. The one that takes all other VNIs is nobody's."""
+        owners = (queue.deployment for queue in self._queues if queue.socket.fileno() == descriptor)
+        return next(owners, NO_DEPLOYMENT)
 
     def steer(self, deployments: Mapping[int, str]) -> None:
         """`deployments` is by VNI. Read `overflows` first, since a socket may change hands."""
@@ -202,6 +208,7 @@ class Intake:
 
     def _add_queue(self, *, takes_trains: bool) -> _Queue:
         sock = listening_socket(self._address.host, self._address.port, trains=takes_trains, shared=True)
+        sock.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
         if self._sender_rules:
             filter_senders(sock, self._sender_rules)
         self._queues.append(_Queue(sock, takes_trains))

@@ -1,5 +1,6 @@
 """The life of an awake entry: holding its packets, passing register writes on, and closing."""
 
+import math
 from collections.abc import Iterable, Mapping
 
 from tasuki.forwarding.entries import Deliver, Export, Forward, Import, Ingress, Resume, Run
@@ -71,8 +72,17 @@ class Closing:
         self.examine(self.order_wait_ticks)
 
     def next_turn(self) -> None:
-        self.examine(self.releasing)
-        self.releasing = {}
+        self._traffic.sort_output()
+        self._traffic.loop.begin_turn()
+        vertices, self.releasing = list(self.releasing), {}
+        if self._traffic.deferring:
+            self.account()
+            # Entries share their segment's time, so each must go first in its turn.
+            vertices = vertices[1:] + vertices[:1]
+        for vertex in self._traffic.deferring:
+            if vertex.deferred_from_s == math.inf:
+                vertex.deferred_from_s = vertex.generation.run_s
+        self.examine(vertices)
 
     def receive_close(self, neighbour: str, vertex: Vertex, close: Close) -> None:
         generation = vertex.generation
@@ -112,6 +122,7 @@ class Closing:
     def retire(self, vertex: Vertex) -> None:
         """Marks an entry closed, and wakes those that waited for it."""
         vertex.closed = True
+        self._traffic.deferring.pop(vertex, None)
         self.behind_packets.pop(vertex, None)
         self.order_wait_ticks.pop(vertex, None)
         self._deliveries.pop(vertex, None)

@@ -322,6 +322,9 @@ class NodeMachine:
     def advance(self) -> list[Notice]:
         traffic, closing = self._traffic, self._closing
         traffic.sort_output()
+        for vertex in traffic.deferring:
+            if vertex not in closing.to_examine:
+                closing.releasing[vertex] = None
         if self.settled:
             return []
         # The ports of an invitation are guarded only once its notice has been acted on.
@@ -459,15 +462,20 @@ class NodeMachine:
             self._generations[newest].routes.senders if self._invitations.is_ahead_of_config(newest) else ()
         )
 
-    def take_arrivals(self) -> list[tuple[NodeRoutes, int]]:
-        """Returns each generation that has had packets here since the last call, and how many."""
+    def take_work(self) -> list[tuple[NodeRoutes, float]]:
+        """Returns each generation that has had packets here since the last call, and their time."""
         self._closing.account()
-        arrivals = []
+        work = []
         for generation in self._generations.values():
-            if generation.arrivals:
-                arrivals.append((generation.routes, generation.arrivals))
-                generation.arrivals = 0
-        return arrivals
+            if generation.recent_work_s:
+                work.append((generation.routes, generation.recent_work_s))
+                generation.recent_work_s = 0
+        return work
+
+    def deferred_bytes(self) -> dict[str, int]:
+        """Returns what is held for each deployment that has packets waiting for processor time."""
+        deployments = {vertex.generation.routes.deployment for vertex in self._traffic.deferring}
+        return {deployment: self._traffic.held_bytes[deployment] for deployment in deployments}
 
     def open_segments(self) -> set[str]:
         return {

@@ -35,11 +35,14 @@ class Vertex:
 
     A `Run` that `lacks_cells` buffers its packets, until it has them or a later generation takes over.
     At both ends of a hand-over, `attempt` is the last repetition of it that is over.
+    A `Run` also holds packets for want of processor time. `deferred_from_s` is then what its generation's
+    `run_s` was at its first turn since.
     """
 
     __slots__ = (
         "attempt",
         "closed",
+        "deferred_from_s",
         "entry",
         "generation",
         "has_refused",
@@ -63,6 +66,7 @@ class Vertex:
         self.sources = list(entry.sources)
         self.runner: Runner | None = None
         self.holding = False
+        self.deferred_from_s: float | None = None
         self.held: deque[Batch] = deque()
         self.lacks_cells = False
         self.attempt = 0
@@ -79,6 +83,11 @@ class Vertex:
     @property
     def is_open(self) -> bool:
         return self.generation.awake and not self.closed
+
+    @property
+    def deferred_s(self) -> float:
+        """For how long its generation's segments have run here since it last had nothing deferred."""
+        return 0 if self.deferred_from_s is None else max(self.generation.run_s - self.deferred_from_s, 0)
 
     @property
     def has_input(self) -> bool:
@@ -189,7 +198,8 @@ class Generation:
         self.unconfirmed = set(self.outbound)
         self.cut: set[str] = set()
         self.awake = self.superseded = False
-        self.balance = self.arrivals = 0
+        self.balance = 0
+        self.run_s = self.recent_work_s = 0.0
         self.admitted: Counter[str] = Counter()
         self.net_sent: Counter[str] = Counter()
         self.took_over: set[str] = set()

@@ -1,5 +1,6 @@
 """Keeps the packet loop's rules in step with the entries, and accounts for what comes out of it."""
 
+import math
 from array import array
 from collections import Counter, defaultdict, deque
 from collections.abc import Container, Iterable
@@ -15,7 +16,9 @@ from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Out
 from tasuki.forwarding.machine.strays import Strays
 from tasuki.forwarding.messages import Commit, Message, Ping, Pong
 from tasuki.forwarding.packets import (
+    DEFERRED_OUTLET,
     EXCESS,
+    MOST_EXCESS_S,
     ORIGIN_BYTES,
     SAMPLES_OUTLET,
     STRAYS_OUTLET,
@@ -33,6 +36,12 @@ from tasuki.forwarding.packets import (
 from tasuki.forwarding.sampling import Sampler, SegmentRun
 
 MOST_HELD_BYTES = 256 << 20
+"""For one deployment. Each may take four times what it leaves free, so there is always some for the next."""
+_HELD_FOR_EACH_FREE_BYTE = 4
+MOST_DEFERRED_S = 30.0
+"""An entry that has run so long without catching up gives its packets up. They would hold up every drain."""
+# About what it takes to move a packet.
+_PACKET_S = 5e-8
 # A node that ran a long hold all at once would fall silent, and be fenced.
 TURN_BYTES = 2 << 20
 
@@ -89,7 +98,9 @@ class Traffic:
         self._neighbours: dict[int, str] = {}
         # By VNI, or for a CPU port, which has none, by its deployment.
         self._entrances: dict[int | str, Vertex] = {}
-        self._held_bytes = 0
+        self.held_bytes: Counter[str] = Counter()
+        # The entries that hold packets for want of processor time.
+        self.deferring: dict[Vertex, None] = {}
         self._samplers: dict[str, Sampler] = {}
 
     def add_link(self, neighbour: str, most_bytes: int, mbps: float | None) -> None:
@@ -134,7 +145,15 @@ class Traffic:
             rule = Rule(sources, self._exits(vertex))
             if isinstance(action, Run):
                 allowance = vertex.generation.allowances.get(action.segment)
-                rule = Rule(sources, rule.exits, vertex.runner, action.in_port, allowance)
+                rule = Rule(
+                    sources,
+                    rule.exits,
+                    vertex.runner,
+                    action.in_port,
+                    allowance,
+                    may_defer=True,
+                    sheds_excess=vertex.deferred_s > MOST_EXCESS_S,
+                )
             self.loop.set_rule(vertex.tag, rule)
 
     def stop_entering(self, generation: Generation) -> None:
@@ -148,20 +167,47 @@ class Traffic:
         held, turn_bytes = vertex.held, 0
         vertex.holding = False
         self.open(vertex)
-        while held and turn_bytes < TURN_BYTES:
+        while held and turn_bytes < TURN_BYTES and not self.loop.has_deferred():
             turn_bytes += self._put_back(held.popleft())
             self.uncounted = self.unstamped = True
-        self._held_bytes -= turn_bytes
+        self._note_held(vertex, -turn_bytes)
         self.sort_output()
-        if held:
-            vertex.holding = True
-            self.open(vertex)
+        while held and vertex.deferred_s > MOST_DEFERRED_S:
+            self._note_held(vertex, -len(held[-1].records))
+            self._count_out(vertex.tag, "hold_overflow", held.pop().packets)
+        if held or vertex in self.deferring:
+            self._set_holding(vertex)
+
+    def _set_holding(self, vertex: Vertex) -> None:
+        vertex.holding = bool(vertex.held)
+        if not vertex.held:
+            vertex.deferred_from_s = None
+            self.deferring.pop(vertex, None)
+        self.open(vertex)
+
+    def _defer(self, batch: Batch) -> None:
+        """Holds packets that the loop had no time to run. They are older than any that their entry holds."""
+        vertices: dict[Vertex, None] = {}
+        for piece in reversed(self._pieces(batch)):
+            vertex = self.vertices[piece.place[0]]
+            vertex.held.appendleft(piece)
+            self._note_held(vertex, len(piece.records))
+            vertices[vertex] = None
+        for vertex in vertices:
+            if vertex not in self.deferring:
+                vertex.deferred_from_s, self.deferring[vertex] = math.inf, None
+            self._set_holding(vertex)
+
+    def _note_held(self, vertex: Vertex, size_bytes: int) -> None:
+        self.held_bytes[deployment := vertex.generation.routes.deployment] += size_bytes
+        if not self.held_bytes[deployment]:
+            del self.held_bytes[deployment]
 
     def hold_again(self, vertex: Vertex) -> None:
         """Puts back in a `Run`'s hold what it buffered for want of cells, ahead of all that came later."""
         self.sort_output()
         later, vertex.held, vertex.holding = vertex.held, deque(), True
-        self._held_bytes -= sum(len(batch.records) for batch in later)
+        self._note_held(vertex, -sum(len(batch.records) for batch in later))
         self.open(vertex)
         while (place := NoRoute(vertex, UNRUN)) in self.buffer:
             self._hold(vertex, self.buffer.take(place))
@@ -358,7 +404,7 @@ class Traffic:
         for end in self.buffer.places_of(vertex):
             while end in self.buffer:
                 self._count_out(vertex.tag, "no_path", self.buffer.take(end).packets)
-        self._held_bytes -= sum(len(batch.records) for batch in vertex.held)
+        self._note_held(vertex, -sum(len(batch.records) for batch in vertex.held))
         del self.vertices[vertex.tag]
 
     def sort_output(self) -> None:
@@ -373,6 +419,9 @@ class Traffic:
                 continue
             if outlet == STRAYS_OUTLET:
                 self.strays.put(records)
+                continue
+            if outlet == DEFERRED_OUTLET:
+                self._defer(Batch(records, origins))
                 continue
             if outlet == _NO_ROUTE:
                 self._reroute(self._pieces(Batch(records, origins)))
@@ -402,7 +451,10 @@ class Traffic:
             elif event == Event.ENTERED:
                 self._book(self.vertices[tag], count)
                 self.counts[self.vertices[tag].generation.routes.deployment]["entered"] += count
-                self.vertices[tag].generation.arrivals += count
+                self.vertices[tag].generation.recent_work_s += count * _PACKET_S
+            elif event == Event.RUN_US:
+                self.vertices[tag].generation.run_s += count / 1e6
+                self.vertices[tag].generation.recent_work_s += count / 1e6
             elif event == Event.REPLICATED:
                 self._book(self.vertices[tag], count)
                 self.counts[self.vertices[tag].generation.routes.deployment]["replicated"] += count
@@ -416,7 +468,7 @@ class Traffic:
             elif event >= Event.ARRIVED:
                 if neighbour := self._neighbours.get(event - Event.ARRIVED):
                     self._cross(tag, neighbour, -count)
-                    self.vertices[tag].generation.arrivals += count
+                    self.vertices[tag].generation.recent_work_s += count * _PACKET_S
                     if (
                         neighbour in self.endpoints
                         or neighbour in self.vertices[tag].generation.routes.copiers
@@ -492,11 +544,14 @@ class Traffic:
             self._count_out(vertex.tag, "no_path", batch.packets)
 
     def _hold(self, vertex: Vertex, batch: Batch) -> None:
-        if self._held_bytes + len(batch.records) > MOST_HELD_BYTES:
-            self._count_out(vertex.tag, "hold_overflow", len(batch.origins) // ORIGIN_BYTES)
+        size_bytes, own_bytes = len(batch.records), self.held_bytes[vertex.generation.routes.deployment]
+        room_bytes = MOST_HELD_BYTES + MOST_HELD_BYTES // _HELD_FOR_EACH_FREE_BYTE
+        free_bytes = room_bytes - self.held_bytes.total() - size_bytes
+        if own_bytes + size_bytes > _HELD_FOR_EACH_FREE_BYTE * free_bytes:
+            self._count_out(vertex.tag, "hold_overflow", batch.packets)
         else:
-            self._held_bytes += len(batch.records)
-            vertex.held.append(batch)
+            self._note_held(vertex, size_bytes)
+            vertex.held += self._pieces(batch)
             if (segment := vertex.segment_to_claim) is not None:
                 self.to_claim.append((vertex.generation, segment))
 

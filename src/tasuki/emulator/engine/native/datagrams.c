@@ -11,19 +11,25 @@ enum { MOST_SEGMENTS = 64, MOST_TRAIN_BYTES = 65000 };
 
 typedef union {
     struct cmsghdr header;
-    char bytes[CMSG_SPACE(sizeof(int))];
+    char bytes[CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(struct timespec))];
 } Control;
 
 /* Returns how many datagrams the message held. */
 static size_t split_train(struct mmsghdr *message, DatagramHandler handle, void *context) {
     Frame rest = {message->msg_hdr.msg_iov->iov_base, message->msg_len};
     int size = LARGEST_PACKET_BYTES;
-    struct cmsghdr *control = CMSG_FIRSTHDR(&message->msg_hdr);
-    if (control && control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO)
-        memcpy(&size, CMSG_DATA(control), sizeof size);
+    struct timespec stamp = {0};
+    struct msghdr *header = &message->msg_hdr;
+    for (struct cmsghdr *control = CMSG_FIRSTHDR(header); control; control = CMSG_NXTHDR(header, control)) {
+        if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO)
+            memcpy(&size, CMSG_DATA(control), sizeof size);
+        if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS)
+            memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
+    }
+    double stamp_s = stamp.tv_sec + stamp.tv_nsec * 1e-9;
     size_t count = 0;
     do {
-        handle(context, slice(rest, 0, size));
+        handle(context, slice(rest, 0, size), stamp_s);
         count++;
     } while ((rest = from(rest, size)).length);
     return count;
@@ -92,7 +98,7 @@ size_t write_datagrams(int socket, Frame header, Frame records) {
 
 /* What Python sees */
 
-static void keep_as_record(void *records, Frame datagram) {
+static void keep_as_record(void *records, Frame datagram, double Py_UNUSED(stamp_s)) {
     append_record(records, 0, datagram);
 }
 

@@ -35,15 +35,15 @@ void watch_socket(Datapath *self, int operation, int socket, u32 events, u16 of,
     epoll_ctl(self->epoll, operation, socket, &event);
 }
 
-void note_backlog(Datapath *self, double *behind_since, bool is_behind) {
+void note_backlog(Datapath *self, double *behind_since, double *told_at, bool is_behind, Frame source) {
     if (!is_behind || !*behind_since) {
         *behind_since = is_behind ? self->now : 0;
         return;
     }
     double stood_s = self->now - *behind_since;
-    if (stood_s >= STANDING_S && self->now - self->overloaded_at >= OVERLOADED_EVERY_S) {
-        self->overloaded_at = self->now;
-        upcall(self, OVERLOADED, stood_s * 1000, (Frame){0});
+    if (stood_s >= STANDING_S && self->now - *told_at >= OVERLOADED_EVERY_S) {
+        *told_at = self->now;
+        upcall(self, OVERLOADED, stood_s * 1000, source);
     }
 }
 
@@ -75,7 +75,10 @@ static void empty_outlets(Datapath *self) {
 
 static void serve_round(Datapath *self, struct epoll_event *events, int count) {
     read_clock(self);
-    self->loop->excess_s = 0;
+    if (!self->loop->is_behind)
+        self->loop->excess_s = 0;
+    self->loop->is_behind = false;
+    loop_begin_turn(self->loop);
     for (int i = 0; i < count; i++)
         serve_event(self, events[i]);
     FOR_EACH(Intake, intake, self->intakes)
@@ -303,6 +306,11 @@ static PyObject *poll_once(Datapath *self, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *is_behind(Datapath *self, PyObject *arguments) {
+    PARSE("");
+    return PyBool_FromLong(self->loop->is_behind);
+}
+
 /* What Python sees: links */
 
 static PyObject *add_link(Datapath *self, PyObject *arguments) {
@@ -460,6 +468,7 @@ PyTypeObject DatapathType = {
         METHOD("stop", stop, METH_NOARGS),
         METHOD("take_upcalls", take_upcalls, METH_VARARGS),
         METHOD("poll", poll_once, METH_VARARGS),
+        METHOD("is_behind", is_behind, METH_VARARGS),
         METHOD("add_link", add_link, METH_VARARGS),
         METHOD("set_session", set_session, METH_VARARGS),
         METHOD("set_attention", set_attention, METH_VARARGS),

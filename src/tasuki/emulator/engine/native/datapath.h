@@ -47,7 +47,8 @@ typedef struct {
 
 typedef struct {
     int socket, elder;
-    double interval_s, phase_s, due_at, behind_since; /* `due_at` is 0 unless it is gathering a batch. */
+    double interval_s, phase_s, due_at; /* `due_at` is 0 unless it is gathering a batch. */
+    double behind_since, overloaded_at;
 } Intake;
 
 typedef struct {
@@ -76,6 +77,7 @@ typedef struct {
     Buffer links, intakes, policers, deliveries; /* arrays of those structures */
     Buffer dead_links; /* the numbers of those that Python has yet to hear of */
     Policer *last_policer;
+    double wall_clock_ahead_s; /* of `now`, when hosts were last read */
     DatagramSlots *slots;
 } Datapath;
 
@@ -90,7 +92,7 @@ static inline void refill(Bucket *self, double now, double depth) {
 void read_clock(Datapath *);
 void upcall(Datapath *, u32 kind, u32 subject, Frame body);
 void watch_socket(Datapath *, int operation, int socket, u32 events, u16 of, u32 index, u16 session);
-void note_backlog(Datapath *, double *behind_since, bool is_behind);
+void note_backlog(Datapath *, double *behind_since, double *told_at, bool is_behind, Frame source);
 
 /* links.c */
 Link *find_link(Datapath *, i64 number);

@@ -13,7 +13,7 @@ Policer *find_policer(Datapath *self, u32 vni) {
 }
 
 static inline bool has(Bucket *bucket, double now, double amount) {
-    refill(bucket, now, bucket->depth);
+    refill(bucket, Py_MAX(now, bucket->at), bucket->depth);
     return bucket->level >= amount;
 }
 
@@ -26,14 +26,24 @@ static inline int classify(Policer *self, double now, size_t frame_bytes) {
     return WITHIN_DEMAND;
 }
 
-static void police(void *datapath, Frame datagram) {
+/* Returns when a datagram came, by the datapath's clock. A step of the wall clock cannot put that in the future. */
+static inline double arrival(Datapath *self, double stamp_s) {
+    if (!stamp_s)
+        return self->now;
+    double came_at = stamp_s - self->wall_clock_ahead_s;
+    if (came_at > self->now)
+        read_clock(self);
+    return Py_MIN(came_at, self->now);
+}
+
+static void police(void *datapath, Frame datagram, double stamp_s) {
     Datapath *self = datapath;
     Policer *policer = datagram.length > VXLAN_HEADER_BYTES ? find_policer(self, vni_of(datagram)) : NULL;
     if (!policer) {
         loop_enter(self->loop, datagram, EXCESS);
         return;
     }
-    int class = classify(policer, self->now, datagram.length - VXLAN_HEADER_BYTES);
+    int class = classify(policer, arrival(self, stamp_s), datagram.length - VXLAN_HEADER_BYTES);
     Bucket *limit = &policer->buckets[LIMITS + class];
     if (!has(limit, self->now, 1)) {
         policer->shed[class]++;
@@ -47,6 +57,10 @@ static void police(void *datapath, Frame datagram) {
 size_t read_hosts(Datapath *self, int socket, size_t enough) {
     if (!self->slots)
         self->slots = resized(NULL, sizeof *self->slots);
+    struct timespec wall;
+    read_clock(self);
+    clock_gettime(CLOCK_REALTIME, &wall);
+    self->wall_clock_ahead_s = wall.tv_sec + wall.tv_nsec * 1e-9 - self->now;
     size_t count = read_datagrams(socket, self->slots, enough, police, self);
     self->activity |= count ? MOVED : 0;
     return count;
@@ -57,7 +71,8 @@ void serve_intake(Datapath *self, Intake *intake) {
     size_t count = intake->elder < 0 ? 0 : read_hosts(self, intake->elder, ENOUGH_DATAGRAMS);
     if (count < ENOUGH_DATAGRAMS)
         count += read_hosts(self, intake->socket, ENOUGH_DATAGRAMS - count);
-    note_backlog(self, &intake->behind_since, count >= ENOUGH_DATAGRAMS);
+    Frame source = {(u8 *)&intake->socket, sizeof intake->socket};
+    note_backlog(self, &intake->behind_since, &intake->overloaded_at, count >= ENOUGH_DATAGRAMS, source);
     bool gathers = intake->interval_s && count && count < ENOUGH_DATAGRAMS;
     if (gathers != (intake->due_at != 0))
         watch_socket(self, gathers ? EPOLL_CTL_DEL : EPOLL_CTL_ADD, intake->socket, EPOLLIN, OF_INTAKE,

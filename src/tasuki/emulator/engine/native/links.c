@@ -281,7 +281,8 @@ static void read_link(Datapath *self, Link *link) {
     link->unread.used += size;
     refill(&link->inflow, self->now, link->inflow.depth);
     link->backlog_in_bytes = link->inflow.depth - link->inflow.level;
-    note_backlog(self, &link->behind_since, size == READ_BYTES);
+    self->loop->is_behind |= size == READ_BYTES;
+    note_backlog(self, &link->behind_since, &self->overloaded_at, size == READ_BYTES, (Frame){0});
     if (link->silent)
         tell(self, link, HEARD, (Frame){0});
     self->wants_python |= link->queued && !is_trusted(self, link);

@@ -2,9 +2,11 @@
 #include "loop.h"
 
 enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14 };
-enum { SAMPLES_OUTLET = 1 << 20, SAMPLE_ARRIVAL = EXCESS - 1, SAMPLE_DROP = EXCESS - 2 };
-enum { STRAYS_OUTLET = SAMPLES_OUTLET + 1, STRAY_OVERHEAD_BYTES = 256 };
-static const double MOST_EXCESS_S = 0.1, BURST_S = 1;
+enum { SAMPLES_OUTLET = 1 << 20, DEFERRED_OUTLET, SAMPLE_ARRIVAL = EXCESS - 1, SAMPLE_DROP = EXCESS - 2 };
+enum { STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256 };
+static const double MOST_EXCESS_S = 0.1, MOST_RUN_S = 0.025, BURST_S = 1;
+/* A run that seems to have taken longer may have lost its core on the way. */
+static const double SURELY_RUN_S = 0.0005;
 
 static inline Rule **find_rule(Loop *self, i64 key) {
     Rule **place = &self->buckets[(u64)key % BUCKET_COUNT];
@@ -114,6 +116,7 @@ typedef struct {
     u16 marks[LANES];
     size_t count, excess_count;
     u64 revision;
+    double cpu_s; /* the thread's processor time when that was last read, or 0 */
 } Gathered;
 
 static double cpu_clock(void) {
@@ -122,7 +125,43 @@ static double cpu_clock(void) {
     return now.tv_sec + now.tv_nsec * 1e-9;
 }
 
+static double wall_clock(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec + now.tv_nsec * 1e-9;
+}
+
+void loop_begin_turn(Loop *self) {
+    self->turn += !self->has_deferred;
+}
+
+static inline bool is_out_of_time(Loop *self, Rule *rule) {
+    return rule->may_defer && rule->machine->turn == self->turn && rule->machine->turn_s > MOST_RUN_S;
+}
+
+/* Runs are timed by the wall clock, since the processor's takes a system call. That only checks long ones. */
+static double start_timing(Gathered *gathered) {
+    if (!gathered->cpu_s)
+        gathered->cpu_s = cpu_clock();
+    return wall_clock();
+}
+
+static void charge_time(Loop *self, Gathered *gathered, Rule *rule, double started_at) {
+    double run_s = wall_clock() - started_at;
+    if (run_s > SURELY_RUN_S) {
+        double before_s = gathered->cpu_s;
+        gathered->cpu_s = cpu_clock();
+        run_s = Py_MIN(run_s, gathered->cpu_s - before_s);
+    }
+    Machine *machine = rule->machine;
+    machine->turn_s = (machine->turn == self->turn ? machine->turn_s : 0) + run_s;
+    machine->turn = self->turn;
+    if (rule->may_defer)
+        rule->counts[RUN_US] += run_s * 1e6 + 0.5;
+}
+
 static void run(Loop *self, Gathered *gathered, u64 now_us) {
+    double started_at = start_timing(gathered);
     double started_s = gathered->excess_count ? cpu_clock() : 0;
     gathered->rules[0]->machine->revision = gathered->revision;
     machine_run(gathered->rules[0]->machine, gathered->packets, gathered->count, now_us);
@@ -130,6 +169,7 @@ static void run(Loop *self, Gathered *gathered, u64 now_us) {
         self->excess_s += cpu_clock() - started_s;
     for (size_t lane = 0; lane < gathered->count; lane++)
         leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->marks[lane], gathered->revision);
+    charge_time(self, gathered, gathered->rules[0], started_at);
     gathered->count = gathered->excess_count = 0;
     self->ran = true;
 }
@@ -154,7 +194,8 @@ static void run_with_copies(Loop *self, Rule *rule, Frame frame, u16 mark, u64 r
     machine_run(machine, &packet, 1, now_us);
     self->ran = true;
     for (bool is_copy = false;; is_copy = true) {
-        bool is_over = !mark && packet.port != NO_PORT && !spend(&machine->allowance, packet.frame.length, now_us);
+        size_t length = packet.port == NO_PORT ? 0 : packet.frame.length;
+        bool is_over = !mark && !spend(&machine->allowance, length, now_us);
         if (is_over && is_copy)
             mark = EXCESS, started_s = cpu_clock();
         leave_segment(self, rule, packet, mark, revision);
@@ -248,7 +289,7 @@ void loop_process(Loop *self, i64 link, Frame records) {
     clock_gettime(CLOCK_MONOTONIC, &now);
     const u64 now_us = now.tv_sec * 1000000 + now.tv_nsec / 1000;
     Gathered gathered;
-    gathered.count = gathered.excess_count = 0;
+    gathered.count = gathered.excess_count = gathered.cpu_s = 0;
     Markers *markers = markers_of(self, link);
     Rule *shown = NULL; /* the one whose queues a machine was last given */
     Frame frame;
@@ -264,6 +305,15 @@ void loop_process(Loop *self, i64 link, Frame records) {
             continue;
         }
         u64 revision = last_marker(markers->received, tag);
+        if (rule->machine && tag & EXCESS && (rule->sheds_excess || self->excess_s > MOST_EXCESS_S)) {
+            count(self, rule, OVER_DEMAND);
+            continue;
+        }
+        if (rule->machine && is_out_of_time(self, rule)) {
+            put_out(self, rule, &(Exit){.outlet = DEFERRED_OUTLET, .tag = rule->tag}, frame, tag & EXCESS, revision);
+            self->has_deferred = true;
+            continue;
+        }
         if (rule->machine && !choose_revision(rule->machine, revision, rule->in_port != PASS_PORT, &revision)) {
             count(self, rule, TOO_LATE);
             continue;
@@ -275,10 +325,6 @@ void loop_process(Loop *self, i64 link, Frame records) {
             leave(self, rule, find_exit(rule, 0), frame, tag & EXCESS, revision);
             continue;
         }
-        if (tag & EXCESS && self->excess_s > MOST_EXCESS_S) {
-            count(self, rule, OVER_DEMAND);
-            continue;
-        }
         if (rule->is_sampled)
             sample(self, rule, SAMPLE_ARRIVAL, frame);
         if (rule->machine->queues.length && self->queue_between && rule != shown) {
@@ -287,7 +333,9 @@ void loop_process(Loop *self, i64 link, Frame records) {
             show_queues(self, shown = rule, link);
         }
         if (rule->machine->waiting_copies) {
+            double started_at = start_timing(&gathered);
             run_with_copies(self, rule, frame, tag & EXCESS, revision, now_us);
+            charge_time(self, &gathered, rule, started_at);
             continue;
         }
         gathered.revision = revision;
@@ -429,13 +477,25 @@ static PyObject *loop_take(Loop *self, PyObject *Py_UNUSED(nothing)) {
     if (!loop_is_ours(self))
         return NULL;
     PyObject *taken = PyList_New(0);
-    self->excess_s = 0;
+    self->excess_s = self->is_behind ? self->excess_s : 0;
+    self->has_deferred = false;
     for (Outlet *outlet = self->outlets; self->outlet_count; outlet++, self->outlet_count--) {
         PyObject *records = bytes_of(&outlet->records), *origins = bytes_of(&outlet->origins);
         add_to(&taken, Py_BuildValue("LNN", outlet->number, records, origins));
         outlet->excess_bytes = 0;
     }
     return taken;
+}
+
+static PyObject *begin_turn(Loop *self, PyObject *Py_UNUSED(nothing)) {
+    if (!loop_is_ours(self))
+        return NULL;
+    loop_begin_turn(self);
+    Py_RETURN_NONE;
+}
+
+static PyObject *has_deferred(Loop *self, PyObject *Py_UNUSED(nothing)) {
+    return loop_is_ours(self) ? PyBool_FromLong(self->has_deferred) : NULL;
 }
 
 static PyObject *with_markers(Loop *self, PyObject *arguments) {
@@ -505,15 +565,19 @@ static PyObject *loop_add(Loop *self, PyObject *arguments) {
     PyObject *machine;
     const char *numbers, *exits;
     Py_ssize_t numbers_bytes, exits_bytes;
+    int may_defer = false, sheds_excess = false;
     if (!loop_is_ours(self) ||
-        !PyArg_ParseTuple(arguments, "LLy#y#OLLL", &head.key, &head.tag, &numbers, &numbers_bytes, &exits,
-                          &exits_bytes, &machine, &head.in_port, &head.too_big.outlet, &head.too_big.most_bytes))
+        !PyArg_ParseTuple(arguments, "LLy#y#OLLL|pp", &head.key, &head.tag, &numbers, &numbers_bytes, &exits,
+                          &exits_bytes, &machine, &head.in_port, &head.too_big.outlet, &head.too_big.most_bytes,
+                          &may_defer, &sheds_excess))
         return NULL;
     if (machine != Py_None && !Py_IS_TYPE(machine, &MachineType))
         return PyErr_Format(PyExc_TypeError, "the native loop can run only a native machine");
     head.number_count = numbers_bytes / sizeof(i64);
     head.exit_count = exits_bytes / sizeof(Exit);
     head.too_big.tag = head.tag;
+    head.may_defer = may_defer;
+    head.sheds_excess = sheds_excess;
     Rule *rule = PyMem_Malloc(sizeof head + exits_bytes + 2 * numbers_bytes);
     if (!rule)
         return PyErr_NoMemory();
@@ -582,6 +646,8 @@ PyTypeObject LoopType = {
         {"enter", (PyCFunction)enter, METH_O, NULL},
         {"with_markers", (PyCFunction)with_markers, METH_VARARGS, NULL},
         {"forget_markers", (PyCFunction)loop_forget_markers, METH_VARARGS, NULL},
+        {"begin_turn", (PyCFunction)begin_turn, METH_NOARGS, NULL},
+        {"has_deferred", (PyCFunction)has_deferred, METH_NOARGS, NULL},
         {"take", (PyCFunction)loop_take, METH_NOARGS, NULL},
         {"take_counts", (PyCFunction)loop_take_counts, METH_NOARGS, NULL},
         {0},

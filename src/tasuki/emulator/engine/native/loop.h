@@ -4,7 +4,8 @@
 
 enum {
     ENTERED, RAN, PROGRAM, NO_SUCH_PORT, NO_PATH, TOO_BIG, OVER_BUDGET, UNKNOWN_TAG, UNKNOWN_VNI, MALFORMED,
-    OVER_DEMAND, TOO_LATE, TOO_MANY_PASSES, REPLICATED, ARRIVED, EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + EXCESS,
+    OVER_DEMAND, TOO_LATE, TOO_MANY_PASSES, REPLICATED, RUN_US, ARRIVED,
+    EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + EXCESS,
 };
 enum { BUCKET_COUNT = 256, VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08, PASS_PORT = 511 };
 
@@ -21,7 +22,7 @@ typedef struct Rule {
     i64 key, tag, in_port, *numbers;
     Exit too_big, *exits;
     size_t number_count, exit_count;
-    bool counted, is_sampled;
+    bool counted, is_sampled, may_defer, sheds_excess;
     u64 counts[EVENT_COUNT], *arrivals; /* `arrivals` has one for each link in `numbers`. */
 } Rule;
 
@@ -41,7 +42,10 @@ typedef struct {
     PyObject_HEAD
     i64 most_carried_bytes;
     i64 stray_room_bytes; /* While there is any, datagrams of unknown VNIs are put out, and not dropped. */
-    double excess_s; /* The time that segments have spent on excess since the outlets were emptied. */
+    double excess_s; /* The time that segments have spent on excess since the node last caught up. */
+    u64 turn;
+    bool has_deferred;
+    bool is_behind; /* Set while some link has more waiting than was read. */
     bool ran;       /* Set when a segment runs. */
     bool in_thread; /* Set while a datapath's thread may use the loop, and Python therefore may not. */
     /* Says what a packet finds between two links. It is NULL, and queues are empty, without a datapath. */
@@ -55,6 +59,7 @@ typedef struct {
 } Loop;
 
 void loop_process(Loop *, i64 link, Frame records);
+void loop_begin_turn(Loop *);
 void loop_enter(Loop *, Frame datagram, u16 mark);
 
 /* Returns what to send on a link for these records, which must then be sent. It lasts until the next call. */

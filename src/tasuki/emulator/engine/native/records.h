@@ -105,7 +105,8 @@ enum { DATAGRAMS_AT_ONCE = 32, DATAGRAM_SLOT_BYTES = LARGEST_PACKET_BYTES + 1 + 
 typedef struct {
     u8 slots[DATAGRAMS_AT_ONCE][DATAGRAM_SLOT_BYTES]; /* An odd size spreads them over the cache. */
 } DatagramSlots;
-typedef void (*DatagramHandler)(void *context, Frame datagram);
+/* `stamp_s` is when it came, by the wall clock, or 0 if its socket does not say. */
+typedef void (*DatagramHandler)(void *context, Frame datagram, double stamp_s);
 size_t read_datagrams(int socket, DatagramSlots *, size_t enough, DatagramHandler, void *context);
 size_t write_datagrams(int socket, Frame header, Frame records);
 PyObject *receive_datagrams(PyObject *module, PyObject *arguments);

@@ -1,0 +1,119 @@
+"""A segment that cannot keep up holds its own packets back, and nobody else's."""
+
+import dataclasses
+import math
+
+from tasuki.forwarding import Batch, NodeMachine
+from tasuki.forwarding.machine.traffic import MOST_DEFERRED_S, MOST_HELD_BYTES
+from tasuki.forwarding.messages import Bind, Close
+from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, MOST_RUN_S, PacketLoop, record, split_records
+from tests.support.graphs import square, stateless
+from tests.support.network import DictCells
+
+SLOW, FAST, PACKET_S = 100, 200, 0.001
+
+
+class Switch:
+    """Runs a slow deployment's segment and a fast one's, by a clock that only the slow one moves."""
+
+    def __init__(self):
+        self.cpu_s, self.sent = 0.0, []
+        self.machine = NodeMachine(
+            "a",
+            square(),
+            segments=lambda binding, _: Segment(self, PACKET_S if binding.bank == "bank1" else 0),
+            new_cells=DictCells,
+            new_loop=lambda budget_bytes: PacketLoop(budget_bytes, lambda: self.cpu_s),
+        )
+        for generation, deployment in [(1, "slow"), (2, "fast")]:
+            self.machine.install(dataclasses.replace(stateless(generation)["a"], deployment=deployment))
+            for neighbour in ("west", "b", "d"):
+                self.machine.receive(neighbour, Bind(generation))
+            self.machine.commit(deployment, (generation,))
+
+    def receive(self, tag, numbers, size_bytes=4):
+        self.machine.receive_packets("west", b"".join(record(tag, n.to_bytes(size_bytes)) for n in numbers))
+        self.send()
+
+    def send(self):
+        self.machine.advance()
+        for item in self.machine.take("b", math.inf):
+            if isinstance(item, Batch):
+                self.sent += [(tag, int.from_bytes(frame)) for tag, frame in split_records(item.records)]
+            elif isinstance(item, Close):
+                self.sent.append(item)
+
+    def finish(self):
+        while self.machine.needs_turn:
+            before_s = self.cpu_s
+            self.machine.next_turn()
+            self.send()
+            assert self.cpu_s - before_s <= MOST_RUN_S + 2 * PACKET_S
+
+
+class Segment:
+    waiting_copies, reads_queues = 0, False
+
+    def __init__(self, switch, packet_s):
+        self._switch, self._packet_s = switch, packet_s
+
+    def meet(self, revision, _stamps):
+        return revision
+
+    def process(self, _port, frame):
+        self._switch.cpu_s += self._packet_s
+        return 2, frame, 0
+
+
+def test_another_deployments_packets_pass_a_slow_ones_which_all_follow_in_order():
+    switch = Switch()
+    switch.receive(SLOW, range(1000))
+    switch.receive(FAST, [7])
+    assert (FAST, 7) in switch.sent
+    assert switch.cpu_s <= 2 * MOST_RUN_S + 2 * PACKET_S
+    switch.receive(SLOW, range(1000, 2000))
+    switch.machine.receive("west", Close(1, 0))
+    switch.finish()
+    switch.send()
+    switch.sent.remove((FAST, 7))
+    assert switch.sent == [*((SLOW, number) for number in range(2000)), Close(1, 0)]
+    assert switch.machine.deferred_bytes() == {}
+
+
+def test_deferred_excess_is_dropped_once_it_has_had_its_time():
+    switch = Switch()
+    switch.receive(SLOW | EXCESS, range(1000))
+    switch.receive(SLOW, range(10))
+    switch.finish()
+    assert switch.sent[-10:] == [(SLOW, number) for number in range(10)]
+    assert switch.cpu_s < 2 * MOST_EXCESS_S
+    assert switch.machine.counts()["slow"] == {"over_demand": 1010 - len(switch.sent)}
+
+
+def test_a_deployment_is_blamed_for_its_time_and_not_for_its_packets():
+    switch = Switch()
+    switch.receive(FAST, range(1000))
+    switch.receive(SLOW, range(10))
+    work_s = {routes.deployment: each_s for routes, each_s in switch.machine.take_work()}
+    assert work_s["slow"] > 100 * work_s["fast"]
+
+
+def test_packets_that_would_hold_a_drain_up_for_good_are_given_up_and_counted():
+    switch, packets = Switch(), round(2 * MOST_DEFERRED_S / PACKET_S)
+    switch.receive(SLOW, range(packets), size_bytes=500)
+    switch.finish()
+    assert MOST_DEFERRED_S < switch.cpu_s < MOST_DEFERRED_S + 1
+    assert switch.machine.counts()["slow"] == {"hold_overflow": packets - len(switch.sent)}
+
+
+def test_one_deployments_holds_leave_room_for_anothers():
+    switch = Switch()
+    switch.receive(SLOW, range(100))
+    for _ in range(MOST_HELD_BYTES // 6_000_000 + 5):
+        switch.receive(SLOW, range(100), size_bytes=60_000)
+    assert switch.machine.counts()["slow"]["hold_overflow"]
+    switch.machine.runner(2, 0)._packet_s = PACKET_S
+    for _ in range(5):
+        switch.receive(FAST, range(100), size_bytes=60_000)
+    assert switch.machine.deferred_bytes()["fast"] > 20_000_000
+    assert "hold_overflow" not in switch.machine.counts()["fast"]
