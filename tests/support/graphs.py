@@ -40,11 +40,12 @@ def square(*, mbps=1000.0):
 class Graph:
     """Built from the egress backwards: `add` gives the hop by which earlier entries reach the new one."""
 
-    def __init__(self, generation, *, registers=(), deliver_to=None, demand_pps=1e6):
+    def __init__(self, generation, *, registers=(), deliver_to=None, demand_pps=1e6, growth_bytes=0):
         self.generation = generation
         self._binding = Binding("segment", f"bank{generation}", registers)
         self._ports = (Port(1, "west", VNI, deliver_to), Port(2, "east", VNI + 1, deliver_to))
         self._demand = (Demand(1, 2, demand_pps, TENANT_MTU_BYTES),)
+        self._growth_bytes = growth_bytes
         self._entries = defaultdict(list)
         self._sources = defaultdict(list)
 
@@ -81,6 +82,7 @@ class Graph:
             TENANT_MTU_BYTES,
             demand=self._demand if node == "west" else (),
             ingresses=("east", "west"),
+            growth_bytes=self._growth_bytes,
         )
 
 

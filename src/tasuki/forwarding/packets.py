@@ -51,6 +51,9 @@ STRAYS_OUTLET, STRAY_OVERHEAD_BYTES = SAMPLES_OUTLET + 4, 256
 MOST_EXCESS_S = 0.1
 # And one segment gets this long in a *turn*. Its further packets go to this outlet unrun, just as they came.
 MOST_RUN_S, DEFERRED_OUTLET = 0.025, SAMPLES_OUTLET + 1
+# Copies of the frames that a segment has made too large for their link, and of those that enter so large that
+# this may happen. The first takes no more once it has so many bytes, and the second may wait until it has.
+GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = SAMPLES_OUTLET + 2, SAMPLES_OUTLET + 3, 256 << 10
 _BURST_S = 1.0
 PIECE_BYTES = 16 << 10
 """Packets that must wait are kept in *pieces*: batches of about this size at most, from one group each."""
@@ -169,6 +172,7 @@ class IngressRule:
     """For a VNI: a flow takes the group whose number is how many of `bounds` are at or below its hash.
 
     A frame longer than `most_bytes` goes to the outlet `too_big` instead, with this rule's tag.
+    One that is within `growth_bytes` of that is copied to `MAY_GROW_OUTLET`.
     """
 
     tag: int
@@ -176,6 +180,7 @@ class IngressRule:
     exits: Mapping[int, Exit | None]
     most_bytes: int
     too_big: int
+    growth_bytes: int = 0
 
 
 class Loop(Protocol):
@@ -317,6 +322,8 @@ class PacketLoop:
                 if len(frame) > rule.most_bytes:
                     self._append(rule.tag, 0, Exit(rule.too_big, rule.tag), _Packet(frame, mark & EXCESS))
                 else:
+                    if len(frame) > rule.most_bytes - rule.growth_bytes:
+                        self._append(rule.tag, 0, Exit(MAY_GROW_OUTLET, rule.tag), _Packet(frame, 0))
                     group = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
                     self._leave(rule.tag, group, rule.exits.get(group), _Packet(frame, mark & EXCESS))
 
@@ -462,7 +469,13 @@ class PacketLoop:
         elif carried_bytes > self._most_carried_bytes:
             self._counts[tag, Event.OVER_BUDGET] += 1
         else:
-            self._leave(tag, port, rule.exits[port], packet)
+            self._leave(tag, port, exit_ := rule.exits[port], packet)
+            if exit_ and len(packet.frame) > exit_.most_bytes:
+                self._copy_grown(tag, packet.frame)
+
+    def _copy_grown(self, tag: int, frame: bytes) -> None:
+        if GROWN_OUTLET not in self.outlets or len(self.outlets[GROWN_OUTLET][0]) < COPIED_BYTES:
+            self._append(tag, 0, Exit(GROWN_OUTLET, tag), _Packet(frame[-LARGEST_PACKET_BYTES:], 0))
 
     def _leave(self, tag: int, group: int, exit_: Exit | None, packet: _Packet) -> None:
         if exit_ is None:

@@ -43,6 +43,7 @@ from tasuki.p4.expressions import (
     valid,
     walk,
 )
+from tasuki.p4.growth import greatest_growth_bytes, least_growth_bytes
 from tasuki.p4.hashes import CRCS, HASHES, Crc
 from tasuki.p4.interpreter.state import State
 from tasuki.p4.interpreter.switch import Interpreter, Outcome, Step
@@ -294,12 +295,14 @@ __all__ = [
     "find_omissions",
     "fit_together",
     "flatten",
+    "greatest_growth_bytes",
     "implicit_reads",
     "implicit_writes",
     "in_program_order",
     "is_added",
     "is_boolean",
     "is_glue",
+    "least_growth_bytes",
     "load_entries",
     "load_externs",
     "load_profiles",

@@ -233,7 +233,7 @@ def _loads(placed: Placed | None) -> dict[_Link, defaultdict[int | None, float]]
     chain, placement = placed
     mbps: dict[tuple[int, int], float] = defaultdict(float)
     for demand in chain.service.demand:
-        mbps[demand.from_port, demand.to_port] += demand.mbps(chain.metadata_bytes)
+        mbps[demand.from_port, demand.to_port] += demand.mbps(chain.reserved_bytes)
     for link, reserved in placement.load.items():
         loads[link][None] = reserved
     for route in placement.routes:

@@ -59,6 +59,7 @@ class Chain:
     """A split deployment, as placement sees it. `metadata_bytes` includes the tag.
 
     Where it has several `passes`, any packet may go through all the segments that many times.
+    The program's own headers add between the two `growth_bytes` to a packet, in one pass.
     """
 
     name: str
@@ -67,6 +68,16 @@ class Chain:
     segments: tuple[ChainSegment, ...]
     passes: int = 1
     warnings: tuple[Reason, ...] = ()
+    growth_bytes: tuple[int, int] = (0, 0)
+
+    @property
+    def reserved_bytes(self) -> int:
+        """What links keep room for beside each packet of the demand: the metadata, and its certain growth."""
+        return self.metadata_bytes + self.growth_bytes[0]
+
+    @property
+    def greatest_growth_bytes(self) -> int:
+        return self.growth_bytes[1] * self.passes
 
     @classmethod
     def of(cls, name: str, service: Service, split: Split) -> "Chain":
@@ -88,7 +99,7 @@ class Chain:
         """Describes a split whose segments have been named."""
         passes = service.passes(can_ask_for_more=split.envelope_bytes > 0)
         metadata_bytes = TAG_BYTES + split.carried_bytes + split.envelope_bytes
-        return cls(name, service, metadata_bytes, segments, passes, split.warnings)
+        return cls(name, service, metadata_bytes, segments, passes, split.warnings, split.growth_bytes)
 
 
 @dataclass(frozen=True, slots=True)

@@ -178,6 +178,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             for endpoint in sorted(generation.invited & neighbours)
         },
         senders=_sender_rules(state) if node in generation.invited else (),
+        growth_bytes=chain.greatest_growth_bytes,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
     )
 
@@ -202,5 +203,5 @@ def _allowance(chain: Chain, routes: Sequence[Route], segment: int, host: str) -
     for row in chain.service.demand:
         row_pps = shares[row.from_port, row.to_port] * row.pps * row.fan_out * chain.passes
         pps += row_pps
-        bytes_per_s += row_pps * (row.packet_bytes + chain.metadata_bytes)
+        bytes_per_s += row_pps * (row.packet_bytes + chain.metadata_bytes + chain.greatest_growth_bytes)
     return pps, bytes_per_s

@@ -80,6 +80,7 @@ class Split:
     """`carried_bytes` is the worst cut. On a later pass a packet also has an envelope, on every link.
 
     `memo` is private to the splitter: what it needs to start the next edit from this split.
+    The program itself adds between the two `growth_bytes` to a packet, in one pass.
     """
 
     segments: tuple[Segment, ...]
@@ -87,3 +88,4 @@ class Split:
     memo: bytes = b""
     envelope_bytes: int = 0
     warnings: tuple[Reason, ...] = ()
+    growth_bytes: tuple[int, int] = (0, 0)

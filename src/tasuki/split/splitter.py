@@ -86,7 +86,10 @@ def split(
         return Refusal((envelope_over_budget(program, limits),))
     limits = replace(limits, carried_budget_bytes=limits.carried_budget_bytes - envelope_bytes)
     found = _split(program, limits, time_limit_s, clock, seed, previous, improve, solver, passes)
-    return found if isinstance(found, Refusal) else replace(found, envelope_bytes=envelope_bytes)
+    if isinstance(found, Refusal):
+        return found
+    growth_bytes = p4.least_growth_bytes(program), p4.greatest_growth_bytes(program)
+    return replace(found, envelope_bytes=envelope_bytes, growth_bytes=growth_bytes)
 
 
 def _split(

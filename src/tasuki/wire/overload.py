@@ -7,6 +7,8 @@ another, and a wrong one can only make an endpoint shed packets, which it counts
 A node may also fall behind because other nodes have taken its machine's cores. The excess to blame is then
 anyone's, and need not pass this node at all. So it tells its machine's supervisor, whose *relay* makes one
 notice of all that it hears, and sends that to every endpoint.
+
+A switch tells the same sockets of packets that have grown too large: see `tasuki.emulator.node.grown`.
 """
 
 import asyncio
@@ -17,6 +19,7 @@ import socket
 import struct
 import time
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.keyring import PROOF_BYTES
@@ -26,7 +29,11 @@ EVERY_DEPLOYMENT = ""
 
 # When it was sent, by the wall clock, how long the queue had stood, and the severity. The deployment follows.
 _NOTICE = struct.Struct("!ddB")
-_LARGEST_DATAGRAM_BYTES = 1024
+# In place of a severity, for a `GrownPacket`: its numbers and its deployment's length, and then the rest.
+_GROWN, _GROWN_HEAD = 0xFF, struct.Struct("!HHH")
+_LONGEST_ENDING_BYTES = 2048
+_LARGEST_DATAGRAM_BYTES = 1024 + _LONGEST_ENDING_BYTES
+_BUFFER_BYTES = 4 << 20
 # An older notice is taken for a replay. This leaves room for clocks that differ.
 _GOOD_FOR_S = 10.0
 _MOST_AT_ONCE = 1024
@@ -44,10 +51,36 @@ class Severity(enum.IntEnum):
     """All of it, at once, since a node is running out of memory for it."""
 
 
+class GrownPacket(NamedTuple):
+    """`port` is the one that it came in on, and it would have passed with `surplus_bytes` fewer."""
+
+    deployment: str
+    port: int
+    surplus_bytes: int
+    ending: bytes
+
+
+class Notices(NamedTuple):
+    """`stood_s` is the longest that a queue has stood, by deployment and `Severity`."""
+
+    stood_s: dict[tuple[str, int], float]
+    grown: list[GrownPacket]
+
+
 def send_notice(
     directory: Directory, endpoints: Iterable[str], deployment: str, severity: Severity, stood_s: float
 ) -> None:
-    datagram = _encode(directory, deployment, severity, stood_s)
+    _send(directory, endpoints, _encode(directory, deployment.encode(), severity, stood_s))
+
+
+def send_grown(directory: Directory, endpoints: Iterable[str], packet: GrownPacket) -> None:
+    name = packet.deployment.encode()
+    head = _GROWN_HEAD.pack(packet.port, max(packet.surplus_bytes, 1), len(name))
+    body = head + name + packet.ending[-_LONGEST_ENDING_BYTES:]
+    _send(directory, endpoints, _encode(directory, body, _GROWN, 0))
+
+
+def _send(directory: Directory, endpoints: Iterable[str], datagram: bytes) -> None:
     for endpoint in filter(directory.nodes.__contains__, endpoints):
         address = directory.nodes[endpoint].link
         with contextlib.suppress(OSError):
@@ -57,7 +90,7 @@ def send_notice(
 def tell_relay(directory: Directory, node: str, stood_s: float) -> None:
     """Says that a node is behind for want of a core."""
     if machine := directory.nodes[node].process_probe:
-        datagram = _encode(directory, EVERY_DEPLOYMENT, Severity.EXCESS, stood_s)
+        datagram = _encode(directory, EVERY_DEPLOYMENT.encode(), Severity.EXCESS, stood_s)
         with contextlib.suppress(OSError):
             _sender(socket.AF_UNIX).sendto(datagram, _relay_name(machine))
 
@@ -66,26 +99,37 @@ def notice_socket(directory: Directory, endpoint: str) -> socket.socket:
     """Returns the socket in which an endpoint's notices wait until they are taken."""
     address = directory.nodes[endpoint].link
     sock = _new_socket(address.family)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
     sock.bind((address.host, address.port))
     return sock
 
 
-def take_notices(directory: Directory, sock: socket.socket) -> dict[tuple[str, int], float]:
-    """Returns the longest that a queue has stood, by the deployment that is to slow down and `Severity`."""
-    notices: dict[tuple[str, int], float] = {}
+def take_notices(directory: Directory, sock: socket.socket) -> Notices:
+    notices = Notices({}, [])
     with contextlib.suppress(OSError):
         for _ in range(_MOST_AT_ONCE):
             datagram = sock.recv(_LARGEST_DATAGRAM_BYTES)
             proof, notice = datagram[:PROOF_BYTES], datagram[PROOF_BYTES:]
             if len(notice) < _NOTICE.size:
                 continue
-            sent_at, stood_s, severity = _NOTICE.unpack_from(notice)
-            subject = notice[_NOTICE.size :].decode(errors="replace"), severity
+            (sent_at, stood_s, kind), body = _NOTICE.unpack_from(notice), notice[_NOTICE.size :]
+            subject = body.decode(errors="replace"), kind
             # Most repeat what another node has said, and are not worth checking when cores are short.
-            is_news = stood_s > notices.get(subject, 0) and abs(time.time() - sent_at) < _GOOD_FOR_S
-            if is_news and directory.keyring.accepts(proof, b"overload", notice):
-                notices[subject] = stood_s
+            is_news = kind == _GROWN or stood_s > notices.stood_s.get(subject, 0)
+            is_fresh = abs(time.time() - sent_at) < _GOOD_FOR_S
+            if not (is_news and is_fresh and directory.keyring.accepts(proof, b"overload", notice)):
+                continue
+            if kind == _GROWN:
+                notices.grown.append(_decode_grown(body))
+            else:
+                notices.stood_s[subject] = stood_s
     return notices
+
+
+def _decode_grown(body: bytes) -> GrownPacket:
+    port, surplus_bytes, name_bytes = _GROWN_HEAD.unpack_from(body)
+    rest = body[_GROWN_HEAD.size :]
+    return GrownPacket(rest[:name_bytes].decode(), port, surplus_bytes, rest[name_bytes:])
 
 
 class OverloadRelay:
@@ -107,7 +151,8 @@ class OverloadRelay:
         self._socket.close()
 
     def _hear(self) -> None:
-        stood_s = take_notices(self._directory(), self._socket).get((EVERY_DEPLOYMENT, Severity.EXCESS), 0)
+        notices = take_notices(self._directory(), self._socket)
+        stood_s = notices.stood_s.get((EVERY_DEPLOYMENT, Severity.EXCESS), 0)
         self._unsent_stood_s = max(self._unsent_stood_s, stood_s)
         if not self._next_send:
             self._send()
@@ -125,8 +170,8 @@ def _relay_name(machine: Address) -> str:
     return f"\0tasuki-overload-{machine}"
 
 
-def _encode(directory: Directory, deployment: str, severity: Severity, stood_s: float) -> bytes:
-    notice = _NOTICE.pack(time.time(), stood_s, severity) + deployment.encode()
+def _encode(directory: Directory, body: bytes, kind: int, stood_s: float) -> bytes:
+    notice = _NOTICE.pack(time.time(), stood_s, kind) + body
     return directory.keyring.prove(b"overload", notice) + notice
 
 

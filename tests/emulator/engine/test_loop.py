@@ -79,7 +79,9 @@ def drive(loop, seed):
                 loop.set_sampled(random.choice(TAGS), random.random() < 0.4)
             case 1:
                 bounds = tuple(sorted(random.getrandbits(32) for _ in range(random.randrange(4))))
-                rule = IngressRule(tag, bounds, draw_exits(random), random.choice([70, 1500]), 99)
+                rule = IngressRule(
+                    tag, bounds, draw_exits(random), random.choice([70, 1500]), 99, seed % 3 * 20
+                )
                 loop.set_ingress(vni, rule if random.random() < 0.9 else None)
             case 2:
                 tags = [random.choice(TAGS) | random.choice(MARKS) for _ in range(20)]

@@ -125,7 +125,7 @@ async def test_junk_that_an_endpoint_cannot_keep_up_with_limits_no_tenant(start_
             west._datapath.poll()
             west._take_upcalls()
             time.sleep(0.03)  # noqa: ASYNC251
-        assert take_notices(rig.directory, west._hosts._notices) == {}
+        assert take_notices(rig.directory, west._hosts._notices).stood_s == {}
     await rig.all_delivered()
 
 

@@ -14,7 +14,7 @@ from tasuki.emulator.datapath.hosts import Intake, Policer, deliver
 from tasuki.emulator.datapath.interface import Rate, Upcall
 from tasuki.emulator.datapath.links import WATCH, Link
 from tasuki.emulator.datapath.shared import Bucket, Shared
-from tasuki.forwarding.packets import PacketLoop
+from tasuki.forwarding.packets import COPIED_BYTES, MAY_GROW_OUTLET, PacketLoop
 from tasuki.p4 import Queue
 
 _FULLEST_SOCKET_DATAGRAMS = 1 << 18
@@ -134,7 +134,7 @@ class PythonDatapath:
                 deliver(self._shared, *self._deliveries[number], records)
                 del outlets[number]
             elif number not in self._links:
-                self._shared.wants_python = True
+                self._shared.wants_python |= number != MAY_GROW_OUTLET or len(records) > COPIED_BYTES
             elif self._links[number].send_packets(records, origins):
                 del outlets[number]
 

@@ -88,6 +88,7 @@ class Loop:
         most_bytes: int,
         may_defer: bool = False,
         sheds_excess: bool = False,
+        growth_bytes: int = 0,
         /,
     ) -> None: ...
     def begin_turn(self) -> None: ...

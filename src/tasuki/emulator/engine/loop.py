@@ -41,7 +41,8 @@ class NativeLoop:
         self._earlier_counts += self._loop.remove(_VNI_KEY | vni)
         if rule is not None:
             bounds, exits = _words(rule.bounds), _exits(rule.exits)
-            self._loop.add(_VNI_KEY | vni, rule.tag, bounds, exits, None, 0, rule.too_big, rule.most_bytes)
+            limits = rule.too_big, rule.most_bytes, False, False, rule.growth_bytes
+            self._loop.add(_VNI_KEY | vni, rule.tag, bounds, exits, None, 0, *limits)
 
     def keep_strays(self, room_bytes: int, /) -> None:
         self._loop.keep_strays(room_bytes)

@@ -17,6 +17,7 @@ from tasuki.emulator.datapath import NewDatapath, Upcall, native_datapath
 from tasuki.emulator.engine import Cells
 from tasuki.emulator.node.capacity import CATCH_UP_S
 from tasuki.emulator.node.cpu_ports import CpuPorts
+from tasuki.emulator.node.grown import GrownReporter
 from tasuki.emulator.node.hosts import Hosts
 from tasuki.emulator.node.link import FENCE_S
 from tasuki.emulator.node.links import Links
@@ -30,6 +31,7 @@ from tasuki.forwarding import (
     TICK_S,
     Binding,
     Changed,
+    Grown,
     HangUp,
     Invited,
     NodeMachine,
@@ -80,6 +82,7 @@ class Node:
         )
         self._load = MachineLoad(time.monotonic())
         self._overload = Overload(name)
+        self._grown = GrownReporter()
         self.cpu_ports = CpuPorts(self._count_unfetched)
         self._hosts: Hosts | None = None
         self._senders: tuple[SenderRule, ...] = ()
@@ -195,6 +198,7 @@ class Node:
 
     def forget(self, deployment: str) -> None:
         self._machine.forget(deployment)
+        self._grown.forget(deployment)
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
         """Says who may send on which VNIs. Raises InputError if the rules cannot be followed here."""
@@ -407,6 +411,8 @@ class Node:
             self._links.hang_up(notice.neighbour)
         elif isinstance(notice, Invited):
             self._open_invited_ports(notice.generation)
+        elif isinstance(notice, Grown):
+            self._grown.report(self._directory, notice, time.monotonic())
         elif isinstance(notice, PacketsIn):
             self.cpu_ports.put(notice)
         elif self._hosts:

@@ -15,18 +15,23 @@ from contextlib import AbstractContextManager
 
 from tasuki.emulator.datapath import Datapath, TrafficClass
 from tasuki.emulator.engine import connected_socket, send_datagrams
+from tasuki.emulator.node.grown import RecentFrames
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
 from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
 from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Policer, policer_of
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
-from tasuki.forwarding import NO_DEPLOYMENT, Delivery, NodeMachine, SenderRule, TooBig
+from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
 from tasuki.forwarding.packets import record, split_records, vxlan_header
+from tasuki.p4 import PASS_PORT
 from tasuki.wire.directory import Directory
-from tasuki.wire.overload import EVERY_DEPLOYMENT, Severity, notice_socket, take_notices
+from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice_socket, take_notices
 
 _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
+
+# One port's grown packets get a twentieth of the time, of which they can save up a few seconds' worth.
+_SEARCH_SHARE, _SAVED_FOR_S = 0.05, 4.0
 
 _socket_to = functools.lru_cache(maxsize=256)(connected_socket)
 
@@ -52,6 +57,8 @@ class Hosts:
         self._intake = Intake(addresses.vxlan, addresses.process_probe)
         self._policers: dict[int, Policer] = {}
         self._deployments: dict[int, str] = {}
+        self._recent: dict[Port, RecentFrames] = {}
+        self._searched_until: dict[Port, float] = {}
         self._deliveries: dict[int, Port] = {}
         self._delivery_sockets: list[socket.socket] = []  # Kept open for as long as the datapath uses them.
         self._measured_at = time.monotonic()
@@ -84,6 +91,10 @@ class Hosts:
             self._set_policer(vni)
         deployments = {vni: policer.deployment for vni, policer in self._policers.items()}
         if deployments != self._deployments:
+            for port in list(self._recent):
+                if deployments.get(port.vni) != self._deployments.get(port.vni):
+                    del self._recent[port]
+                    self._searched_until.pop(port, None)
             self._deployments = deployments
             self._intake.steer(deployments)
             self._await_notices()
@@ -108,8 +119,11 @@ class Hosts:
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
         self._intake.restrict_senders(rules)
 
-    def send(self, notice: Delivery | TooBig) -> None:
-        if isinstance(notice, TooBig):
+    def send(self, notice: Delivery | TooBig | MayGrow) -> None:
+        if isinstance(notice, MayGrow):
+            if notice.port.vni in self._deployments:
+                self._recent.setdefault(notice.port, RecentFrames()).remember(notice)
+        elif isinstance(notice, TooBig):
             answers = (answer_too_big(f, notice.tenant_mtu_bytes) for _, f in split_records(notice.records))
             _send(notice.port, b"".join(record(0, answer) for answer in answers if answer))
         elif failed := _send(notice.port, notice.records):
@@ -168,7 +182,9 @@ class Hosts:
 
     def _step(self) -> None:
         """Moves the ports' limits. A notice starts the steps, and they go on while any port has a limit."""
-        notices = take_notices(self._directory, self._notices)
+        notices, grown = take_notices(self._directory, self._notices)
+        if grown:
+            self._answer_grown(grown)
         if not notices and not self._next_step:
             return
         starved_s = notices.get((EVERY_DEPLOYMENT, Severity.EXCESS), 0)
@@ -183,6 +199,24 @@ class Hosts:
         is_limiting = any(policer.is_limiting for policer in self._policers.values())
         self._next_step = self._loop.call_later(STEP_S, self._step) if is_limiting else None
         self._await_notices()
+
+    def _answer_grown(self, packets: list[GrownPacket]) -> None:
+        with self._turn():
+            pass  # That brings the newest frames out of the loop. No packet need wait for the search.
+        for packet in packets:
+            for port in self._recent:
+                if self._deployments[port.vni] == packet.deployment and packet.port in (port.port, PASS_PORT):
+                    self._answer_from(port, packet)
+
+    def _answer_from(self, port: Port, packet: GrownPacket) -> None:
+        if self._searched_until.get(port, 0) > (now := time.monotonic()):
+            return
+        started_s = time.thread_time()
+        frame = self._recent[port].original_of(packet.ending)
+        if frame and (answer := answer_too_big(frame, len(frame) - packet.surplus_bytes)):
+            _send(port, record(0, answer))
+        earliest = max(self._searched_until.get(port, 0), now - _SAVED_FOR_S)
+        self._searched_until[port] = earliest + (time.thread_time() - started_s) / _SEARCH_SHARE
 
     def _await_notices(self) -> None:
         """Notices come when cores are short, so they wake only an endpoint with ports and no next step."""

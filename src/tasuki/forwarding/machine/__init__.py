@@ -4,7 +4,7 @@ from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.core import Changed, HangUp, Invited, NodeMachine, Notice
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch, Outbox
 from tasuki.forwarding.machine.registers import Cells
-from tasuki.forwarding.machine.traffic import Delivery, TooBig
+from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, TooBig
 
 __all__ = [
     "NO_DEPLOYMENT",
@@ -12,8 +12,10 @@ __all__ = [
     "Cells",
     "Changed",
     "Delivery",
+    "Grown",
     "HangUp",
     "Invited",
+    "MayGrow",
     "NodeMachine",
     "Notice",
     "Outbox",

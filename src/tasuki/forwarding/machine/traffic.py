@@ -15,9 +15,12 @@ from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
 from tasuki.forwarding.machine.strays import Strays
 from tasuki.forwarding.messages import Commit, Message, Ping, Pong
+from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
     EXCESS,
+    GROWN_OUTLET,
+    MAY_GROW_OUTLET,
     MOST_EXCESS_S,
     ORIGIN_BYTES,
     SAMPLES_OUTLET,
@@ -34,6 +37,7 @@ from tasuki.forwarding.packets import (
     vxlan_header,
 )
 from tasuki.forwarding.sampling import Sampler, SegmentRun
+from tasuki.p4 import PASS_PORT
 
 MOST_HELD_BYTES = 256 << 20
 """For one deployment. Each may take four times what it leaves free, so there is always some for the next."""
@@ -71,6 +75,27 @@ class TooBig:
     tenant_mtu_bytes: int
 
 
+@dataclass(frozen=True, slots=True)
+class MayGrow:
+    """Copies of frames that have entered by a port, and that their program could make too large."""
+
+    port: Port
+    records: bytes
+    packets: int
+
+
+@dataclass(frozen=True, slots=True)
+class Grown:
+    """Frames that a segment has made too large for their link. They are counted, and yet to be answered.
+
+    `in_port` is `PASS_PORT` where it is not known, as it is only to the first segment in the first pass.
+    """
+
+    routes: NodeRoutes
+    in_port: int
+    records: bytes
+
+
 class Traffic:
     def __init__(self, node: str, loop: Loop) -> None:
         self._node = node
@@ -81,7 +106,7 @@ class Traffic:
         self.waiting: dict[str, Outbox] = {}
         self.vertices: dict[int, Vertex] = {}
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        self.for_hosts: list[Delivery | TooBig | PacketsIn] = []
+        self.for_hosts: list[Delivery | TooBig | MayGrow | Grown | PacketsIn] = []
         self.deliveries: dict[int, Port] = {}
         self.buffer = PacketBuffer()
         self.strays = Strays()
@@ -420,6 +445,9 @@ class Traffic:
             if outlet == STRAYS_OUTLET:
                 self.strays.put(records)
                 continue
+            if outlet in (MAY_GROW_OUTLET, GROWN_OUTLET):
+                self._note_large_frames(Batch(records, origins))
+                continue
             if outlet == DEFERRED_OUTLET:
                 self._defer(Batch(records, origins))
                 continue
@@ -537,6 +565,16 @@ class Traffic:
             return PacketsIn(self.vertices[outlet - _HOSTS].generation.routes.deployment, records, packets)
         return Delivery(port, records)
 
+    def _note_large_frames(self, batch: Batch) -> None:
+        for piece in self._pieces(batch):
+            if (vertex := self.vertices.get(piece.place[0])) is None:
+                continue
+            if isinstance(action := vertex.entry.action, Ingress):
+                self.for_hosts.append(MayGrow(_port(vertex, action.port), piece.records, piece.packets))
+            elif isinstance(action, Run):
+                in_port = PASS_PORT if action.segment else action.in_port
+                self.for_hosts.append(Grown(vertex.generation.routes, in_port, piece.records))
+
     def _pass_to_standby(self, vertex: Vertex, batch: Batch) -> None:
         if vertex.entry.groups.get(TO_STANDBY):
             self._resend(vertex, TO_STANDBY, self._pieces(batch))
@@ -614,6 +652,7 @@ class Traffic:
             self._exits(vertex) if vertex.has_input else {},
             vertex.generation.routes.tenant_mtu_bytes,
             too_big=_OWN + vertex.tag,
+            growth_bytes=vertex.generation.routes.growth_bytes,
         )
         self.loop.set_ingress(key, rule)
 

@@ -22,7 +22,7 @@ class Traffic:
         self.mbps: dict[int, dict[int, float]] = {port: {} for port in self.endpoints}
         for demand in chain.service.demand:
             row = self.mbps[demand.from_port]
-            row[demand.to_port] = row.get(demand.to_port, 0.0) + demand.mbps(chain.metadata_bytes)
+            row[demand.to_port] = row.get(demand.to_port, 0.0) + demand.mbps(chain.reserved_bytes)
         self.sent_mbps = {port: sum(row.values()) for port, row in self.mbps.items()}
 
     def leg_mbps(self, port: int, leg: int) -> float:

@@ -68,7 +68,7 @@ static void empty_outlets(Datapath *self) {
         Link *link = find_link(self, outlet->number);
         if (link ? send_packets(self, link, outlet) : deliver(self, outlet))
             loop_clear_outlet(loop, outlet);
-        else if (!link)
+        else if (!link && (outlet->number != MAY_GROW_OUTLET || outlet->records.used > COPIED_BYTES))
             self->wants_python = true;
     }
 }

@@ -2,8 +2,8 @@
 #include "loop.h"
 
 enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14 };
-enum { SAMPLES_OUTLET = 1 << 20, DEFERRED_OUTLET, SAMPLE_ARRIVAL = EXCESS - 1, SAMPLE_DROP = EXCESS - 2 };
 enum { STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256 };
+enum { SAMPLE_ARRIVAL = EXCESS - 1, SAMPLE_DROP = EXCESS - 2 };
 static const double MOST_EXCESS_S = 0.1, MOST_RUN_S = 0.025, BURST_S = 1;
 /* A run that seems to have taken longer may have lost its core on the way. */
 static const double SURELY_RUN_S = 0.0005;
@@ -94,6 +94,12 @@ static void sample(Loop *self, Rule *rule, i64 kind, Frame frame) {
     put_out(self, rule, &(Exit){.outlet = SAMPLES_OUTLET, .tag = kind}, frame, 0, 0);
 }
 
+static void copy_grown(Loop *self, Rule *rule, Frame frame) {
+    Exit exit = {.outlet = GROWN_OUTLET, .tag = rule->tag};
+    if (open_outlet(self, &exit)->records.used < COPIED_BYTES)
+        put_out(self, rule, &exit, from(frame, frame.length - Py_MIN(frame.length, LARGEST_PACKET_BYTES)), 0, 0);
+}
+
 static inline void leave_segment(Loop *self, Rule *rule, Packet packet, u16 mark, u32 revision) {
     Exit *exit = find_exit(rule, packet.port);
     count(self, rule, RAN);
@@ -105,8 +111,11 @@ static inline void leave_segment(Loop *self, Rule *rule, Packet packet, u16 mark
         count(self, rule, packet.port == PASS_PORT ? TOO_MANY_PASSES : NO_SUCH_PORT);
     else if ((i64)packet.carried_bytes > self->most_carried_bytes)
         count(self, rule, OVER_BUDGET);
-    else
+    else {
         leave(self, rule, exit, packet.frame, mark, revision);
+        if (exit->outlet != NO_OUTLET && (i64)packet.frame.length > exit->most_bytes)
+            copy_grown(self, rule, packet.frame);
+    }
 }
 
 /* Packets that came one after another for one machine, and at one revision. */
@@ -368,6 +377,8 @@ void loop_enter(Loop *self, Frame datagram, u16 mark) {
         put_out(self, rule, &rule->too_big, frame, mark, 0);
         return;
     }
+    if ((i64)frame.length > rule->too_big.most_bytes - rule->growth_bytes)
+        put_out(self, rule, &(Exit){.outlet = MAY_GROW_OUTLET, .tag = rule->tag}, frame, 0, 0);
     size_t group = 0;
     for (u32 hash = rule->number_count ? flow_hash(frame) : 0; group < rule->number_count; group++)
         if (rule->numbers[group] > hash)
@@ -567,9 +578,9 @@ static PyObject *loop_add(Loop *self, PyObject *arguments) {
     Py_ssize_t numbers_bytes, exits_bytes;
     int may_defer = false, sheds_excess = false;
     if (!loop_is_ours(self) ||
-        !PyArg_ParseTuple(arguments, "LLy#y#OLLL|pp", &head.key, &head.tag, &numbers, &numbers_bytes, &exits,
+        !PyArg_ParseTuple(arguments, "LLy#y#OLLL|ppL", &head.key, &head.tag, &numbers, &numbers_bytes, &exits,
                           &exits_bytes, &machine, &head.in_port, &head.too_big.outlet, &head.too_big.most_bytes,
-                          &may_defer, &sheds_excess))
+                          &may_defer, &sheds_excess, &head.growth_bytes))
         return NULL;
     if (machine != Py_None && !Py_IS_TYPE(machine, &MachineType))
         return PyErr_Format(PyExc_TypeError, "the native loop can run only a native machine");

@@ -7,6 +7,7 @@ enum {
     OVER_DEMAND, TOO_LATE, TOO_MANY_PASSES, REPLICATED, RUN_US, ARRIVED,
     EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + EXCESS,
 };
+enum { SAMPLES_OUTLET = 1 << 20, DEFERRED_OUTLET, GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = 256 << 10 };
 enum { BUCKET_COUNT = 256, VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08, PASS_PORT = 511 };
 
 /* ../loop.py packs these as 64-bit words, each group's backups behind its first exit. `place` is where the
@@ -19,7 +20,7 @@ typedef struct {
 typedef struct Rule {
     struct Rule *next, *next_counted;
     Machine *machine;
-    i64 key, tag, in_port, *numbers;
+    i64 key, tag, in_port, growth_bytes, *numbers;
     Exit too_big, *exits;
     size_t number_count, exit_count;
     bool counted, is_sampled, may_defer, sheds_excess;
