@@ -21,6 +21,7 @@ from tasuki.place import Network, first_limits
 from tasuki.rollout import CompileJob, State
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
+from tasuki.writes import Write
 from tests.control.test_leader import ASLEEP
 from tests.support import externs
 from tests.support.cluster import FABRIC
@@ -86,7 +87,7 @@ class App:
     async def write_session(self):
         (row,) = p4.rows_for(p4.CloneSession(1, (p4.Replica(2),)), [p4.INGRESS_SESSIONS]).values()
         entry = TableEntry(p4.INGRESS_SESSIONS, row.match, calls=row.calls)
-        return await self.leader.entries.write("app", [Update(Verb.INSERT, entry)], atomic=True)
+        return await self.leader.entries.write("app", [Update(Verb.INSERT, entry)], Write(()))
 
 
 @pytest.fixture
@@ -215,7 +216,6 @@ async def test_a_repeated_edit_is_known_by_what_was_sent(app):
     assert (await app.put(keeping, key="k")).json() == first.json()
 
 
-@pytest.mark.xfail(reason="A write is checked before its receipt is sought.", strict=True)
 async def test_a_repeated_write_is_known_though_it_no_longer_fits(app):
     await app.put(PLAIN.keys())
     first = await app.write(insert=[rule(1, OLD_RULE)], key="k")
@@ -223,3 +223,17 @@ async def test_a_repeated_write_is_known_though_it_no_longer_fits(app):
     await app.put(NO_OLD_RULE.keys(keep_entries=True))
     assert (await app.write(insert=[rule(1, OLD_RULE)], key="k")).json() == first.json()
     assert (await app.write(insert=[rule(2, 5)], key="k")).status_code == 422
+
+
+async def test_new_entries_get_new_segments_if_a_racing_write_takes_their_room(app):
+    def segments() -> set[str]:
+        state = app.leader.state
+        return {segment.id for segment in state.target(state.named("app")).chain.segments}
+
+    await app.put(PLAIN.keys())
+    before = segments()
+    editing = await app.begin(app.put(PLAIN.keys(*(rule(key) for key in range(5)))))
+    assert (await app.write(insert=[rule(key) for key in range(10, 15)])).status_code == 200
+    app.go_on()
+    assert (await editing).json()["discarded_writes"] == 1
+    assert segments() != before

@@ -132,3 +132,12 @@ def test_a_document_names_its_first_bad_row():
 def test_a_catalog_survives_the_store():
     catalog = Catalog(SCHEMA, {Space(Kind.ROW, "routes"): {b"key": b"value"}})
     assert Catalog.decode(catalog.encode()) == catalog
+
+
+def test_rows_of_one_priority_are_listed_in_the_order_in_which_they_win():
+    rules = TableSignature("rules", (KeySignature("a", "ternary", 8),), ACTIONS, 8, True, False, False, False)
+    schema, transaction = Schema({"rules": rules}), Transaction(Contents())
+    winner, loser = (TableEntry("rules", (Masked(0, mask),), 1, (forward(1),)) for mask in (1, 2))
+    for row, order in ((loser, 2), (winner, 1)):  # as a compacted log may have them
+        transaction.apply(schema.check(Update(Verb.INSERT, row)), schema, order)
+    assert list(View(schema, transaction.contents).all_in(Space(Kind.ROW, "rules"))) == [winner, loser]

@@ -82,3 +82,28 @@ def test_each_role_has_its_own_primary_and_only_the_rights_that_it_asked_for():
     assert refusal(arbiter.require_primary, setting("nobody")) is Status.NOT_FOUND
     assert refusal(arbiter.bid, OLD, bid(5, "watcher")) is Status.FAILED_PRECONDITION
     assert refusal(arbiter.bid, "other", bid(9, "narrow", exclusive_p4_ids=[1])) is Status.INVALID_ARGUMENT
+
+
+def test_a_backup_cannot_take_rights_from_a_primary_that_named_no_role():
+    arbiter = Arbiter()
+    arbiter.bid(OLD, bid(5))
+    arbiter.bid(NEW, bid(1, receives_packet_ins=False))
+    assert arbiter.receivers() == [OLD]
+    arbiter.require_primary(p4r.SetForwardingPipelineConfigRequest(election_id={"low": 5}))
+
+
+def test_a_newcomer_becomes_the_primary_only_once_the_inherited_one_is_given_up():
+    arbiter = Arbiter({"": 100})
+    arbiter.bid(NEW, bid(1))
+    assert standing(arbiter, NEW) == (Status.NOT_FOUND, 100)
+    assert arbiter.awaited_ids() == {"": 100}
+    assert arbiter.give_up_inherited() == [NEW]
+    assert standing(arbiter, NEW) == (Status.OK, 1)
+
+
+def test_a_primary_that_has_come_back_is_not_given_up():
+    arbiter = Arbiter({"": 100})
+    arbiter.bid(NEW, bid(1))
+    arbiter.bid(OLD, bid(100))
+    assert not arbiter.awaited_ids() and not arbiter.give_up_inherited()
+    assert arbiter.is_primary(OLD)

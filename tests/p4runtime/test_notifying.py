@@ -3,6 +3,7 @@
 import itertools
 
 from tasuki import p4
+from tasuki.entries import TimedRow
 from tasuki.p4runtime.digests import DigestLists
 from tasuki.p4runtime.idle import WatchedRow, note_counts
 
@@ -34,7 +35,7 @@ def test_a_message_is_held_back_until_its_list_is_acknowledged_or_too_old():
 
 
 def test_a_row_is_idle_once_its_count_has_stood_for_its_time_out_and_again_after_each_further_one():
-    row = WatchedRow(b"", b"", cell=7, timeout_s=3)
+    row = WatchedRow(b"", TimedRow(b"", 0), cell=7, timeout_s=3)
     counts = {10: 0, 12: 5, 14: 5, 15: 5, 16: 5, 17: 5, 19: 5, 20: 2, 22: 2}
     idle_at = [now_s for now_s, count in counts.items() if note_counts([row], {7: count}, now_s, now_s + 0.5)]
     assert idle_at == [16, 19]

@@ -17,7 +17,6 @@ from tasuki.control.builds import catalog_of
 from tasuki.control.callers import commit_guard, require_token
 from tasuki.control.store_room import require_room
 from tasuki.control.workers import Workers
-from tasuki.digests import digest
 from tasuki.entries import MOST_UPDATES, Catalog, CheckedUpdate, Rejection, Schema, Update, View, read_write
 from tasuki.entries.items import encode
 from tasuki.errors import (
@@ -29,15 +28,16 @@ from tasuki.errors import (
     UnavailableError,
 )
 from tasuki.forwarding.feeds import Fed, Feed
-from tasuki.rollout import Deployment, Release, Situation, intent, version_key
+from tasuki.rollout import Build, Deployment, Release, Situation, intent, version_key
 from tasuki.split import tables_left_out
 from tasuki.store import Term
-from tasuki.writes import DeploymentWrites, Kept, Rates, Write, Writer, Written, compact, writer
+from tasuki.writes import DeploymentWrites, Kept, Rates, Repeatable, Write, Writer, Written, compact, writer
 from tasuki.writes.log import decode_records
 
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
 _CHECKS_IN_A_STEP = 250
+_POLL_S = 0.005
 _FEWEST_IN_A_CROWD = 8
 _GATHER_EACH_S, _LONGEST_GATHER_S = 0.0001, 0.01
 """The larger a crowd of writes, the longer they gather. They then share a commit, and their messages."""
@@ -83,24 +83,20 @@ class Entries:
         self._state = situation.state
         self._rates, self._read_rates = Rates(), Rates()
         self._turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
-        self._holds: dict[str, asyncio.Event] = {}
+        self._holds: set[str] = set()
         self._answers: dict[int, asyncio.Future[None]] = {}
         self._tickets = itertools.count()
         self._woken = asyncio.Event()
         self._has_ended = False
+        self.frozen: str | None = None
+        """Why nothing may change, if the store has fallen behind the nodes."""
 
     # For clients
 
     async def write(
-        self,
-        name: str,
-        updates: Sequence[Update],
-        *,
-        atomic: bool,
-        tenant: str | None = None,
-        idempotency_key: str | None = None,
+        self, name: str, updates: Sequence[Update], how: Write, *, tenant: str | None = None
     ) -> Written:
-        """Return once the updates that were not rejected are durable and live."""
+        """Return once the updates that were not rejected are durable and live. `how` has none of its own."""
         if len(updates) > MOST_UPDATES:
             raise InputError(f"A write may have {MOST_UPDATES} updates.")
 
@@ -112,7 +108,7 @@ class Entries:
                     await asyncio.sleep(0)
             return checked
 
-        return await self._write(name, check, atomic=atomic, tenant=tenant, key=idempotency_key)
+        return await self._write(name, check, how, tenant)
 
     async def write_document(
         self, name: str, document: bytes, *, tenant: str | None, idempotency_key: str | None
@@ -125,7 +121,41 @@ class Entries:
             packed = await self._workers.run(partial(_read_packed, document, schema.encoded), tenant)
             return CheckedUpdate.decode_all(packed)
 
-        return await self._write(name, check, atomic=True, tenant=tenant, key=idempotency_key)
+        repeatable = Repeatable.of(idempotency_key, document)
+        if earlier := await self.earlier_answer(name, repeatable):
+            return earlier
+        return await self._write(name, check, Write((), repeatable=repeatable), tenant)
+
+    async def earlier_answer(self, name: str, repeatable: Repeatable | None) -> Written | None:
+        """Return what the same request wrote before, once that is live, whatever the program is by now."""
+        writes = self._writer.deployment(intent.find(self._state, name).id)
+        earlier = writes.earlier_answer(repeatable) if repeatable else None
+        if earlier:
+            await self._wait(writes, live=earlier.revision)
+        return earlier
+
+    async def note_progress(self, deployment: Deployment, repeatable: Repeatable, progress: bytes) -> None:
+        """Store how far a request has come, for `earlier_answer`. All that it wrote must be live."""
+        writes = self._writer.deployment(deployment.id)
+        writes.note_progress(repeatable, progress, time.monotonic())
+        await self._wait(writes, live=0)
+
+    def require_unused(self, deployment: Deployment, repeatable: Repeatable) -> None:
+        """Raise if a request's key is another's."""
+        self._writer.deployment(deployment.id).earlier_answer(repeatable, ())
+
+    def election_ids(self, deployment: str) -> dict[str, int]:
+        """Return the highest of each role, as it is stored."""
+        return {role: int(each) for role, each in self._writer.deployment(deployment).election_ids.items()}
+
+    def note_election_ids(self, deployment: str, highest: Mapping[str, int]) -> None:
+        """They are stored soon, and by the time that `save` returns."""
+        if highest != self.election_ids(deployment):
+            written = {role: str(each) for role, each in highest.items()}
+            self._writer.deployment(deployment).note_election_ids(written)
+
+    async def save(self, deployment: str) -> None:
+        await self._wait(self._writer.deployment(deployment), live=0)
 
     async def read(
         self, name: str, pick: Callable[[View], Found], *, of: Release | None = None
@@ -192,19 +222,34 @@ class Entries:
         await self._wait(writes, live=0)
         return Start(Kept(lineage, catalog, clones), snapshot)
 
+    async def make_room(self, deployment: Deployment, build: Build, catalog: bytes) -> dict[str, int]:
+        """Have writes leave room for a coming build's entries, in the segments that it keeps.
+
+        If they have taken that room already, return the size of each table that lacks it.
+        """
+        async with self._turn(deployment):
+            writes = self._writer.deployment(deployment.id)
+            if not (writes.has_writes or writes.revision > writes.feeding.revision):
+                writes.leave_room_for(build, catalog)
+                return {}
+        async with self._opened(deployment) as writes:
+            overfull = await _in_steps(writes.overfull_tables(build, catalog))
+            if not overfull:
+                writes.leave_room_for(build, catalog)
+            return overfull
+
     def end_admission(self, deployment: Deployment) -> None:
         with contextlib.suppress(NotFoundError):
             self._writer.deployment(deployment.id).end_admission()
 
     async def hold_writes(self, deployment: Deployment) -> None:
         """Have writes wait until `release_writes`. Return once none is being decided."""
-        self._holds.setdefault(deployment.id, asyncio.Event())
+        self._holds.add(deployment.id)
         async with self._turn(deployment):
             pass
 
     def release_writes(self, deployment: Deployment) -> None:
-        if hold := self._holds.pop(deployment.id, None):
-            hold.set()
+        self._holds.discard(deployment.id)
 
     def oldest_version(self, deployment: str) -> int:
         """Return the oldest version that a write would have to fit."""
@@ -226,13 +271,7 @@ class Entries:
         return self._writer.deployment(deployment).writes_before(version)
 
     async def _write(
-        self,
-        name: str,
-        check: Callable[[Schema], Awaitable[Checked]],
-        *,
-        atomic: bool,
-        tenant: str | None,
-        key: str | None,
+        self, name: str, check: Callable[[Schema], Awaitable[Checked]], how: Write, tenant: str | None
     ) -> Written:
         deployment, is_charged = intent.find(self._state, name), False
         guard = commit_guard()
@@ -249,27 +288,31 @@ class Entries:
                 is_charged = True
                 if wait_s := self._rates.wait_s(tenant or deployment.id, len(updates), time.monotonic()):
                     await asyncio.sleep(wait_s)
-            write = Write(
-                updates, atomic, key and digest(key.encode()), digest(encode(updates)) if key else ""
-            )
-            await self._until_released(deployment)
+            await self._until_writable(deployment)
             async with self._opened(deployment) as writes:
-                if (
-                    writes.schema is schema and deployment.id not in self._holds
-                ):  # Or an edit has come between.
-                    written = await _in_steps(writes.decide(write), lambda: guard(self._state))
+                await _in_steps(writes.count_banks())
+                is_overtaken = not writes.is_ready_to_decide or deployment.id in self._holds  # by an edit
+                if not is_overtaken and writes.schema is schema:
+                    written = await _in_steps(
+                        writes.decide(replace(how, updates=updates)), lambda: guard(self._state)
+                    )
                     break
-        has_changed_nothing = written.rejections and (atomic or len(written.rejections) == len(updates))
+        is_all_rejected = written.rejections and (how.atomic or len(written.rejections) == len(updates))
+        has_changed_nothing = how.is_a_trial or is_all_rejected
         await self._wait(writes, live=0 if has_changed_nothing else written.revision)
         return written
 
-    async def _until_released(self, deployment: Deployment) -> None:
-        try:
-            async with asyncio.timeout(writer.LONGEST_WAIT_S):
-                while hold := self._holds.get(deployment.id):
-                    await hold.wait()
-        except TimeoutError:
-            raise UnavailableError("An edit is replacing the entries, and nothing is written yet.") from None
+    async def _until_writable(self, deployment: Deployment) -> None:
+        """Wait for an undo that holds writes back, and for the hosts to show that the store is not behind."""
+        deadline_s = time.monotonic() + writer.LONGEST_WAIT_S
+        while not self.frozen and (deployment.id in self._holds or self._writer.awaits_a_host(deployment.id)):
+            if self._has_ended:
+                raise DeposedError("This orchestrator no longer leads.")
+            if time.monotonic() > deadline_s:
+                raise UnavailableError("Nothing is written yet: it waits for an undo, or for a switch.")
+            await asyncio.sleep(_POLL_S)
+        if self.frozen:
+            raise UnavailableError(self.frozen)
 
     def _turn(self, deployment: Deployment) -> asyncio.Lock:
         return self._turns.setdefault(deployment.id, asyncio.Lock())
@@ -312,6 +355,11 @@ class Entries:
     @property
     def lagging(self) -> frozenset[int]:
         return self._writer.lagging
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether a switch has writes that the store lacks."""
+        return self._writer.is_behind
 
     def follow(self, situation: Situation) -> None:
         self._state = situation.state

@@ -125,6 +125,7 @@ class Leader:
             cabled=state.topology.cabled() if state.topology else None,
             added=network.fabric.neighbours.keys() & state.topology.homes if state.topology else (),
         )
+        self.began_s = time.monotonic()
         self.informed = asyncio.Event()
         self.timings = EditTimings()
         self._target_compiler = settings.target_compiler
@@ -250,7 +251,7 @@ class Leader:
             async with asyncio.timeout(max(0.0, machine.next_tick_s - self._now_s())):
                 await self._woken.wait()
         self._woken.clear()
-        if self.fleet.ahead:
+        if self.fleet.ahead or self.entries.is_behind:
             self._observer.hear_of_later_leader()
         self._observe()
         self.entries.follow(self.situation())
@@ -260,6 +261,7 @@ class Leader:
         was_frozen = machine.frozen
         for event in events:
             self._carry_out(machine.handle(event, self._now_s()))
+        self.entries.frozen = machine.frozen
         if machine.frozen and not was_frozen:
             await self.term.confirm()  # A deposed leader sees the same, and ends here.
             log.error("frozen: the store is behind the nodes", why=machine.frozen)

@@ -103,7 +103,7 @@ class _Edit:
         if self.submission.restores is not None:
             return await self._undo(self.submission.restores)
         if not self.document.request.keep_entries:
-            return await self._with_its_own_entries()
+            return await self._with_other_entries()
         outcome = await self._with_the_present_entries()
         return Submitted(Refusal(tuple(map(_reason, outcome)))) if isinstance(outcome, list) else outcome
 
@@ -121,15 +121,24 @@ class _Edit:
             if isinstance(outcome, Submitted):
                 return outcome
         if not restored.started_from:
-            return await self._with_its_own_entries()
+            return await self._with_other_entries()
         catalog, snapshot = [await self.leader.blobs.get(each) for each in restored.started_from]
         start = await entries.restore(known, catalog, snapshot)
-        written_rows = await entries.written_rows(known.name)
-        return await self._ask(replace(self.document, written_rows=written_rows), start)
+        return await self._with_other_entries(start)
 
-    async def _with_its_own_entries(self) -> Submitted:
+    async def _with_other_entries(self, start: Start | None = None) -> Submitted:
+        """Replace the present entries, by those of `start` or else by those in the document."""
         written_rows = await self.leader.entries.written_rows(self.known.name)
-        return await self._ask(replace(self.document, written_rows=written_rows))
+        revise = None if self.dry else self._with_room_for_both_banks
+        return await self._ask(replace(self.document, written_rows=written_rows, revise=revise), start)
+
+    async def _with_room_for_both_banks(self, document: Document, compiled: Compiled) -> Document | None:
+        """Have a build made again with new segments, where writes have taken the room in the old ones."""
+        build = compiled.build
+        overfull = await self.leader.entries.make_room(self.known, build, compiled.blobs[build.catalog])
+        counted = document.written_rows or {}
+        counts = {**counted, **{table: capacity + 1 for table, capacity in overfull.items()}}
+        return None if counts == counted else replace(document, written_rows=counts)
 
     async def _with_the_present_entries(self) -> Submitted | list[str]:
         """Return a list of entries instead if the version cannot keep those."""

@@ -12,7 +12,7 @@ documents    the same in JSON
 """
 
 from tasuki.entries.catalog import Catalog
-from tasuki.entries.contents import Contents, Transaction, View
+from tasuki.entries.contents import Contents, TimedRow, Transaction, View
 from tasuki.entries.documents import MOST_UPDATES, describe, dump_row, name_update, read_write
 from tasuki.entries.items import Change, Changes, Kind, Space
 from tasuki.entries.keeping import CarryOver, carry_over, misfits, starting_entries
@@ -47,6 +47,7 @@ __all__ = [
     "Schema",
     "Space",
     "TableEntry",
+    "TimedRow",
     "Transaction",
     "Update",
     "Verb",

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
+from typing import NamedTuple
 
 from tasuki import p4
 from tasuki.entries import items
@@ -74,27 +75,50 @@ class Contents:
         return list(self._users.get((space, key), ()))
 
 
+class TimedRow(NamedTuple):
+    """A row with an idle time-out, and the revision that last wrote it, which may have left it as it was."""
+
+    value: bytes
+    revision: int
+
+
 class View:
     """Reads entities out of contents. Each result is fixed at the call, though it is decoded only later."""
 
-    def __init__(self, schema: Schema, contents: Contents) -> None:
+    def __init__(
+        self,
+        schema: Schema,
+        contents: Contents,
+        written_at: Mapping[Space, Mapping[bytes, int]] | None = None,
+    ) -> None:
         self.schema = schema
+        self._written_at = written_at or {}
         self.listed = 0
         """How many items have been given out in bulk."""
         self._contents = contents
 
     def all_in(self, space: Space) -> Iterator[Entity]:
-        """Give the rows of a table, const ones included, or the members or the groups of a profile."""
+        """Give the rows of a table, const ones included, or the members or the groups of a profile.
+
+        Of two rows with one priority, the one that wins comes first.
+        """
         held = self._contents.spaces.get(space, {})
         self.listed += len(held)
         entities = self._decoded(space, list(held), list(held.values()))
         rates = dict(self._rates_for(space))
         return (_with_rates(entity, rates) for entity in entities) if rates else entities
 
-    def rows_that_time_out(self, table: str) -> dict[bytes, bytes]:
+    def rows_that_time_out(self, table: str) -> dict[bytes, TimedRow]:
         """Return a table's items that have an idle time-out. They are left packed, since few ever matter."""
         held = self._contents.spaces.get(Space(Kind.ROW, table), {})
-        return {key: value for key, value in held.items() if items.has_idle_timeout(value)}
+        written_at = self._written_at.get(Space(Kind.ROW, table), {})
+        timed = ((key, value) for key, value in held.items() if items.has_idle_timeout(value))
+        return {key: TimedRow(value, written_at.get(key, 0)) for key, value in timed}
+
+    def timed_row(self, table: str, key: bytes) -> TimedRow | None:
+        space = Space(Kind.ROW, table)
+        value = self.value_of(space, key)
+        return None if value is None else TimedRow(value, self._written_at.get(space, {}).get(key, 0))
 
     def value_of(self, space: Space, key: bytes) -> bytes | None:
         return self._contents.spaces.get(space, {}).get(key)
@@ -132,9 +156,8 @@ class View:
             held = {} if table.has_const_entries else self._contents.spaces.get(space, {})
             rows = []
             for key, value in sorted(held.items(), key=lambda item: items.order_in(item[1])):
-                if calls := items.calls_in(value):
-                    match, priority = items.unpack_row_key(key, table)
-                    rows.append(p4.Entry(match, calls, priority))
+                match, priority = items.unpack_row_key(key, table)
+                rows.append(p4.Entry(match, items.calls_in(value), priority))
             default = self._contents.spaces.get(Space(Kind.DEFAULT, name), {}).get(b"")
             ranked = p4.by_precedence(rows, priorities=table.has_priorities)
             found[name] = p4.TableEntries(ranked, items.calls_in(default)[0] if default else None)
@@ -148,8 +171,12 @@ class View:
         return self._contents.spaces.get(Space(Kind.ROW, table.rates_table), {})
 
     def _decoded(self, space: Space, keys: list[bytes], values: list[bytes]) -> Iterator[Entity]:
-        for key, value in zip(keys, values, strict=True):
-            yield items.unpack(space, key, items.body_in(value), self.schema.tables)
+        table = self.schema.tables.get(space.name) if space.kind is Kind.ROW else None
+        places: Iterable[int] = range(len(keys))
+        if table and table.has_priorities:
+            places = sorted(places, key=values.__getitem__)  # A value begins with its order.
+        for place in places:
+            yield items.unpack(space, keys[place], items.body_in(values[place]), self.schema.tables)
 
 
 class Transaction:

@@ -46,7 +46,7 @@ class Member:
 
 @dataclass(frozen=True, slots=True)
 class Group:
-    """A group of an action selector: pairs of a member's id and its weight. An empty one never matches."""
+    """A group of an action selector: pairs of a member's id and its weight. An empty one makes a miss."""
 
     profile: str
     id: int

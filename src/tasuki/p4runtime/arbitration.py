@@ -2,9 +2,12 @@
 
 The primary is the controller that holds the highest election id that its role has had. So when it leaves,
 no backup takes over by default: one must bid at least as high.
+
+A new leader *inherits* the highest ids that the last one had stored, so that a newcomer who reaches it first
+does not take a primary's place. One whose holder does not come back is given up after a while.
 """
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Mapping
 from dataclasses import dataclass, field
 
 from finsy.proto import p4r, stratum
@@ -22,12 +25,20 @@ _Request = p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
 
 @dataclass(slots=True)
 class _Role:
-    """`bids` has each controller's election id. One that gave none is never the primary."""
+    """`bids` has each controller's election id. One that gave none is never the primary.
+
+    `shown` is the highest id that this leader's own controllers have bid, or have known of.
+    """
 
     described: p4r.Role | None = None
     rights: stratum.P4RoleConfig | None = None
-    highest: int | None = None
+    shown: int | None = None
+    inherited: int | None = None
     bids: dict[Hashable, int | None] = field(default_factory=dict)
+
+    @property
+    def highest(self) -> int | None:
+        return _highest_of(self.shown, self.inherited)
 
     @property
     def primary(self) -> Hashable | None:
@@ -38,9 +49,28 @@ class _Role:
 class Arbiter:
     """A controller is any value that stands for one stream. Changes return those that must be told."""
 
-    def __init__(self) -> None:
+    def __init__(self, inherited: Mapping[str, int] | None = None) -> None:
         self._roles: dict[str, _Role] = {DEFAULT_ROLE: _Role()}
+        for name, highest in (inherited or {}).items():
+            self._roles[name] = _Role(inherited=highest)
         self._role_of: dict[Hashable, _Role] = {}
+
+    def highest_ids(self) -> dict[str, int]:
+        """Return what a later leader is to inherit, by role."""
+        return {name: role.highest for name, role in self._roles.items() if role.highest is not None}
+
+    def awaited_ids(self) -> dict[str, int]:
+        """Return the inherited ids that nobody has matched yet."""
+        highest = self.highest_ids()
+        return {name: highest[name] for name, role in self._roles.items() if role.highest != role.shown}
+
+    def give_up_inherited(self) -> list[Hashable]:
+        told: list[Hashable] = []
+        for role in self._roles.values():
+            if role.highest != role.shown:
+                told += role.bids
+            role.inherited = None
+        return told
 
     def bid(
         self, controller: Hashable, update: p4r.MasterArbitrationUpdate, *, highest_known: int | None = None
@@ -52,9 +82,11 @@ class Arbiter:
             raise invalid("Another controller has that election id.")
         before = role.primary, role.highest, role.rights
         self._role_of[controller], role.bids[controller] = role, bid
-        role.highest = max((n for n in (role.highest, bid, highest_known) if n is not None), default=None)
-        if update.HasField("role") and (role.primary is controller or role.described is None):
+        role.shown = _highest_of(role.shown, bid, highest_known)
+        if update.HasField("role") and role.primary is controller:
             role.described, role.rights = update.role, rights
+        elif update.HasField("role") and role.described is None:  # Only a primary gives its role a config.
+            role.described = p4r.Role(id=update.role.id, name=update.role.name)
         return [controller] if before == (role.primary, role.highest, role.rights) else list(role.bids)
 
     def rival(self, controller: Hashable, update: p4r.MasterArbitrationUpdate) -> Hashable | None:
@@ -117,6 +149,10 @@ class Arbiter:
         if name not in self._roles and len(self._roles) >= MOST_ROLES:
             raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A deployment may have {MOST_ROLES} roles.")
         return self._roles.setdefault(name, _Role())
+
+
+def _highest_of(*ids: int | None) -> int | None:
+    return max((each for each in ids if each is not None), default=None)
 
 
 def election_id_of(message: p4r.MasterArbitrationUpdate | _Request) -> int | None:

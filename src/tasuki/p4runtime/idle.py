@@ -9,17 +9,17 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from tasuki import p4
-from tasuki.entries import items
+from tasuki.entries import TimedRow, items
 
 _NANOSECOND_S = 1e-9
 
 
 @dataclass(slots=True)
 class WatchedRow:
-    """`key` and `value` are its item. `cell` is its counter's, and `packets` what that last held."""
+    """`key` and `written` are its item. `cell` is its counter's, and `packets` what that last held."""
 
     key: bytes
-    value: bytes
+    written: TimedRow
     cell: int
     timeout_s: float
     packets: int | None = None
@@ -34,15 +34,15 @@ class IdleWatch:
         self.table = table
         self._rows: dict[bytes, WatchedRow] = {}
 
-    def keep_only(self, present: Mapping[bytes, bytes]) -> None:
+    def keep_only(self, present: Mapping[bytes, TimedRow]) -> None:
         """Forget the rows that are gone, or have been written. `present` are the items with time-outs."""
-        self._rows = {key: row for key, row in self._rows.items() if present.get(key) == row.value}
+        self._rows = {key: row for key, row in self._rows.items() if present.get(key) == row.written}
 
-    def row(self, key: bytes, value: bytes) -> WatchedRow:
+    def row(self, key: bytes, written: TimedRow) -> WatchedRow:
         if key not in self._rows:
             cell = p4.row_id(*items.unpack_row_key(key, self.table))
-            timeout_ns = items.decode_shallow(items.body_in(value)).idle_timeout_ns
-            self._rows[key] = WatchedRow(key, value, cell, timeout_ns * _NANOSECOND_S)
+            timeout_ns = items.decode_shallow(items.body_in(written.value)).idle_timeout_ns
+            self._rows[key] = WatchedRow(key, written, cell, timeout_ns * _NANOSECOND_S)
         return self._rows[key]
 
     def idle_ns(self, key: bytes, now_s: float) -> int:

@@ -58,10 +58,20 @@ def read_match(table: Table, message: p4r.TableEntry) -> tuple[Match, ...]:
     given = {field.field_id: field for field in message.match}
     if len(given) < len(message.match):
         raise invalid("The match has a field twice.")
-    match = tuple([_read_field(field, given.pop(field.id, None)) for field in table.fields])
+    match = []
+    for field, key in zip(table.fields, table.signature.keys, strict=True):
+        part = _read_field(field, given.pop(field.id, None))
+        match.append(part if key.mask is None else _visible_part(part, key.visible_bits))
     if given:
         raise invalid(f"Table {table.name!r} has no match field with id {min(given)}.")
-    return match
+    return tuple(match)
+
+
+def _visible_part(match: Match, visible_bits: int) -> Match:
+    """Like simple_switch, ignore the bits of a value that the key's own mask hides."""
+    if isinstance(match, Range):
+        return Range(match.low & visible_bits, match.high)
+    return Masked(match.value & visible_bits, match.mask)
 
 
 def require_priority(table: Table, priority: int) -> None:

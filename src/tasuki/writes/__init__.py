@@ -10,9 +10,19 @@ rates         how fast a tenant may write
 ```
 """
 
-from tasuki.writes.deployment import DeploymentWrites, Kept, Write, Written
+from tasuki.writes.deployment import DeploymentWrites, Kept, Repeatable, Write, Written
 from tasuki.writes.log import compact, origin_of
 from tasuki.writes.rates import Rates
 from tasuki.writes.writer import Writer
 
-__all__ = ["DeploymentWrites", "Kept", "Rates", "Write", "Writer", "Written", "compact", "origin_of"]
+__all__ = [
+    "DeploymentWrites",
+    "Kept",
+    "Rates",
+    "Repeatable",
+    "Write",
+    "Writer",
+    "Written",
+    "compact",
+    "origin_of",
+]

@@ -1,9 +1,11 @@
 """One deployment's writes: deciding them, and keeping count of which are saved, live and compacted."""
 
+import itertools
 from collections import defaultdict, deque
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from tasuki.digests import digest
 from tasuki.entries import (
     CarryOver,
     Catalog,
@@ -18,18 +20,19 @@ from tasuki.entries import (
     carry_over,
     misfits,
 )
-from tasuki.entries.items import decode_changes, encode
+from tasuki.entries.items import decode_changes, encode, has_idle_timeout
 from tasuki.errors import InputError, NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Record
 from tasuki.forwarding.packets import REVISIONS
-from tasuki.rollout import Deployment, Generation, Release, Situation
+from tasuki.rollout import Build, Deployment, Generation, Release, Situation
 from tasuki.writes import log
 from tasuki.writes.feeding import Feeding
 from tasuki.writes.log import Head, Receipt, Stored
-from tasuki.writes.versions import JointTransaction, Version
+from tasuki.writes.versions import JointTransaction, TwoBanks, Version
 
 KEPT_RECEIPTS = 256
 """Beyond those whose writes are not yet compacted."""
+_KEEP_PROGRESS_S = 60.0
 MOST_MISFITS_NAMED = 10
 _CHANGES_IN_A_STEP = 2000
 _COUNTED_LINEAGES = 4
@@ -40,22 +43,40 @@ StoreChanges = dict[str, bytes | None]
 
 
 @dataclass(frozen=True, slots=True)
+class Repeatable:
+    """A request that has an idempotency key, by the digests of that key and of what was sent."""
+
+    key: str
+    request: str
+
+    @classmethod
+    def of(cls, key: str | None, sent: bytes) -> "Repeatable | None":
+        return cls(digest(key.encode()), digest(sent)) if key else None
+
+
+@dataclass(frozen=True, slots=True)
 class Write:
-    """`updates` were checked against the latest schema. `key` and `request` are digests, for idempotence."""
+    """`updates` were checked against the latest schema. One that `is_a_trial` is judged, and changes nothing.
+
+    `places` has each update's place in its request, if that is not its index. `progress` goes in its receipt.
+    """
 
     updates: Sequence[CheckedUpdate | Rejection]
     atomic: bool = True
-    key: str | None = None
-    request: str = ""
+    repeatable: Repeatable | None = None
+    places: Sequence[int] | None = None
+    progress: bytes = b""
+    is_a_trial: bool = False
 
 
 @dataclass(frozen=True, slots=True)
 class Written:
-    """`rejections` are by the update's place in its write. An atomic write stops at the first."""
+    """`rejections` are by the update's place in its request. An atomic write stops at the first."""
 
     version: int
     revision: int
     rejections: Mapping[int, Rejection] = field(default_factory=dict)
+    progress: bytes = b""
 
 
 @dataclass(frozen=True, slots=True)
@@ -97,11 +118,19 @@ class DeploymentWrites:
         self.catalogs: dict[str, Catalog] = {}
         self.writes: defaultdict[int, int] = defaultdict(int, stored.head.writes)
         self._receipts = stored.receipts
+        self._progress_noted_s = {key: 0.0 for key, each in stored.receipts.items() if not each.revision}
+        """When `note_progress` last kept each receipt, oldest first, or 0 if in an earlier term."""
+        self.election_ids = stored.head.election_ids
         self._opened: dict[int, _Opened] = {}
         self._versions: list[Version] = []
         """Those of `releases`, the latest first, once they are open."""
         self._coming: tuple[int, Schema] | None = None
         """The lineage and the schema of the version that is being admitted, if it does not start afresh."""
+        self._coming_builds: list[tuple[Build, bytes]] = []
+        """Those with other entries that it may be given, each with its encoded catalog."""
+        self._two_banks: list[TwoBanks] | None = None
+        self._written_at: defaultdict[Space, dict[bytes, int]] = defaultdict(dict)
+        """The revision that last wrote each row with an idle time-out."""
         self._branches = stored.head.branches
         self._decided: dict[int, dict[Space, list[Change]]] = {}
         self._saving: tuple[int, dict[int, Record]] | None = None
@@ -120,7 +149,7 @@ class DeploymentWrites:
         older = [release for release in running if release and release not in planned]
         releases = older + planned if deployment.target is not None else []
         if releases != self.releases:
-            self.releases, self._versions = releases, []
+            self.releases, self._versions, self._two_banks = releases, [], None
         in_use = [*planned, *filter(None, (state.release(each.release) for each in generations))]
         lineages = self._lineages_in_use = {release.build.lineage for release in in_use}
         coming = {self._coming[0]} if self._coming else set()
@@ -128,10 +157,11 @@ class DeploymentWrites:
             self._drop(lineage)
         for origin in set(map(log.origin_of, lineages)) - self.writes.keys():
             self.writes[origin] = 0
+            self._written_at.clear()
             for forgotten in sorted(self.writes)[:-_COUNTED_LINEAGES]:
                 del self.writes[forgotten]
-        for digest in self.catalogs.keys() - {release.build.catalog for release in self.releases}:
-            del self.catalogs[digest]
+        for name in self.catalogs.keys() - {release.build.catalog for release in self.releases}:
+            del self.catalogs[name]
 
     def _drop(self, lineage: int) -> None:
         if self._saving and (unsaved := self._saving[1].pop(lineage, None)):
@@ -217,7 +247,56 @@ class DeploymentWrites:
 
     def view(self, release: Release) -> View:
         """Give the entries of one of `releases`."""
-        return View(self.catalogs[release.build.catalog].schema, self._opened[release.build.lineage].contents)
+        contents = self._opened[release.build.lineage].contents
+        return View(self.catalogs[release.build.catalog].schema, contents, self._written_at)
+
+    # Tables that hold two banks
+
+    @property
+    def is_ready_to_decide(self) -> bool:
+        return self.is_open and self._two_banks is not None
+
+    def count_banks(self) -> Generator[None, None, None]:
+        """Count the rows of each table that two lineages share. It is not ready if those change meanwhile."""
+        if self._two_banks is not None:
+            return
+        releases, coming = self.releases, self._coming_builds
+        present = [self._held_by(release.build) for release in releases]
+        found = []
+        for one, other in itertools.combinations(present, 2):
+            found += _shared_tables(one, other)
+        for build, catalog in coming:
+            if all(build.lineage != release.build.lineage for release in releases):
+                found += yield from self._beside_the_present(build, catalog, present)
+        for banks in found:
+            yield from banks.count()
+        if self.releases is releases and self._coming_builds is coming:
+            self._two_banks = found
+
+    def overfull_tables(self, build: Build, catalog: bytes) -> Generator[None, None, dict[str, int]]:
+        """Return the size of each table that cannot hold a coming build's entries beside the present ones."""
+        present, overfull = [self._held_by(release.build) for release in self.releases], {}
+        for banks in (yield from self._beside_the_present(build, catalog, present)):
+            yield from banks.count()
+            if banks.size > banks.capacity:
+                overfull[banks.space.name] = banks.capacity
+        return overfull
+
+    def leave_room_for(self, build: Build, catalog: bytes) -> None:
+        """Have writes leave room for the entries of a coming build, until `end_admission`."""
+        self._coming_builds, self._two_banks = [*self._coming_builds, (build, catalog)], None
+
+    def _held_by(self, build: Build) -> tuple[Build, Schema, Contents]:
+        return build, self.catalogs[build.catalog].schema, self._opened[build.lineage].contents
+
+    def _beside_the_present(
+        self, build: Build, encoded: bytes, present: list[tuple[Build, Schema, Contents]]
+    ) -> Generator[None, None, list[TwoBanks]]:
+        catalog, found = Catalog.decode(encoded), []
+        contents = yield from self._replay(build.lineage, catalog)
+        for other in present:
+            found += _shared_tables((build, catalog.schema, contents), other)
+        return found
 
     # Keeping entries through an edit
 
@@ -276,6 +355,8 @@ class DeploymentWrites:
     def end_admission(self) -> None:
         """The coming version is among `releases` by now, or never will be."""
         coming, self._coming = self._coming, None
+        if self._coming_builds:
+            self._coming_builds, self._two_banks = [], None
         if coming and coming[0] not in self._lineages_in_use:
             self._drop(coming[0])
 
@@ -329,10 +410,8 @@ class DeploymentWrites:
 
     def decide(self, write: Write) -> Generator[None, None, Written]:
         """Apply a write to the entries in memory. It may be answered once its revision is saved and live."""
-        if receipt := self._receipts.get(write.key or ""):
-            if receipt.request != write.request:
-                raise InputError("This Idempotency-Key was already used, for a different request.")
-            return Written(receipt.version, receipt.revision, receipt.rejections)
+        if write.repeatable and (earlier := self.earlier_answer(write.repeatable, write.updates)):
+            return earlier
         if self.feeding.is_ahead:
             raise UnavailableError("A switch has seen later writes than the store holds. Nothing may change.")
         latest, transaction = self.latest, self._transaction()
@@ -345,21 +424,64 @@ class DeploymentWrites:
                 else:
                     rejection = yield from transaction.apply(update, revision << _ORDER_BITS | index)
                 if rejection:
-                    rejections[index] = rejection
+                    rejections[write.places[index] if write.places else index] = rejection
                     if write.atomic:
                         transaction.roll_back()
                         break
         except BaseException:
             transaction.roll_back()
             raise
+        if write.is_a_trial:
+            transaction.roll_back()
         if changes := transaction.changes():
             self._note(revision, changes)
+            self._note_timed_rows(revision, changes[latest.build.lineage])
             self.writes[log.origin_of(latest.build.lineage)] += 1
-            if write.key:
-                receipt = Receipt(write.request, latest.version, revision, rejections)
-                self._receipts[write.key] = receipt
-                self._to_store[log.receipt_key(self.id, write.key)] = encode(receipt)
-        return Written(latest.version, self.revision, rejections)
+            if write.repeatable:
+                receipt = Receipt(
+                    write.repeatable.request, latest.version, revision, rejections, write.progress
+                )
+                self._keep_receipt(write.repeatable.key, receipt)
+        return Written(latest.version, self.revision, rejections, write.progress)
+
+    def earlier_answer(
+        self, repeatable: Repeatable, updates: Sequence[CheckedUpdate | Rejection] | None = None
+    ) -> Written | None:
+        """Find what a request was answered before. With its `updates`, raise if its key was another's.
+
+        Those are needed to tell, since a receipt that Tasuki 0.3.0 stored has their digest instead.
+        """
+        receipt = self._receipts.get(repeatable.key)
+        if receipt is None or (receipt.request != repeatable.request and updates is None):
+            return None
+        if receipt.request not in (repeatable.request, updates and digest(encode(updates))):
+            raise InputError("This Idempotency-Key was already used, for a different request.")
+        return Written(receipt.version, receipt.revision, receipt.rejections, receipt.progress)
+
+    def note_progress(self, repeatable: Repeatable, progress: bytes, now_s: float) -> None:
+        """Keep how far a request has come beyond its entries. No log is compacted for these, so they age."""
+        self._keep_receipt(repeatable.key, Receipt(repeatable.request, self.latest.version, 0, {}, progress))
+        self._progress_noted_s.pop(repeatable.key, None)
+        self._progress_noted_s[repeatable.key] = now_s
+        while len(self._progress_noted_s) > KEPT_RECEIPTS:
+            key = next(iter(self._progress_noted_s))
+            noted_s = self._progress_noted_s[key] = self._progress_noted_s[key] or now_s
+            if now_s - noted_s < _KEEP_PROGRESS_S:
+                break
+            del self._progress_noted_s[key]
+            self._forget_receipt(key)
+
+    def note_election_ids(self, highest: Mapping[str, str]) -> None:
+        self.election_ids = highest
+        self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
+
+    def _keep_receipt(self, key: str, receipt: Receipt) -> None:
+        self._receipts[key] = receipt
+        self._to_store[log.receipt_key(self.id, key)] = encode(receipt)
+
+    def _forget_receipt(self, key: str) -> None:
+        del self._receipts[key]
+        self._to_store[log.receipt_key(self.id, key)] = None
 
     def _next_revision(self) -> int:
         return self.revision + (1 if (self.revision + 1) % REVISIONS else 2)  # To a packet, that is none.
@@ -369,7 +491,7 @@ class DeploymentWrites:
         if self._coming and (opened := self._opened.get(self._coming[0])):
             lineage, schema = self._coming
             others.append(Version("the version that is being admitted", schema, lineage, opened.contents))
-        return JointTransaction(latest, others)
+        return JointTransaction(latest, others, self._two_banks or ())
 
     def _note(self, revision: int, changes: Mapping[int, Mapping[Space, list[Change]]]) -> None:
         self.revision = revision
@@ -377,6 +499,16 @@ class DeploymentWrites:
             decided = self._decided.setdefault(lineage, defaultdict(list))
             for space, each in changes[lineage].items():
                 decided[space] += each
+
+    def _note_timed_rows(self, revision: int, changes: Mapping[Space, list[Change]]) -> None:
+        """Note when rows with idle time-outs were written, since that starts their time again."""
+        for space, each in changes.items():
+            written_at = self._written_at[space]
+            for change in each:
+                if change.value is not None and has_idle_timeout(change.value):
+                    written_at[change.key] = revision
+                elif written_at:
+                    written_at.pop(change.key, None)
 
     # Saving
 
@@ -390,7 +522,7 @@ class DeploymentWrites:
         if changes or self.revision > self.feeding.revision:
             floors = {lineage: each.floor for lineage, each in self.logs.items() if each.floor}
             changes[log.head_key(self.id)] = encode(
-                Head(self.revision, floors, dict(self.writes), self._branches)
+                Head(self.revision, floors, dict(self.writes), self._branches, self.election_ids)
             )
             self._is_head_stored = True
         return changes
@@ -411,9 +543,23 @@ class DeploymentWrites:
             self._to_store[log.record_key(self.id, lineage, revision)] = encode(record) if record else None
         self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
         for key in list(self._receipts)[:-KEPT_RECEIPTS]:
-            if self._receipts[key].revision <= floor:
-                del self._receipts[key]
-                self._to_store[log.receipt_key(self.id, key)] = None
+            if self._receipts[key].revision <= floor and key not in self._progress_noted_s:
+                self._forget_receipt(key)
+
+
+def _shared_tables(
+    one: tuple[Build, Schema, Contents], other: tuple[Build, Schema, Contents]
+) -> list[TwoBanks]:
+    """List the tables whose switches hold the entries of both of two builds, with their rows uncounted."""
+    (build, schema, contents), (other_build, _, other_contents) = one, other
+    if build.lineage == other_build.lineage:
+        return []
+    names, other_segments = set[str](), {segment.id for segment in other_build.chain.segments}
+    for segment in build.chain.segments:
+        if segment.id in other_segments:
+            names.update(table.name for table in segment.needs.tables)
+    spaces = [Space(Kind.ROW, name) for name in sorted(names & schema.tables.keys())]
+    return [TwoBanks(space, schema.capacity(space), contents, other_contents) for space in spaces]
 
 
 def _still_true(records: list[Record], carried: CarryOver) -> list[Record]:

@@ -8,6 +8,9 @@ Three rules give each packet all the writes up to one revision, and none after:
    still enter, or may be about to. Nobody gives up on a silent host: the planner replaces its generation.
 3. A generation that is born behind the log is *lagging*, and is not committed. Writes do not wait for it
    until it has nearly caught up. It then *joins*, and stops lagging once it stamps all that was durable then.
+
+A new leader first asks the hosts that it inherits which revision they have. If one has more than the store,
+then the store is an old copy, and a new write would take a revision that the switches pass over.
 """
 
 import itertools
@@ -42,6 +45,7 @@ class _Host:
     needs: int = 0
     stamp: int = 0
     floor: int = 0
+    has_answered: bool = False
     has_seen_the_end: bool = False
     under_way: Feed | None = None
     retry_s: float = 0.0
@@ -57,6 +61,7 @@ class _Audience:
     hosts: dict[tuple[str, int], _Host]
     joined_at: int | None
     is_lagging: bool
+    is_inherited: bool
     firsts: list[_Host] = field(init=False)
     laters: list[_Host] = field(init=False)
 
@@ -84,6 +89,9 @@ class Feeding:
         self.is_ahead = self.is_idle = False
         self.wanted_floor = 0
         self._logs = logs
+        self._stored_revision = revision
+        self._fed_nodes: set[str] = set()
+        self._has_followed = False
         self._audiences: dict[int, _Audience] = {}
         self._shut: set[int] = set()
         self._numbers = itertools.count()
@@ -102,6 +110,16 @@ class Feeding:
         """Those that packets may enter, now or soon."""
         return [audience.generation for audience in self._audiences.values()]
 
+    def awaits_an_inherited_host(self, situation: Situation) -> bool:
+        """Say whether one that may be in reach has yet to say which revision it has."""
+        observed = situation.observed
+        for audience in self._audiences.values():
+            for host in audience.hosts.values() if audience.is_inherited else ():
+                is_unheard = host.node not in observed.reports and host.node not in observed.down
+                if not host.has_answered and (is_unheard or situation.holds(host.node, audience.generation)):
+                    return True
+        return False
+
     def follow(self, situation: Situation, generations: list[Generation]) -> None:
         """Take in a deployment's generations, oldest first, before their nodes hear of them."""
         committed = [generation for generation in generations if generation.stage is not Stage.PENDING]
@@ -116,6 +134,7 @@ class Feeding:
                 audience = known.get(generation.number) or self._audience(generation, release.build.lineage)
                 self._audiences[generation.number] = audience
         self.is_idle &= known.keys() == self._audiences.keys()
+        self._has_followed = True
 
     def _audience(self, generation: Generation, lineage: int) -> _Audience:
         hosts: dict[tuple[str, int], _Host] = {}
@@ -125,7 +144,8 @@ class Feeding:
                 host.meets_stamped_packets |= run.earlier_passes > 0
         log = self._logs[lineage]
         is_lagging = generation.stage is Stage.PENDING and not log.is_empty
-        return _Audience(generation, lineage, log, hosts, None if is_lagging else 0, is_lagging)
+        joined_at = None if is_lagging else 0
+        return _Audience(generation, lineage, log, hosts, joined_at, is_lagging, not self._has_followed)
 
     def note_durable(self, revision: int, records: Mapping[int, Record]) -> None:
         """These records, by lineage, have just been added to their logs."""
@@ -155,7 +175,10 @@ class Feeding:
             host.covered = self.revision if host.through >= host.needs else max(host.covered, host.through)
 
     def _begin(self, host: _Host, fed: Fed, log: Log) -> None:
-        self.is_ahead |= fed.through > self.revision
+        self.is_ahead |= fed.through > (
+            self.revision if host.node in self._fed_nodes else self._stored_revision
+        )
+        host.has_answered = True
         host.tables, host.stamp = frozenset(fed.tables), fed.stamp
         host.through = fed.through if fed.through >= log.floor else 0
         changed = [log.last_changed[table] for table in host.tables & log.last_changed.keys()]
@@ -173,13 +196,15 @@ class Feeding:
         prepared_in_newer: dict[int, float] = {}
         self.is_idle = True
         for audience in reversed(self._audiences.values()):
+            hosts, may_stamp = list(audience.hosts.values()), 0.0
             if audience.log.is_empty:
-                continue
-            self._catch_up(audience)
-            may_stamp = min(audience.prepared(), prepared_in_newer.get(audience.lineage, math.inf))
-            if audience.joined_at is not None:
-                prepared_in_newer[audience.lineage] = may_stamp
-            for host in audience.hosts.values():
+                hosts = [host for host in hosts if audience.is_inherited and not host.has_answered]
+            else:
+                self._catch_up(audience)
+                may_stamp = min(audience.prepared(), prepared_in_newer.get(audience.lineage, math.inf))
+                if audience.joined_at is not None:
+                    prepared_in_newer[audience.lineage] = may_stamp
+            for host in hosts:
                 stamp = int(min(may_stamp, self.revision)) if host.segment == 0 else 0
                 is_due = self._is_due(host, audience.log, stamp, now_s)
                 if is_due or host.under_way:
@@ -214,6 +239,7 @@ class Feeding:
         number, generation = next(self._numbers), audience.generation.number
         if host.through is None:
             return Feed(number, generation, host.segment)
+        self._fed_nodes.add(host.node)
         records, size_bytes, through = [], 0, self.revision
         for record in audience.log.after(max(host.through, host.covered)):
             changes = {space: each for space, each in record.changes.items() if space.name in host.tables}

@@ -140,22 +140,28 @@ PREFIX = "entries:"
 class Head(msgspec.Struct, frozen=True):
     """A deployment's last revision, each lineage's floor, and how many branches have been made.
 
-    `writes` counts those made to the latest version, by the origin of its lineage.
+    `writes` counts those made to the latest version, by the origin of its lineage. `election_ids` has the
+    highest of each role, in decimal, for as long as controllers are connected.
     """
 
     revision: int = 0
     floors: Mapping[int, int] = {}
     writes: Mapping[int, int] = {}
     branches: int = 0
+    election_ids: Mapping[str, str] = {}
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What a write with an idempotency key was answered. `request` is the digest of its updates."""
+    """What a request with an idempotency key was answered. `request` is the digest of what was sent.
+
+    A request that does more than write entries keeps in `progress` how far it has come.
+    """
 
     request: str
     version: int
     revision: int
     rejections: Mapping[int, Rejection]
+    progress: bytes = b""
 
 
 @dataclass(slots=True)

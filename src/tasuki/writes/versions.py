@@ -1,6 +1,6 @@
 """The versions that a write must fit, and the one transaction that it makes on all their entries."""
 
-from collections.abc import Generator, Iterable, Sequence
+from collections.abc import Generator, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from tasuki.entries import (
@@ -34,13 +34,36 @@ class Version:
     contents: Contents
 
 
+@dataclass(slots=True, eq=False)
+class TwoBanks:
+    """A table of a segment that two lineages share. Its switches hold the `size` distinct rows of both."""
+
+    space: Space
+    capacity: int
+    one: Contents
+    other: Contents
+    size: int = 0
+
+    def count(self) -> Generator[None, None, None]:
+        self.size = len(self.one.spaces[self.space])
+        for number, key in enumerate(self.other.spaces[self.space], 1):
+            self.size += self.rows_for(key) - (key in self.one.spaces[self.space])
+            if not number % _ITEMS_IN_A_STEP:
+                yield
+
+    def rows_for(self, key: bytes) -> int:
+        values = self.one.get(self.space, key), self.other.get(self.space, key)
+        return len({body_in(value) for value in values if value is not None})
+
+
 class JointTransaction:
     """An update is judged by the latest version's entries. What it does there is then done to the others'.
 
     So an insert replaces a row that only an older version has, and a delete passes over one that it lacks.
     """
 
-    def __init__(self, latest: Version, others: Sequence[Version]) -> None:
+    def __init__(self, latest: Version, others: Sequence[Version], banks: Sequence[TwoBanks] = ()) -> None:
+        self._sizes_before = {each: each.size for each in banks}
         self._latest, self._others = latest, others
         self._own = Transaction(latest.contents)
         self._transactions = {version.lineage: Transaction(version.contents) for version in others}
@@ -52,6 +75,7 @@ class JointTransaction:
         own = self._own
         marks = [len(transaction.steps) for transaction in self._transactions.values()]
         done = len(own.steps)
+        rows_before = {b: b.rows_for(update.key) for b in self._sizes_before if b.space == update.space}
         rejection = own.apply(update, self._latest.schema, order)
         if rejection is None and update.space in SESSION_SPACES:
             self._log_in_both_pipelines(update)
@@ -63,6 +87,8 @@ class JointTransaction:
             if rejection or not own.stale:
                 break
             rejection = own.refresh_next() if done + len(own.stale) <= _MOST_ITEMS else _TOO_MANY
+        if rows_before and not rejection:
+            rejection = _take_room(rows_before, update.key)
         if rejection:
             for transaction, mark in zip(self._transactions.values(), marks, strict=True):
                 transaction.roll_back(mark)
@@ -71,6 +97,8 @@ class JointTransaction:
     def roll_back(self) -> None:
         for transaction in self._transactions.values():
             transaction.roll_back()
+        for banks, size in self._sizes_before.items():
+            banks.size = size
 
     def changes(self) -> dict[int, Changes]:
         """Return what has changed, by lineage."""
@@ -124,3 +152,15 @@ class JointTransaction:
         if len(version.contents.spaces[space]) > schema.capacity(space):
             return Rejection(Code.RESOURCE_EXHAUSTED, f"{space} is full in {version.label}")
         return None
+
+
+def _take_room(rows_before: Mapping[TwoBanks, int], key: bytes) -> Rejection | None:
+    """Count what an update has added to the tables that hold two banks, unless one has no room for it."""
+    growth = {banks: banks.rows_for(key) - before for banks, before in rows_before.items()}
+    for banks, more in growth.items():
+        if more > 0 and banks.size + more > banks.capacity:
+            why = f"{banks.space} is full while it holds the rows of two versions, until the rollout ends"
+            return Rejection(Code.RESOURCE_EXHAUSTED, why)
+    for banks, more in growth.items():
+        banks.size += more
+    return None

@@ -72,12 +72,13 @@ class _Waiter:
 
 
 class Writer:
-    """One leader's term. `stored` is the store's ledger."""
+    """One leader's term. `stored` is the store's ledger, which `is_behind` if a switch has more writes."""
 
     def __init__(
         self, stored: Mapping[str, bytes], situation: Situation, *, history_s: float = HISTORY_S
     ) -> None:
         self._deployments = {name: DeploymentWrites(name, each) for name, each in log.load(stored).items()}
+        self.is_behind = False
         self._history_s = history_s
         self._situation = situation
         self._unsaved: list[_Waiter] = []
@@ -103,6 +104,10 @@ class Writer:
         """The pending generations that must not be committed yet. None enters this set but at its birth."""
         return frozenset(number for each in self._deployments.values() for number in each.feeding.lagging)
 
+    def awaits_a_host(self, deployment: str) -> bool:
+        """Say whether it is too early in the term to know that the store has all of a deployment's writes."""
+        return self.deployment(deployment).feeding.awaits_an_inherited_host(self._situation)
+
     # Events
 
     def follow(self, situation: Situation) -> None:
@@ -120,8 +125,8 @@ class Writer:
                 self._to_save[name] = None
             if writes.revision:
                 self._consider_compacting(writes, is_settled=len(generations) <= 1)
-                if not writes.feeding.is_idle or name in self._not_live:
-                    self._to_feed[name] = None
+            if not writes.feeding.is_idle or name in self._not_live:
+                self._to_feed[name] = None
 
     def _follow_plans(self, situation: Situation) -> None:
         state = situation.state
@@ -160,6 +165,7 @@ class Writer:
     def hear(self, node: str, fed: Fed) -> None:
         if writes := self._owners.get(fed.generation):
             writes.feeding.hear(node, fed)
+            self.is_behind |= writes.feeding.is_ahead
             self._to_feed[writes.id] = None
 
     def compacted(self, records: list[Record] | None) -> None:

@@ -11,6 +11,7 @@ from tasuki.entries import (
     Catalog,
     Contents,
     DefaultAction,
+    Group,
     Rejection,
     Schema,
     TableEntry,
@@ -176,3 +177,27 @@ def test_a_modified_row_goes_on_counting():
         runner.meet(revision)
         runner.process(1, samples.frame())
     assert segment.counters()["hits"] == {p4.row_id(match, 9): (2, 2 * len(samples.frame()))}
+
+
+def test_the_row_of_an_empty_group_makes_a_miss_and_no_shorter_prefix_wins():
+    show = p4.Action("show", (p4.Parameter("value", 8),), (p4.Assign(samples.OUT, p4.Param(0)),))
+    selector = p4.Calculation("identity", (samples.B,))
+    table = p4.Table("hops", (p4.Key("a", samples.A, "lpm"),), (show,), None, None, selector=selector)
+    program = samples.program([table])
+    schema = Schema.of(program, [p4.ActionProfile("paths", ("hops",), 4, has_selector=True)])
+    transaction = Transaction(Contents())
+    for entity in (
+        Group("paths", 1),
+        TableEntry("hops", (p4.Masked(0x10, 0xF0),), calls=(p4.Call("show", (7,)),)),
+        TableEntry("hops", (p4.Masked(0x11, 0xFF),), group=1),
+    ):
+        assert transaction.apply(schema.check(Update(Verb.INSERT, entity)), schema, 1) is None
+    segment = Segment(program)
+    runner = segment.bind(segment.load_bank(p4.Entries()))
+    feed(runner, [record_of(1, transaction.changes())])
+    runner.meet(1)
+    interpreter = p4.Interpreter(program, View(schema, transaction.contents).entries(["hops"]))
+    for key, shown in ((0x12, 7), (0x11, 0)):
+        outcome = interpreter.process(1, samples.frame(a=key))
+        assert samples.out_of(outcome) == shown
+        assert runner.process(1, samples.frame(a=key), NOW_US)[1] == outcome.frame

@@ -175,12 +175,20 @@ class Fleet:
     ) -> None:
         await self._ask(endpoint, externs.PacketOutOrder(deployment, frames, vni))
 
+    async def send_numbered_packets(
+        self, endpoint: str, deployment: str, sender: str, frames: Mapping[int, bytes]
+    ) -> None:
+        """Send frames in by a CPU port. It is safe to repeat, as long as one sender's numbers only rise."""
+        await self._ask(
+            endpoint, externs.PacketOutOrder(deployment, list(frames.values()), None, sender, list(frames))
+        )
+
     async def sample(self, switch: str, deployment: str, *, goes_on: bool) -> bytes:
         """Return the encoded `SegmentRun`s that a switch has gathered, and have it start afresh or stop."""
         return await self._ask(switch, externs.SampleOrder(deployment, goes_on))
 
     async def fetch_packets_in(self, endpoint: str, deployment: str) -> list[bytes]:
-        """Waits a while for some, and may give none."""
+        """Gives those that are there. With none, it waits a while for one to come, and gives none."""
         answer = await self._ask(endpoint, externs.PacketInOrder(deployment, _FETCH_WAIT_S), _FETCH_WAIT_S)
         return msgspec.json.decode(answer, type=list[bytes])
 

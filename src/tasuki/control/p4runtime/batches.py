@@ -3,12 +3,17 @@
 All that a batch does to entries is one write, so packets meet all of it or none, whatever atomicity it asks
 for. Counters and registers are set after that, which the specification's freedom to reorder a batch allows.
 What needs an edit of the program comes before it.
+
+A batch with an idempotency key takes effect once. Its entries' receipt also says which updates were rejected
+before them, and one that goes on to set counters or registers stores its whole outcome when it has.
 """
 
 import asyncio
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
 from functools import partial, reduce
 
+import msgspec
 from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
@@ -25,12 +30,20 @@ from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
+from tasuki.writes import Repeatable, Write, Written
 
 _VERBS = {p4r.Update.INSERT: Verb.INSERT, p4r.Update.MODIFY: Verb.MODIFY, p4r.Update.DELETE: Verb.DELETE}
 _ATOMIC = (p4r.WriteRequest.ROLLBACK_ON_ERROR, p4r.WriteRequest.DATAPLANE_ATOMIC)
 _PARTS_IN_A_STEP = 100
 """After so many, other tenants' calls get a turn."""
 _RESPONSE_BYTES = 256 << 10
+
+
+class _Progress(msgspec.Struct, frozen=True, array_like=True):
+    """What a repeat of a batch must know: the status and the message of each update that was rejected."""
+
+    errors: dict[int, tuple[int, str]]
+    is_done: bool
 
 
 class _Batch:
@@ -45,6 +58,26 @@ class _Batch:
     def reject(self, position: int, error: GRPCError) -> None:
         self.plans.pop(position, None)
         self._errors[position] = error
+
+    @property
+    def is_only_entries(self) -> bool:
+        """Whether nothing is left to do once its entries are written."""
+        return not any(plan.after or plan.counter or plan.register for plan in self.plans.values())
+
+    def progress(self, *, is_done: bool) -> bytes:
+        errors = {
+            position: (each.status.value, each.message or "") for position, each in self._errors.items()
+        }
+        return msgspec.msgpack.encode(_Progress(errors, is_done))
+
+    def follow(self, written: Written) -> bool:
+        """Reject what a write of this batch has rejected, now or earlier. Say whether the batch is done."""
+        progress = msgspec.msgpack.decode(written.progress, type=_Progress) if written.progress else None
+        for position, (status, message) in progress.errors.items() if progress else ():
+            self.reject(position, GRPCError(Status(status), message))
+        for position, rejection in written.rejections.items():
+            self.reject(position, GRPCError(Status(rejection.code.value), rejection.message))
+        return bool(progress and progress.is_done)
 
     def stop_if_atomic(self) -> None:
         """End an all-or-nothing batch of which some part has failed."""
@@ -63,27 +96,50 @@ async def write(switch: Switch, call: Call) -> None:
     switch.controllers.arbiter.require_primary(request)
     if len(request.updates) > MOST_UPDATES:
         raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A batch may have {MOST_UPDATES} updates.")
+    repeatable = switch.repeatable(call, request)
     with switch.controllers.changing():
-        batch = await _plan(request, (await switch.config()).pipeline)
-        switch.require_access()
-        if any(plan.settings for plan in batch.plans.values()):
-            batch = await _edit_program(switch, request, batch)
-        await _check(switch, batch, {at: plan.before for at, plan in batch.plans.items() if plan.before})
-        batch.stop_if_atomic()
-
-        # Counts are read first, so that what a new entry counts from now on is added to its given value.
-        counters = [plan.counter for plan in batch.plans.values() if plan.counter]
-        counts = await arrays.read_counts(switch.leader, switch.deployment, of=counters) if counters else None
-        await _write_entries(switch, batch, calls.header(call, calls.IDEMPOTENCY_KEY))
-        batch.stop_if_atomic()
-
-        await _check(switch, batch, {at: plan.after for at, plan in batch.plans.items() if plan.after})
-        if counts:
-            counters = [plan.counter for plan in batch.plans.values() if plan.counter]
-            await arrays.write_counters(switch.leader, switch.deployment, counts, counters)
-        await _write_registers(switch, batch)
+        async with switch.controllers.turn_of(repeatable):
+            batch = await _write_once(switch, request, repeatable)
     batch.report()
     await calls.send(call, p4r.WriteResponse())
+
+
+async def _write_once(switch: Switch, request: p4r.WriteRequest, repeatable: Repeatable | None) -> _Batch:
+    """Do what is left of a batch, which is all of it unless it is a repeat."""
+    entries, batch = switch.leader.entries, _Batch(len(request.updates), is_atomic=False)
+    earlier = await entries.earlier_answer(switch.deployment.name, repeatable)
+    if earlier and batch.follow(earlier):
+        return batch
+    if repeatable:
+        entries.require_unused(switch.deployment, repeatable)
+    batch = await _plan(request, (await switch.config()).pipeline)
+    switch.require_access()
+    needs_an_edit = any(plan.settings for plan in batch.plans.values())
+    if earlier is None:
+        if needs_an_edit:
+            batch = await _edit_program(switch, request, batch)
+        await _check_before(switch, batch)
+        batch.stop_if_atomic()
+
+    # Counts are read first, so that what a new entry counts from now on is added to its given value.
+    counters = [plan.counter for plan in batch.plans.values() if plan.counter]
+    counts = await arrays.read_counts(switch.leader, switch.deployment, of=counters) if counters else None
+    is_only_entries = batch.is_only_entries and not needs_an_edit
+    if earlier:
+        batch.follow(earlier)
+    else:
+        progress = batch.progress(is_done=is_only_entries)
+        await _write_entries(switch, batch, Write((), repeatable=repeatable, progress=progress))
+    batch.stop_if_atomic()
+
+    await _check(switch, batch, {at: plan.after for at, plan in batch.plans.items() if plan.after})
+    if counts:
+        counters = [plan.counter for plan in batch.plans.values() if plan.counter]
+        await arrays.write_counters(switch.leader, switch.deployment, counts, counters)
+    await _write_registers(switch, batch)
+    if repeatable and batch.plans and not is_only_entries:
+        await entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
+    return batch
 
 
 async def _plan(request: p4r.WriteRequest, pipeline: Pipeline) -> _Batch:
@@ -117,7 +173,8 @@ def _sets_value_set(plan: Plan) -> bool:
 
 async def _edit_program(switch: Switch, request: p4r.WriteRequest, batch: _Batch) -> _Batch:
     """Give the program all the settings that a batch needs, in one edit. Return the batch planned again."""
-    batch.stop_if_atomic()
+    if batch.is_atomic:
+        await _try_out(switch, batch)
     needs = [plan.settings for plan in batch.plans.values() if plan.settings]
     failure = None
     try:
@@ -132,6 +189,24 @@ async def _edit_program(switch: Switch, request: p4r.WriteRequest, batch: _Batch
         if plan.settings and (failure or not _sets_value_set(plan)):
             batch.reject(position, failure or GRPCError(Status.ABORTED, "Another edit came in between."))
     return batch
+
+
+async def _try_out(switch: Switch, batch: _Batch) -> None:
+    """End an atomic batch that is bound to fail, before it has edited the program."""
+    turned_on: set[str] = set()
+    for position, plan in list(batch.plans.items()):
+        digests = plan.settings.digests if plan.settings else frozenset()
+        if digests & turned_on:
+            batch.reject(position, GRPCError(Status.ALREADY_EXISTS, "The batch turns that digest on twice."))
+        turned_on |= digests
+    await _check_before(switch, batch)
+    batch.stop_if_atomic()
+    await _write_entries(switch, batch, Write((), is_a_trial=True))
+    batch.stop_if_atomic()
+
+
+async def _check_before(switch: Switch, batch: _Batch) -> None:
+    await _check(switch, batch, {at: plan.before for at, plan in batch.plans.items() if plan.before})
 
 
 async def _check(switch: Switch, batch: _Batch, checks: Mapping[int, Callable[[View], None]]) -> None:
@@ -149,7 +224,7 @@ async def _check(switch: Switch, batch: _Batch, checks: Mapping[int, Callable[[V
         await asyncio.sleep(0)
 
 
-async def _write_entries(switch: Switch, batch: _Batch, key: str) -> None:
+async def _write_entries(switch: Switch, batch: _Batch, how: Write) -> None:
     positions, updates = [], []
     for position, plan in batch.plans.items():
         for update in filter(None, (plan.update, plan.twin)):
@@ -157,15 +232,9 @@ async def _write_entries(switch: Switch, batch: _Batch, key: str) -> None:
             updates.append(update)
     if not updates:
         return
-    written = await switch.leader.entries.write(
-        switch.deployment.name,
-        updates,
-        atomic=batch.is_atomic,
-        tenant=switch.context.tenant,
-        idempotency_key=key or None,
-    )
-    for index, rejection in written.rejections.items():
-        batch.reject(positions[index], GRPCError(Status(rejection.code.value), rejection.message))
+    how = replace(how, atomic=batch.is_atomic, places=positions)
+    name, tenant = switch.deployment.name, switch.context.tenant
+    batch.follow(await switch.leader.entries.write(name, updates, how, tenant=tenant))
 
 
 async def _write_registers(switch: Switch, batch: _Batch) -> None:

@@ -15,12 +15,12 @@ from tasuki.control.http.routes import submissions
 from tasuki.control.inspection import arrays
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pipeline_configs import program_in, with_config, with_settings
-from tasuki.digests import digest
 from tasuki.errors import ConflictError
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import intent
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
+from tasuki.writes import Repeatable
 
 _Set = p4r.SetForwardingPipelineConfigRequest
 _Get = p4r.GetForwardingPipelineConfigRequest
@@ -28,6 +28,7 @@ _TAKE_A_CONFIG = (_Set.VERIFY, _Set.VERIFY_AND_SAVE, _Set.VERIFY_AND_COMMIT, _Se
 _MESSAGE = "Set by a controller, over P4Runtime."
 _SETTINGS_MESSAGE = "A controller has set a value set, or turned on a meter or a digest."
 _POLL_S = 0.01
+_BEGUN, _DONE = b"begun", b"done"
 
 
 async def set_pipeline(switch: Switch, call: Call) -> None:
@@ -39,22 +40,52 @@ async def set_pipeline(switch: Switch, call: Call) -> None:
         raise invalid("The request has no action.")
     if request.HasField("config") != (request.action in _TAKE_A_CONFIG):
         raise invalid("COMMIT takes no config, and every other action needs one.")
+    repeatable = None if request.action == _Set.VERIFY else switch.repeatable(call, request)
+    async with switch.controllers.turn_of(repeatable):
+        earlier = await switch.leader.entries.earlier_answer(switch.deployment.name, repeatable)
+        if repeatable:
+            switch.leader.entries.require_unused(switch.deployment, repeatable)
+        if earlier is None or earlier.progress != _DONE:
+            key = calls.header(call, calls.IDEMPOTENCY_KEY)
+            await _set(switch, request, key, repeatable, has_begun=earlier is not None)
+    await calls.send(call, p4r.SetForwardingPipelineConfigResponse())
+
+
+async def _set(
+    switch: Switch,
+    request: p4r.SetForwardingPipelineConfigRequest,
+    key: str,
+    repeatable: Repeatable | None,
+    *,
+    has_begun: bool,
+) -> None:
+    """Carry a request out. One that `has_begun` was cut short, and may have taken some of its steps."""
+
+    async def note(progress: bytes) -> None:
+        if repeatable:
+            await switch.leader.entries.note_progress(switch.deployment, repeatable, progress)
+
+    commits = request.action not in (_Set.VERIFY, _Set.VERIFY_AND_SAVE)
     with switch.controllers.changing():
         if request.action in _TAKE_A_CONFIG:
-            await _submit(switch, request, calls.header(call, calls.IDEMPOTENCY_KEY))
-        elif not (switch.deployment.paused and switch.leader.state.is_held(switch.deployment)):
-            raise GRPCError(Status.NOT_FOUND, "No config is saved.")
-        if request.action not in (_Set.VERIFY, _Set.VERIFY_AND_SAVE):
+            await _submit(switch, request, key, repeatable)
+        elif not has_begun:
+            if not (switch.deployment.paused and switch.leader.state.is_held(switch.deployment)):
+                raise GRPCError(Status.NOT_FOUND, "No config is saved.")
+            await note(_BEGUN)
+        if commits:
             await _set_paused(switch, paused=False)
-    if request.action not in (_Set.VERIFY, _Set.VERIFY_AND_SAVE):
+    if commits:
         await _until_live(switch, switch.deployment.version)
     if request.action == _Set.VERIFY_AND_COMMIT:
         switch.controllers.arbiter.require_primary(request)
         await arrays.clear_arrays(switch.leader, switch.deployment)
-    await calls.send(call, p4r.SetForwardingPipelineConfigResponse())
+    await note(_DONE)
 
 
-async def _submit(switch: Switch, request: p4r.SetForwardingPipelineConfigRequest, key: str) -> None:
+async def _submit(
+    switch: Switch, request: p4r.SetForwardingPipelineConfigRequest, key: str, repeatable: Repeatable | None
+) -> None:
     context, leader, before = switch.context, switch.leader, switch.deployment
     rewrite = partial(
         with_config,
@@ -69,7 +100,7 @@ async def _submit(switch: Switch, request: p4r.SetForwardingPipelineConfigReques
     if request.action == _Set.VERIFY_AND_SAVE:
         await _set_paused(switch, paused=True)
     if request.action != _Set.VERIFY:
-        sent = digest(b"%d %b" % (request.action, request.config.SerializeToString()))
+        sent = repeatable.request if repeatable else None
         await submissions.submit_version(
             context, before.name, body, key or None, before.version, message=_MESSAGE, of=before.id, sent=sent
         )

@@ -6,7 +6,7 @@ To add a kind, write its two functions and name them in `KINDS`. An update is on
 
 import time
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
@@ -33,7 +33,8 @@ class Plan:
 
     `before` and `after` look at the entries on either side of the batch's write, and raise to reject it.
     A `twin` is the same update to a second table, which always has the same rows, and so the same outcome.
-    With `settings`, the program must first be given those, and the whole batch be planned again.
+    With `settings`, the program must first be given those, and the whole batch be planned again. Until
+    then its `update` is only tried, and lacks what needs them.
     """
 
     before: Callable[[View], None] | None = None
@@ -87,9 +88,10 @@ def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -
     row, before, counter = tables.read_row(pipeline, table, verb, message), None, None
     if sets_count and (not table.counter or any(arrays.read_count(message.counter_data))):
         _require_counter(table, message)  # A default entry counts nothing, so its count may be set to 0.
+    settings = None
     if isinstance(row, TableEntry):
         if row.meter_config and table.meter and not table.signature.rates_table:
-            return _naming_meter(table.meter)
+            row, settings = replace(row, meter_config=None), _naming_meter(table.meter)
         if table.counter and (sets_count or verb is Verb.INSERT):  # An earlier entry may have had its cell.
             counter = _counter_write(table.counter, row, message.counter_data)
         if table.profile_id and row.calls:
@@ -97,7 +99,7 @@ def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -
             before = partial(profiles.require_one_style, profile, is_one_shot=True)
         elif table.signature.has_priorities and not row.priority:
             before = partial(_require_row, table, row)
-    return Plan(before, Update(verb, row), counter=counter)
+    return Plan(before, Update(verb, row), counter=counter, settings=settings)
 
 
 async def _read_table_entries(reader: Reader, wanted: p4r.TableEntry) -> AsyncIterator[p4r.Entity]:
@@ -294,7 +296,7 @@ def _plan_meter(pipeline: Pipeline, verb: Verb, message: p4r.MeterEntry) -> Plan
         raise GRPCError(Status.UNIMPLEMENTED, "A meter does not count its colours.")
     config = meters.read_config(message.config) if message.HasField("config") else None
     if meter.rates_table is None:
-        return _naming_meter(meter.cells.name) if config else Plan()
+        return Plan(settings=_naming_meter(meter.cells.name)) if config else Plan()
     row = p4.rate_row(index, config)
     return Plan(update=Update(verb, TableEntry(meter.rates_table, row.match, calls=row.calls)))
 
@@ -326,7 +328,8 @@ def _plan_direct_meter(pipeline: Pipeline, verb: Verb, message: p4r.DirectMeterE
         table.name, tables.read_match(table, entry), tables.read_priority(table, entry), meter_config=config
     )
     if config and not table.signature.rates_table:
-        return _naming_meter(meter)
+        without_rates = Update(verb, replace(row, meter_config=None), sets_only_rates=True)
+        return Plan(update=without_rates, settings=_naming_meter(meter))
     return Plan(update=Update(verb, row, sets_only_rates=True))
 
 
@@ -341,8 +344,8 @@ async def _read_direct_meters(reader: Reader, wanted: p4r.DirectMeterEntry) -> A
                 yield p4r.Entity(direct_meter_entry=message)
 
 
-def _naming_meter(name: str) -> Plan:
-    return Plan(settings=p4.Settings(rated_meters=frozenset({name})))
+def _naming_meter(name: str) -> p4.Settings:
+    return p4.Settings(rated_meters=frozenset({name}))
 
 
 def _rates(table: str, index: int | None, view: View) -> Iterable[Entity | None]:

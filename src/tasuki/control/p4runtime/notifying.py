@@ -17,7 +17,7 @@ from typing import NamedTuple
 from finsy.proto import p4r
 
 from tasuki.control.p4runtime.switch import Switch
-from tasuki.entries import Kind, Space, TableEntry, View, items
+from tasuki.entries import Kind, Space, TableEntry, TimedRow, View, items
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.p4runtime import tables
 from tasuki.p4runtime.digests import Digest, DigestLists, Values
@@ -184,7 +184,7 @@ async def _sweep(switch: Switch, table: Table, watch: IdleWatch, offer: Offer) -
     await asyncio.sleep(row_count * _SCAN_PAUSE_S)
 
 
-def _timed_rows(table: Table, view: View) -> tuple[Mapping[bytes, bytes], int]:
+def _timed_rows(table: Table, view: View) -> tuple[Mapping[bytes, TimedRow], int]:
     """Return a table's items that have time-outs, and how many had to be looked at."""
     if table.name not in view.schema.tables or view.schema.tables[table.name].keys != table.signature.keys:
         raise UnavailableError("The program has just been replaced.")
@@ -204,11 +204,11 @@ def _notification(table: Table, idle: Sequence[WatchedRow], view: View) -> p4r.S
     """Name those of some idle rows that have not been written or deleted while their counts were read."""
     notification = p4r.IdleTimeoutNotification(timestamp=time.time_ns())
     for watched in idle:
-        if view.value_of(Space(Kind.ROW, table.name), watched.key) == watched.value:
+        if view.timed_row(table.name, watched.key) == watched.written:
             row = items.unpack(
                 Space(Kind.ROW, table.name),
                 watched.key,
-                items.body_in(watched.value),
+                items.body_in(watched.written.value),
                 {table.name: table.signature},
             )
             if isinstance(row, TableEntry):

@@ -1,10 +1,12 @@
 """Who may call, and which orchestrator answers. The leader does; any other passes the call on to it."""
 
 import contextlib
+import math
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping
 
+from cachetools import TTLCache
 from fastapi import HTTPException
 from finsy.proto import p4r
 from grpclib.const import Status
@@ -13,9 +15,11 @@ from grpclib.exceptions import GRPCError
 from tasuki import api, errors
 from tasuki.control.http import access
 from tasuki.control.http.context import ServerContext
+from tasuki.control.leader import Leader
 from tasuki.control.p4runtime import batches, configs, ports, streams
-from tasuki.control.p4runtime.switch import Controllers, Pipelines, Switch
+from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Controllers, Pipelines, Switch
 from tasuki.digests import digest
+from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls, service
 from tasuki.wire.p4runtime.calls import Call, GrpcConnection
@@ -62,7 +66,7 @@ _CHANGES = (service.WRITE, service.SET_PIPELINE)
 
 
 class P4RuntimeServer:
-    """One orchestrator's. Nothing that it remembers is stored."""
+    """One orchestrator's. Of what it remembers, only the highest election ids are stored."""
 
     def __init__(self, server: ServerContext) -> None:
         self._server = server
@@ -71,6 +75,7 @@ class P4RuntimeServer:
         self._controllers: dict[tuple[int, str], Controllers] = {}
         self._calls_to: Counter[tuple[int, str]] = Counter()
         self._calls_by: Counter[str] = Counter()
+        self._awaited_until_s: TTLCache[tuple[int, str], float] = TTLCache(math.inf, RETURN_WITHIN_S)
 
     def new_connection(self, on_admitted: Callable[[], None], on_end: Callable[[], None]) -> GrpcConnection:
         """`on_admitted` is called whenever one of its calls has shown a good token."""
@@ -124,7 +129,7 @@ class P4RuntimeServer:
             raise invalid(f"Name a deployment in the call's metadata, as `{calls.DEPLOYMENT}`.")
         deployment = context.find(name)
         owner = context.tenant or deployment.id
-        async with context.lasting(), self._counted(owner, (leader.term.epoch, deployment.id)) as controllers:
+        async with context.lasting(), self._counted(owner, leader, deployment.id) as controllers:
             switch = Switch(context, deployment, _device_id(call), controllers, self._pipelines)
             async with self._turn(context.tenant, method):
                 await _HANDLERS[method](switch, call)
@@ -158,17 +163,34 @@ class P4RuntimeServer:
                 del self._calls_by[owner]
 
     @contextlib.asynccontextmanager
-    async def _counted(self, owner: str, switch: tuple[int, str]) -> AsyncIterator[Controllers]:
+    async def _counted(self, owner: str, leader: Leader, deployment: str) -> AsyncIterator[Controllers]:
+        switch = leader.term.epoch, deployment
         with self._counted_for(owner):
             if switch not in self._controllers:
-                self._controllers[switch] = Controllers()
+                self._controllers[switch] = self._inherit(leader, deployment)
             self._calls_to[switch] += 1
             try:
                 yield self._controllers[switch]
             finally:
                 self._calls_to[switch] -= 1
                 if not self._calls_to[switch]:
-                    del self._calls_to[switch], self._controllers[switch]
+                    del self._calls_to[switch]
+                    self._forget(leader, deployment, self._controllers.pop(switch))
+
+    def _inherit(self, leader: Leader, deployment: str) -> Controllers:
+        """Begin with the stored election ids, while their holders may still be on their way back."""
+        until_s = self._awaited_until_s.get((leader.term.epoch, deployment), leader.began_s + RETURN_WITHIN_S)
+        inherited = leader.entries.election_ids(deployment) if time.monotonic() < until_s else {}
+        return Controllers(Arbiter(inherited), inherited_until_s=until_s)
+
+    def _forget(self, leader: Leader, deployment: str, controllers: Controllers) -> None:
+        """Forget the ids of the controllers that have left, unless it was the leader that failed them."""
+        now_s = time.monotonic()
+        if controllers.were_cut_off(now_s):
+            self._awaited_until_s[leader.term.epoch, deployment] = now_s + RETURN_WITHIN_S
+            return
+        with contextlib.suppress(errors.NotFoundError):
+            leader.entries.note_election_ids(deployment, controllers.arbiter.awaited_ids())
 
 
 def _explanation(error: errors.TasukiError) -> str:

@@ -3,6 +3,9 @@
 Packet-ins wait at the CPU port's endpoint, and are fetched only while a controller has room for them. So one
 that stops reading costs the leader a bounded queue, and what it misses is counted at the endpoint.
 
+Packet-outs are numbered. A relay is told which have been dealt with, and sends the others again to the next
+leader. The endpoint passes over a number that it has had, so each packet enters once.
+
 To take a new kind of request, name its handler in `_REQUESTS`. To send a new kind of message, add a task to
 `_FEEDS` that calls `Controller.offer`.
 """
@@ -32,6 +35,7 @@ from tasuki.wire.p4runtime.calls import Call
 MOST_QUEUED = 256
 """Of the messages that wait for one controller, and of its packet-outs."""
 _RETRY_AFTER_S = 0.05
+_SEND_WITHIN_S = 2.0
 _TIME_TO_LEAVE_S = 2.0
 """A controller that reconnects can overtake the end of its last stream, which holds its election id."""
 
@@ -45,7 +49,11 @@ class Controller:
         self.has_bid = False
         self.is_replaced = asyncio.Event()
         self.has_left = asyncio.Event()
-        self.packets_out: asyncio.Queue[bytes] = asyncio.Queue(MOST_QUEUED)
+        self.sender, self.next_packet, self.wants_confirmations = secrets.token_hex(16), 0, False
+        """The name under which its packet-outs are numbered, the next number, and whether it is a relay."""
+        self.packets_out: asyncio.Queue[tuple[int, bytes | None]] = asyncio.Queue(MOST_QUEUED)
+        """Each with its number. One that was rejected has no frame."""
+        self._confirmation: p4r.StreamMessageResponse | None = None
         self.standing_changed = asyncio.Event()
         self._is_owed_standing = False
         self._responses: deque[p4r.StreamMessageResponse] = deque()
@@ -69,6 +77,12 @@ class Controller:
         self.standing_changed.set()
         self._wake()
 
+    def confirm(self, next_packet: int) -> None:
+        """Tell a relay that it need not send again the packet-outs before this one."""
+        if self.wants_confirmations:
+            self._confirmation = calls.confirmation(next_packet)
+            self._wake()
+
     async def flush(self) -> None:
         await self._is_idle.wait()
 
@@ -79,8 +93,12 @@ class Controller:
                 self._is_owed_standing = False
                 if controllers.arbiter.is_primary(self):
                     await controllers.finish_changes()
+                    await self.switch.leader.entries.save(self.switch.found.id)  # with its election id
                 standing = controllers.arbiter.standing(self, self.switch.device_id)
                 await calls.send(call, p4r.StreamMessageResponse(arbitration=standing))
+            elif (confirmation := self._confirmation) is not None:
+                self._confirmation = None
+                await calls.send(call, confirmation)
             elif self._responses:
                 await calls.send(call, self._responses.popleft())
             else:
@@ -98,6 +116,9 @@ async def serve(switch: Switch, call: Call) -> None:
     highest = calls.header(call, calls.HIGHEST_ELECTION_ID)
     if highest.isdecimal() and len(highest) < 40:
         controller.highest_known = int(highest) % (1 << 128)
+    sender, _, first = calls.header(call, calls.FIRST_PACKET).partition(" ")
+    if first.isdecimal() and len(first) < 19 and len(sender) < 64:
+        controller.sender, controller.next_packet, controller.wants_confirmations = sender, int(first), True
     key = calls.header(call, calls.IDEMPOTENCY_KEY) or secrets.token_hex(16)
     if isinstance(earlier := streams.get(key), Controller):  # Its relay has given that connection up.
         earlier.is_replaced.set()
@@ -165,6 +186,16 @@ async def _bid(controller: Controller, request: p4r.StreamMessageRequest) -> Non
     if not controller.is_replaced.is_set():
         _tell(switch.controllers.arbiter.bid(controller, update, highest_known=controller.highest_known))
         controller.has_bid = True
+        switch.leader.entries.note_election_ids(switch.found.id, switch.controllers.arbiter.highest_ids())
+
+
+async def _give_up_on_earlier_primaries(controller: Controller) -> None:
+    """Let the highest bidder be the primary, once the one that the last leader had can no longer return."""
+    switch, arbiter = controller.switch, controller.switch.controllers.arbiter
+    await asyncio.sleep(switch.controllers.inherited_until_s - time.monotonic())
+    if told := arbiter.give_up_inherited():
+        switch.leader.entries.note_election_ids(switch.found.id, arbiter.highest_ids())
+        _tell(told)
 
 
 def _leave(controller: Controller) -> None:
@@ -196,6 +227,16 @@ def _cpu_port_of(switch: Switch) -> tuple[Release, str] | None:
 
 async def _take_packet_out(controller: Controller, request: p4r.StreamMessageRequest) -> None:
     """It waits while the queue is full, and so HTTP/2 slows the controller down."""
+    number, controller.next_packet = controller.next_packet, controller.next_packet + 1
+    try:
+        frame = await _frame_of(controller, request)
+    except GRPCError:
+        await controller.packets_out.put((number, None))
+        raise
+    await controller.packets_out.put((number, frame))
+
+
+async def _frame_of(controller: Controller, request: p4r.StreamMessageRequest) -> bytes:
     switch = controller.switch
     if not switch.controllers.arbiter.is_primary(controller):
         raise GRPCError(Status.PERMISSION_DENIED, "Only a primary controller may send packets.")
@@ -206,25 +247,43 @@ async def _take_packet_out(controller: Controller, request: p4r.StreamMessageReq
     most_bytes = switch.leader.network.fabric.mtu_bytes - release.chain.metadata_bytes
     if not ETHERNET_HEADER_BYTES <= len(frame) <= most_bytes:
         raise invalid(f"With its metadata, a packet has from {ETHERNET_HEADER_BYTES} to {most_bytes} bytes.")
-    await controller.packets_out.put(frame)
+    return frame
 
 
 async def _send_packets_out(controller: Controller) -> None:
-    switch, queue = controller.switch, controller.packets_out
+    queue = controller.packets_out
     while True:
-        frames = [await queue.get()]
-        frames += [queue.get_nowait() for _ in range(queue.qsize())]
+        taken = [await queue.get()]
+        taken += [queue.get_nowait() for _ in range(queue.qsize())]
+        frames = {number: frame for number, frame in taken if frame is not None}
         next_turn_s = time.monotonic() + len(frames) / MOST_PPS
         try:
-            if (cpu_port := _cpu_port_of(switch)) is None:
-                raise NotFoundError("No version with a `cpu_port` serves.")
-            await switch.leader.fleet.send_packets_out(cpu_port[1], switch.found.id, frames)
+            if frames:
+                await _send_patiently(controller, frames)
         except (ConflictError, NotFoundError, UnavailableError) as error:
             lost = GRPCError(Status.UNAVAILABLE, f"{len(frames)} packets may not have been sent. {error}")
             controller.offer([_stream_error(p4r.StreamMessageRequest(packet=p4r.PacketOut()), lost)])
-        for _ in frames:
+        controller.confirm(taken[-1][0] + 1)
+        for _ in taken:
             queue.task_done()
         await asyncio.sleep(next_turn_s - time.monotonic())
+
+
+async def _send_patiently(controller: Controller, frames: Mapping[int, bytes]) -> None:
+    """Try for a while, since a new leader may not reach the endpoint yet, and an old one no longer does."""
+    switch, deadline_s = controller.switch, time.monotonic() + _SEND_WITHIN_S
+    while True:
+        if (cpu_port := _cpu_port_of(switch)) is None:
+            raise NotFoundError("No version with a `cpu_port` serves.")
+        try:
+            await switch.leader.fleet.send_numbered_packets(
+                cpu_port[1], switch.found.id, controller.sender, frames
+            )
+            return
+        except (ConflictError, UnavailableError):
+            if time.monotonic() > deadline_s:
+                raise
+        await asyncio.sleep(_RETRY_AFTER_S)
 
 
 async def _fetch_packets_in(controller: Controller) -> None:
@@ -246,6 +305,8 @@ async def _fetch_once(switch: Switch, release: Release, endpoint: str) -> None:
         frames = await switch.leader.fleet.fetch_packets_in(endpoint, switch.found.id)
     except (ConflictError, NotFoundError, UnavailableError):
         await asyncio.sleep(_RETRY_AFTER_S)
+        return
+    if not frames:
         return
     # An edit may have gone live while this waited.
     serving = _cpu_port_of(switch)
@@ -283,5 +344,5 @@ _REQUESTS: Mapping[str | None, Callable[[Controller, p4r.StreamMessageRequest], 
     "packet": _take_packet_out,
     "digest_ack": _take_digest_ack,
 }
-_FEEDS = (_end_when_replaced, _send_packets_out, _fetch_packets_in, _notify)
+_FEEDS = (_end_when_replaced, _give_up_on_earlier_primaries, _send_packets_out, _fetch_packets_in, _notify)
 """These run for as long as a stream does."""

@@ -2,11 +2,15 @@
 
 import asyncio
 import contextlib
+import copy
+import time
+import weakref
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
 from cachetools import LRUCache
+from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
@@ -20,8 +24,14 @@ from tasuki.p4runtime.digests import DigestLists
 from tasuki.p4runtime.idle import IdleWatch
 from tasuki.rollout import Deployment, version_key
 from tasuki.split import tables_left_out
+from tasuki.wire.p4runtime import calls
+from tasuki.writes import Repeatable
 
 _CACHED_PIPELINES = 512
+RETURN_WITHIN_S = 35.0
+"""For how long a primary is waited for when a leader has failed it: a little longer than a relay tries."""
+_STALL_S = 2.0
+"""A leader that has stood still for so long may have been given up by the relays."""
 
 
 class Pipelines:
@@ -45,7 +55,8 @@ class Pipelines:
 class Controllers:
     """What all the calls to one deployment share. `streams` are by their idempotency keys.
 
-    `digest_lists` are by the digest's id, and `idle_watches` by the table's name.
+    `digest_lists` are by the digest's id, and `idle_watches` by the table's name. The primaries that the
+    arbiter has inherited are waited for until `inherited_until_s`.
     """
 
     arbiter: Arbiter = field(default_factory=Arbiter)
@@ -55,7 +66,28 @@ class Controllers:
     settings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     digest_lists: dict[int, DigestLists] = field(default_factory=dict)
     idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
+    inherited_until_s: float = 0.0
     _changes: set[asyncio.Event] = field(default_factory=set)
+    _turns: weakref.WeakValueDictionary[str, asyncio.Lock] = field(
+        default_factory=weakref.WeakValueDictionary
+    )
+    _awake_s: float | None = None
+    _stalled_s: float | None = None
+
+    def turn_of(self, repeatable: Repeatable | None) -> asyncio.Lock:
+        """Return what makes a repeat wait while the call that it repeats is under way."""
+        return self._turns.setdefault(repeatable.key, asyncio.Lock()) if repeatable else asyncio.Lock()
+
+    def note_awake(self, now_s: float) -> None:
+        """Each stream calls this twice a second, so a longer gap shows that the leader has stood still."""
+        if self._awake_s is not None and now_s - self._awake_s > _STALL_S:
+            self._stalled_s = now_s
+        self._awake_s = now_s
+
+    def were_cut_off(self, now_s: float) -> bool:
+        """Say whether streams that end now may have been ended by their relays, and not their controllers."""
+        self.note_awake(now_s)
+        return self._stalled_s is not None and now_s - self._stalled_s < _STALL_S
 
     @contextlib.contextmanager
     def changing(self) -> Iterator[None]:
@@ -107,6 +139,17 @@ class Switch:
         left_out = tables_left_out(latest.chain.warnings if latest else ())
         return await self.pipelines.of(self.found.name, document, self.leader, self.context.tenant, left_out)
 
+    @staticmethod
+    def repeatable(
+        call: calls.Call, request: p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
+    ) -> Repeatable | None:
+        """Identify a request that has an idempotency key. Its repeat may come with a higher election id."""
+        if not (key := calls.header(call, calls.IDEMPOTENCY_KEY)):
+            return None
+        bare = copy.copy(request)
+        bare.ClearField("election_id")
+        return Repeatable.of(key, bare.DESCRIPTOR.name.encode() + bare.SerializeToString())
+
     def require_device(self, device_id: int) -> None:
         if device_id != self.device_id:
             raise GRPCError(Status.NOT_FOUND, f"This is device {self.device_id}, not {device_id}.")
@@ -125,3 +168,4 @@ class Switch:
                 await asyncio.wait_for(self.leader.term.lost(), 0.5)
                 raise DeposedError("This orchestrator no longer leads.")
             self.require_access()
+            self.controllers.note_awake(time.monotonic())

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Iterator, Mapping
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -73,8 +74,14 @@ async def answer(device: Device, query: Query) -> bytes:
         case externs.FillOrder():
             _fill(device, query)
             return b""
-        case externs.PacketOutOrder(deployment, frames, vni):
-            device.node.enter(deployment, frames, vni)
+        case externs.PacketOutOrder(deployment, frames, vni, sender, numbers):
+            enter = partial(device.node.enter, deployment, vni=vni)
+            if sender:
+                device.node.cpu_ports.enter_once(
+                    deployment, sender, dict(zip(numbers, frames, strict=True)), enter
+                )
+            else:
+                enter(frames)
             return b""
         case externs.RecableOrder(cabling, added):
             device.recable(cabling, added)

@@ -152,16 +152,18 @@ class Replica:
         head = form.rank(priority, bounds[0]) << WORD_BITS
         match = bounds[0] | bounds[1] << key_bits
         calls = items.calls_in(change.value) if change.value else ()
-        if change.value is None or not form.can_hold(calls):
+        has_an_empty_group = form.has_selector and not calls
+        if change.value is None or not (has_an_empty_group or form.can_hold(calls)):
             return _DELETE | head | match << _HEAD_WORDS * WORD_BITS
-        data = self._data(form, calls, hit=True)
+        # The row of an empty group still takes its packets from the other rows, and makes them miss.
+        data = self._data(form, calls or [form.default], hit=bool(calls))
         if form.has_counter or form.has_row_id:
             pairs = zip(form.key.fields, numbers[::2], numbers[1::2], strict=True)
             parts = [Range(a, b) if field.is_range else Masked(b, a) for field, a, b in pairs]
             number = row_id(parts, priority)
             if form.has_counter:
                 data = self.counters[form.name].take(number) | data << WORD_BITS
-            if form.has_row_id:
+            if form.has_row_id and calls:
                 data = form.with_row_id(data, number)
         head |= _PUT | items.order_in(change.value) << 2 * WORD_BITS
         return head | (match | data << 2 * key_bits) << _HEAD_WORDS * WORD_BITS

@@ -1,14 +1,20 @@
-"""An endpoint's side towards tenants' controllers: their packet-ins, until the leader fetches them."""
+"""An endpoint's side towards tenants' controllers: their packet-ins, until the leader fetches them.
+
+It also remembers how far each controller's packet-outs have come, since a new leader may send some again.
+"""
 
 import asyncio
 import contextlib
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+
+from cachetools import LRUCache
 
 from tasuki.forwarding.cpu_port import LONGEST_WAIT_S, UNREAD, ControllerQueue, PacketsIn
 
 _MOST_IN_A_FETCH = 256
+_MOST_DEPLOYMENTS, _MOST_SENDERS = 4096, 256
 _EXPIRE_EVERY_S = LONGEST_WAIT_S / 4
 
 
@@ -19,6 +25,7 @@ class CpuPorts:
         self._count_drops = count_drops
         self._queues: dict[str, ControllerQueue] = {}
         self._arrivals: weakref.WeakValueDictionary[str, asyncio.Event] = weakref.WeakValueDictionary()
+        self._next_numbers: LRUCache[str, LRUCache[str, int]] = LRUCache(_MOST_DEPLOYMENTS)
         self._next_expiry: asyncio.TimerHandle | None = None
 
     def close(self) -> None:
@@ -35,14 +42,27 @@ class CpuPorts:
             arrival.set()
         self._expire_later()
 
+    def enter_once(
+        self, deployment: str, sender: str, frames: Mapping[int, bytes], enter: Callable[[list[bytes]], None]
+    ) -> None:
+        """Give `enter` those of a sender's numbered packet-outs that it has not taken before."""
+        next_numbers = self._next_numbers.setdefault(deployment, LRUCache(_MOST_SENDERS))
+        next_number = next_numbers.get(sender, 0)
+        if fresh := [frame for number, frame in frames.items() if number >= next_number]:
+            enter(fresh)
+            next_numbers[sender] = max(frames) + 1
+
     async def fetch(self, deployment: str, wait_s: float) -> list[bytes]:
-        """Return the oldest frames as soon as there are any, or none after `wait_s`."""
-        if not self._queues.get(deployment):
-            arrival = self._arrivals.setdefault(deployment, asyncio.Event())
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(arrival.wait(), wait_s)
-        queue = self._queues.get(deployment)
-        return queue.take(_MOST_IN_A_FETCH) if queue else []
+        """Return the oldest frames. If none is there, return none as soon as one comes, or after `wait_s`.
+
+        A fetch that has waited takes nothing, since the stream that it was for may have ended meanwhile.
+        """
+        if queue := self._queues.get(deployment):
+            return queue.take(_MOST_IN_A_FETCH)
+        arrival = self._arrivals.setdefault(deployment, asyncio.Event())
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(arrival.wait(), wait_s)
+        return []
 
     def _expire_later(self) -> None:
         if self._queues and not self._next_expiry:

@@ -216,6 +216,8 @@ class Interpreter:
         """Run an entry's action, or the default one, and return the next node."""
         if entry is None:
             call = self.entries.of(table.name).default or table.default
+        elif not entry.calls:  # Its group is empty, which makes a miss.
+            entry, call = None, table.default
         else:
             call = entry.calls[packet.calculate(table.selector) % len(entry.calls) if table.selector else 0]
             cell = row_id(entry.match, entry.priority) if table.direct_counter or table.direct_meter else 0

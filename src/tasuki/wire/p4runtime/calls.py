@@ -26,6 +26,9 @@ RELAYED = "tasuki-relayed"
 """Set by a relay, which looks for the leader itself. An orchestrator does not pass such a call on."""
 HIGHEST_ELECTION_ID = "tasuki-highest-election-id"
 """On a stream that is resumed: the highest election id that it had been told of."""
+FIRST_PACKET = "tasuki-first-packet"
+"""A relay's name for a stream, and the number of the first packet-out that it sends."""
+_CONFIRMATION = "tasuki/next-packet"
 
 DEFAULT_DEVICE_ID = 1
 LARGEST_MESSAGE_BYTES = 64 << 20
@@ -206,6 +209,18 @@ def _detail(code: Status, message: str) -> bytes:
     status = rpc_status.Status()
     status.details.add().Pack(p4r.Error(canonical_code=code.value, message=message))
     return bytes(status.SerializeToString())
+
+
+def confirmation(next_packet: int) -> p4r.StreamMessageResponse:
+    """Return the message that tells a relay that the packet-outs before this one have been dealt with."""
+    response = p4r.StreamMessageResponse()
+    response.other.type_url, response.other.value = _CONFIRMATION, b"%d" % next_packet
+    return response
+
+
+def confirmed_in(response: p4r.StreamMessageResponse) -> int | None:
+    """Return the number in a `confirmation`, or None of any other message."""
+    return int(response.other.value) if response.other.type_url == _CONFIRMATION else None
 
 
 def first_of(errors: BaseExceptionGroup[Any]) -> BaseException:

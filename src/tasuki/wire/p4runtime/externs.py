@@ -171,11 +171,16 @@ class FillOrder(_Query, frozen=True):
 
 
 class PacketOutOrder(_Query, frozen=True):
-    """Has an endpoint send frames in by a deployment's CPU port, or by its port with that `vni`."""
+    """Has an endpoint send frames in by a deployment's CPU port, or by its port with that `vni`.
+
+    With a `sender`, the frames have `numbers`, and those that have entered before are passed over.
+    """
 
     deployment: str
     frames: list[bytes]
     vni: int | None = None
+    sender: str = ""
+    numbers: list[int] = []
 
 
 class SampleOrder(_Query, frozen=True):

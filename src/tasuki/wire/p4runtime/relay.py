@@ -3,7 +3,8 @@
 A call whose outcome is unknown is made again under the same idempotency key, so it takes effect once. A
 stream is opened again with its last bid, and with the highest election id that it had been told of, so a
 backup that reaches the new leader first is still a backup. Calls wait until the streams are back, since a
-write from a controller that has not yet bid would be refused.
+write from a controller that has not yet bid would be refused. Packet-outs are kept until a leader confirms
+them, and are sent again to the next one.
 """
 
 import asyncio
@@ -11,6 +12,7 @@ import contextlib
 import secrets
 import ssl
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -33,6 +35,7 @@ PATIENCE_S = 30.0
 PROBE_EVERY_S = 1.0
 PROBE_TIMEOUT_S = 3.0
 _RETRY_AFTER_S = 0.1
+_MOST_UNCONFIRMED = 1024
 
 Metadata = Mapping[str, str]
 
@@ -85,7 +88,10 @@ class _Orchestrator:
 
 @dataclass(eq=False, slots=True)
 class _Session:
-    """A controller's stream, which outlasts those to the leaders. None in a queue marks its end."""
+    """A controller's stream, which outlasts those to the leaders. None in a queue marks its end.
+
+    `unconfirmed` are its latest packet-outs, and `first_unconfirmed` is how many came before those.
+    """
 
     bid: bytes | None = None
     standing: p4r.MasterArbitrationUpdate | None = None
@@ -93,6 +99,31 @@ class _Session:
     responses: asyncio.Queue[bytes] = field(default_factory=lambda: asyncio.Queue(1))
     is_in_place: asyncio.Event = field(default_factory=asyncio.Event)
     has_ended: bool = False
+    name: str = field(default_factory=lambda: secrets.token_hex(16))
+    unconfirmed: deque[bytes] = field(default_factory=deque)
+    first_unconfirmed: int = 0
+    has_room: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def confirm(self, next_packet: int) -> None:
+        while self.unconfirmed and self.first_unconfirmed < next_packet:
+            self.unconfirmed.popleft()
+            self.first_unconfirmed += 1
+        self.has_room.set()
+
+    async def next_request(self) -> bytes | None:
+        """Take the controller's next message, and keep it if the next leader would have to hear it."""
+        while len(self.unconfirmed) >= _MOST_UNCONFIRMED:
+            self.has_room.clear()
+            await self.has_room.wait()
+        if self.has_ended or (request := await self.requests.get()) is None:
+            self.has_ended = True
+            return None
+        kind = calls.parse(p4r.StreamMessageRequest, request).WhichOneof("update")
+        if kind == "arbitration":
+            self.bid = request
+        elif kind == "packet":
+            self.unconfirmed.append(request)
+        return request
 
 
 class Relay:
@@ -185,8 +216,9 @@ class Relay:
 
     async def _join(self, session: _Session, metadata: Metadata) -> None:
         """Carry a session's messages to and from the present leader, until either end stops."""
-        if session.has_ended:
+        if session.has_ended and not session.unconfirmed:
             return
+        metadata = {**metadata, calls.FIRST_PACKET: f"{session.name} {session.first_unconfirmed}"}
         if session.standing and (highest := election_id_of(session.standing)) is not None:
             metadata = {**metadata, calls.HIGHEST_ELECTION_ID: str(highest)}
         try:
@@ -302,16 +334,15 @@ async def _speak(call: Call, session: _Session) -> None:
 
 async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asyncio.Event) -> None:
     """The answer to a bid that is only repeated is passed on only if it is news."""
-    is_resuming = session.standing is not None
+    is_resuming, packets_to_repeat = session.standing is not None, list(session.unconfirmed)
 
     async def send_requests() -> None:
         if session.bid is not None:
             await upstream.send_message(session.bid)
-        while (request := await session.requests.get()) is not None:
-            if calls.parse(p4r.StreamMessageRequest, request).HasField("arbitration"):
-                session.bid = request
+        for packet in packets_to_repeat:
+            await upstream.send_message(packet)
+        while (request := await session.next_request()) is not None:
             await upstream.send_message(request)
-        session.has_ended = True
         await upstream.end()
 
     async def fail_with_the_leader() -> None:
@@ -323,6 +354,9 @@ async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asy
             helpers = tasks.create_task(send_requests()), tasks.create_task(fail_with_the_leader())
             async for encoded in upstream:
                 response = p4r.StreamMessageResponse.FromString(encoded)
+                if (next_packet := calls.confirmed_in(response)) is not None:
+                    session.confirm(next_packet)
+                    continue
                 if response.HasField("arbitration"):
                     is_news = not is_resuming or response.arbitration != session.standing
                     session.standing, is_resuming = response.arbitration, False

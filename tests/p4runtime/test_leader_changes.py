@@ -1,0 +1,87 @@
+"""What a controller, and a writer, may rely on when another orchestrator takes over."""
+
+import signal
+import socket
+import sqlite3
+import time
+from contextlib import ExitStack, closing
+
+import pytest
+
+from tasuki.client import Client
+from tasuki.cluster import running_cluster
+from tests.p4runtime.conftest import Switch
+from tests.support.cluster import FABRIC, Rig, running_rig
+from tests.support.p4runtime import INSERT, Controller, action, connected, exact, frame
+from tests.support.programs.lab import Shape, route
+from tests.support.waiting import PATIENCE_S, eventually
+
+
+def deployed(rig: Rig, stack: ExitStack, **keys) -> Switch:
+    host = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    host.bind(("127.0.0.1", 0))
+    host.settimeout(PATIENCE_S)
+    switch = Switch(rig, "switch", rig.vni(), host, stack)
+    switch.deploy(**keys)
+    return switch
+
+
+@pytest.fixture
+def switch(tmp_path):
+    with running_rig(tmp_path) as rig, ExitStack() as stack:
+        yield deployed(rig, stack)
+
+
+def test_a_newcomer_that_reaches_a_new_leader_first_does_not_take_the_primarys_place(switch):
+    assert switch.controller().bid(100).status.code == 0
+    switch.rig.cluster.signal(signal.SIGKILL, switch.rig.client.cluster().leader)
+    newcomer, entry = switch.controller(), exact("hosts", 1, action("forward", 2))
+    assert newcomer.bid(1).election_id.low == 100
+    assert newcomer.write((INSERT, entry)) == ["PERMISSION_DENIED"]
+    assert switch.controller().bid(100).status.code == 0
+
+
+def test_each_packet_out_enters_once_though_the_leader_dies_with_some(switch, tmp_path):
+    address = switch.stack.enter_context(connected(tmp_path, switch.name))
+    controller = switch.stack.enter_context(Controller(address))
+    controller.bid(1)
+
+    def send(addresses: range) -> None:
+        for each in addresses:
+            controller.send(packet={"payload": frame(each), "metadata": [{"metadata_id": 1, "value": b"\2"}]})
+
+    def received(count: int) -> list[int]:
+        return sorted(int.from_bytes(switch.delivered()[:6]) for _ in range(count))
+
+    leader = switch.rig.client.cluster().leader
+    send(range(10))
+    assert received(10) == list(range(10))
+    switch.rig.cluster.signal(signal.SIGSTOP, leader)
+    send(range(10, 30))
+    time.sleep(0.5)  # The relay passes them on meanwhile. If it does not, the test is only easier.
+    switch.rig.cluster.signal(signal.SIGKILL, leader)
+    send(range(30, 31))
+    assert received(21) == list(range(10, 31))
+
+
+def copy_store(source, target) -> None:
+    with closing(sqlite3.connect(source)) as one, closing(sqlite3.connect(target)) as other:
+        one.backup(other)
+
+
+def test_a_store_that_lacks_only_a_write_freezes_the_leader(tmp_path):
+    with ExitStack() as stack:
+        cluster = stack.enter_context(running_cluster(FABRIC, tmp_path, orchestrators=1, restart=False))
+        client = stack.enter_context(Client.from_state(tmp_path))
+        rig = Rig(cluster, client)
+        deployed(rig, stack, **Shape().keys())
+        copy_store(tmp_path / "store.db", tmp_path / "old.db")
+        client.write("switch", insert=[route(1, 11)])
+        leader = client.cluster().leader
+        cluster.stop(leader)
+        copy_store(tmp_path / "old.db", tmp_path / "store.db")
+        cluster.start(leader)
+        with rig.http() as http:
+            answer = http.post("/v1/deployments/switch/entries", json={"insert": [route(2, 22)]})
+        assert answer.status_code == 503
+        eventually(lambda: client.cluster().frozen)
