@@ -1,22 +1,32 @@
 """What an edit's build keeps of the one before it: registers always, and segments where their entries fit."""
 
 import json
+from dataclasses import replace
 
-from tasuki.control.builds import blobs_needed, compile_version
+import msgspec
+import pytest
+
+from tasuki import p4
+from tasuki.control.builds import blobs_needed, compile_version, decode_split
 from tasuki.control.request import read_request
+from tasuki.emulator.engine import Segment
+from tasuki.errors import UnsupportedError
+from tasuki.fabric import Reason
 from tasuki.place import Network, first_limits
 from tasuki.rollout import Compiled, CompileJob
 from tests.support.cluster import FABRIC, deployment
+from tests.support.programs import replicating
+from tests.support.programs.samples import OUT, SCRATCH
 
 
-def compiled(document: dict, *earlier: Compiled, is_paused: bool = False) -> Compiled:
+def compiled(document: dict, *earlier: Compiled, is_paused: bool = False, target=Segment) -> Compiled:
     request = read_request("a", json.dumps(document).encode())
     limits = first_limits(Network(FABRIC), request.service)
     builds = tuple(each.build for each in earlier)
     job = CompileJob("a@0", "a", 1 + len(earlier), request.digest, limits, builds, 0.2, is_paused=is_paused)
     stored = {digest: blob for each in earlier for digest, blob in each.blobs.items()}
     blobs = {digest: stored[digest] for digest in blobs_needed(job)}
-    return compile_version(job, request, blobs, lambda program: None)
+    return compile_version(job, request, blobs, target)
 
 
 def segment_ids(result: Compiled) -> set[str]:
@@ -76,3 +86,44 @@ def test_a_register_keeps_its_presets_through_an_edit_that_gives_none():
     second = compiled(deployment(10), first)
     assert register_ids(second) == register_ids(first)
     assert second.build.banks == first.build.banks
+
+
+def test_no_segment_of_an_earlier_compiler_is_used_again_and_registers_are_kept():
+    first = compiled(deployment(10))
+    sound = decode_split(first.blobs[first.build.split])
+    wrong = replace(sound, segments=tuple(replace(each, program=b"wrong") for each in sound.segments))
+    old = Compiled(
+        replace(first.build, compiler=0), {**first.blobs, first.build.split: msgspec.msgpack.encode(wrong)}
+    )
+    again = compiled(deployment(10), old)
+    assert (again.build.programs, again.build.is_outdated) == (first.build.programs, False)
+    assert register_ids(again) == register_ids(first)
+
+
+@pytest.mark.parametrize("table", [p4.EGRESS_SESSIONS, p4.WHOLE_ENVELOPES])
+def test_what_an_earlier_source_did_without_is_tried_again(table):
+    def cloning(*kept: p4.Field) -> dict:
+        source = replicating.simple_program(
+            [], [*(p4.Assign(OUT, f) for f in kept), replicating.request(replicating.CLONE)]
+        )
+        return {
+            **deployment(10),
+            "program": json.loads(replicating.document(source, list(kept))),
+            "entries": {},
+        }
+
+    first = compiled(cloning(SCRATCH))
+    warning = Reason(
+        "clones_left_out" if table == p4.EGRESS_SESSIONS else "clones_stashed", "", subjects=(table,)
+    )
+    without = replace(decode_split(first.blobs[first.build.split]), warnings=(warning,))
+    first = Compiled(first.build, {**first.blobs, first.build.split: msgspec.msgpack.encode(without)})
+    assert compiled(cloning(*replicating.WIDE_FIELDS[:1]), first).build.chain.warnings == ()
+
+
+def test_every_bank_is_loaded_as_a_switch_would_before_the_version_is_built():
+    class Choosy(Segment):
+        def load_bank(self, entries):
+            raise UnsupportedError("No bank loads.")
+
+    assert "No bank loads." in compiled(deployment(10), target=Choosy).reasons[0].message

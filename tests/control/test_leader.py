@@ -12,6 +12,7 @@ from tasuki.control.http.server import create_app
 from tasuki.control.leader import Leader
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
+from tasuki.emulator.engine import Segment
 from tasuki.place import Network
 from tasuki.rollout import State
 from tasuki.store import campaign, open_store
@@ -29,7 +30,7 @@ TENANT = {"vnis": [{"first": 1, "last": 9}]}
 @pytest.fixture
 async def server(tmp_path):
     directory = Directory({}, {"c": Address("127.0.0.1", 1)}, {"a": Address("127.0.0.1", 2)}, keyring())
-    settings = OrchestratorSettings("a", FABRIC, directory, f"sqlite:{tmp_path / 'db'}", repr)
+    settings = OrchestratorSettings("a", FABRIC, directory, f"sqlite:{tmp_path / 'db'}", Segment)
     async with open_store(settings.store_url) as store:
         term = await campaign(store, "a", "127.0.0.1:2", timing=ASLEEP)
         with contextlib.closing(Workers(FABRIC, preload=[], splitters=2)) as workers:

@@ -15,6 +15,7 @@ from tasuki.control.http.server import create_app
 from tasuki.control.leader import Leader
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.workers import Workers
+from tasuki.emulator.engine import Segment
 from tasuki.entries import TableEntry, Update, Verb
 from tasuki.fabric import Refusal
 from tasuki.place import Network, first_limits
@@ -93,7 +94,7 @@ class App:
 @pytest.fixture
 async def app(tmp_path):
     directory = Directory({}, {"c": Address("127.0.0.1", 1)}, {"a": Address("127.0.0.1", 2)}, keyring())
-    settings = OrchestratorSettings("a", FABRIC, directory, f"sqlite:{tmp_path / 'db'}", repr)
+    settings = OrchestratorSettings("a", FABRIC, directory, f"sqlite:{tmp_path / 'db'}", Segment)
     async with open_store(settings.store_url) as store:
         term = await campaign(store, "a", "127.0.0.1:2", timing=ASLEEP)
         with contextlib.closing(HeldWorkers()) as workers:

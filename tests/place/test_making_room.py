@@ -58,7 +58,7 @@ def carry_out(fabric, bookings, chain, made):
 def test_the_first_split_is_for_the_plentiful_model_and_keeps_off_the_rare_one():
     chain = chain_of([segment(name, 800) for name in "abc"], RACKS)
     limits = first_limits(Network(FEW_LARGE), chain.service)
-    assert (limits.model, limits.largest) == (RMT, LARGE)
+    assert (limits.model, limits.larger) == (RMT, (LARGE,))
     assert placed(FEW_LARGE, chain).hosts().isdisjoint(SPINES)
 
 

@@ -65,7 +65,9 @@ def test_an_envelope_and_the_worst_cut_must_fit_the_budget_together():
     found = split_within(999, program, stages=2)
     assert found.envelope_bytes == p4.envelope_bytes(program) > 0 < found.carried_bytes
     assert split_within(found.envelope_bytes, program, stages=2).reasons[0].code == "metadata_budget"
-    assert split_within(found.envelope_bytes - 1, program).reasons[0].proven
+    [reason] = split_within(found.envelope_bytes - 1, program).reasons
+    assert (reason.code, reason.needed) == ("metadata_budget", found.envelope_bytes)
+    assert not reason.proven  # A preserved field might be narrowed.
 
 
 @pytest.mark.parametrize("sessions", [[], [{"clone_session_id": 0}]])
@@ -163,3 +165,33 @@ def test_a_program_whose_envelope_is_too_long_gets_a_stash_and_keeps_it_through_
     assert [warning.code for warning in first.warnings] == ["clones_stashed"]
     assert cloning_wide_fields(tables_left_out(first.warnings))[0] == program
     assert split_with_what_fits(cloning_wide_fields, partial(split_within, 999), first)[0] == program
+
+
+def cloning_on_a_later_pass(again: int, selecting_by: p4.Field) -> bytes:
+    """A packet goes round once, and is then cloned in ingress. The parser takes `extra` by one field."""
+    first_pass = op("==", p4.INSTANCE_TYPE, 0)
+    asks = p4.If(first_pass, (replicating.request(again),), (replicating.request(replicating.CLONE),))
+    tagged = p4.Case((p4.Masked(1, 1),), "extra")
+    states = {
+        "start": p4.ParserState(
+            "start", (p4.Extract("h"), Assign(SCRATCH, selecting_by)), (SCRATCH,), (tagged,)
+        ),
+        "extra": p4.ParserState("extra", (p4.Extract("extra"),)),
+    }
+    source = replace(replicating.simple_program([asks], []), parser=p4.Parser("start", states))
+    return replicating.document(source, [])
+
+
+@pytest.mark.parametrize("again", [replicating.RESUBMIT, replicating.RECIRCULATE])
+def test_a_clone_that_simple_switch_would_parse_otherwise_is_refused_and_not_misparsed(again):
+    [reason] = split_within(46, p4.load_program(cloning_on_a_later_pass(again, p4.INGRESS_PORT))).reasons
+    assert (reason.code, reason.subjects) == ("unsupported", ("start",))
+    assert isinstance(split_within(46, p4.load_program(cloning_on_a_later_pass(again, A))), Split)
+
+
+def test_a_later_pass_is_counted_without_its_envelope():
+    again = p4.If(op("==", p4.INSTANCE_TYPE, 0), (replicating.request(replicating.RECIRCULATE),))
+    source = replicating.simple_program([p4.Count("seen", p4.Const(0))], [again])
+    switch = p4.Interpreter(p4.load_program(replicating.document(source, [SCRATCH])))
+    switch.process_passes(1, frame(), 2)
+    assert (switch.state.packets["seen", 0], switch.state.octets["seen", 0]) == (2, 2 * len(frame()))

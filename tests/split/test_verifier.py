@@ -56,7 +56,7 @@ def only_reason(program):
 )
 def test_a_dear_loop_is_refused_by_the_name_of_its_dearest_state(steps):
     reason = only_reason(looping(*steps))
-    assert (reason.code, reason.proven, reason.subjects) == ("packet_work", True, ("body", "head"))
+    assert (reason.code, reason.proven, reason.subjects) == ("packet_work", False, ("body", "head"))
     assert reason.needed > reason.available
     assert "loop through state body" in reason.message
 

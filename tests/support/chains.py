@@ -74,7 +74,7 @@ def loaded(program: p4.Program, split: Split, entries: p4.Entries) -> list[tuple
 
 
 def differences(program: p4.Program, split: Split, entries: p4.Entries, packets: Packets) -> list[str]:
-    """In the interpreter: in what leaves, in registers, in packets counted, and in the bytes on a link.
+    """In the interpreter: in what leaves, in registers, in what is counted, and in the bytes on a link.
 
     Each pass is compared by itself, envelopes included, and each copy of a packet.
     """
@@ -111,7 +111,17 @@ def differences(program: p4.Program, split: Split, entries: p4.Entries, packets:
             pending += [(number, port, frame, passes + 1)] * (port == p4.PASS_PORT)
     if _cells(state) != _cells(whole.state):
         found.append("the registers differ")
-    return found + ["the counters differ"] * (state.packets != whole.state.packets)
+    if state.packets != whole.state.packets or _miscounts_bytes(program, state.octets, whole.state):
+        found.append("the counters differ")
+    return found
+
+
+def _miscounts_bytes(program: p4.Program, counted: dict, due: p4.State) -> bool:
+    """Only the program's own counters count bytes. What a meter without rates has seen is never shown."""
+    counters = {name for name, array in program.arrays.items() if array.kind == "counter"}
+    counters |= {table.direct_counter for table in program.tables().values()}
+    own = [cell for cell in counted if cell[0] in counters and not p4.is_added(cell[0])]
+    return any(counted[cell] != due.octets[cell] for cell in own)
 
 
 def _link_fault(segment: Segment, outcome: p4.Outcome, longest_bytes: float) -> str | None:

@@ -1,9 +1,10 @@
 """Compiles a version into named segments and their banks. It runs in a solver process."""
 
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
+from typing import Protocol
 
 import msgspec
 
@@ -42,7 +43,14 @@ from tasuki.split import (
 )
 from tasuki.writes import Kept
 
-TargetCompiler = Callable[[Program], object]
+
+class Target(Protocol):
+    """A segment as a switch holds it."""
+
+    def load_bank(self, entries: Entries) -> object: ...
+
+
+TargetCompiler = Callable[[Program], Target]
 """What a switch does with a segment. It raises UnsupportedError for one that the switch could not run."""
 
 
@@ -74,6 +82,9 @@ def compile_version(
     source = digest(request.program + read_settings(request.entries).encode())
     earlier_split = blobs.get(job.earlier[-1].split) if job.earlier else None
     previous = decode_split(earlier_split) if earlier_split else None
+    if previous and job.earlier[-1].is_outdated:
+        previous = previous.as_a_hint()
+    targets = _Targets(job, target_compiler)
 
     def load(without: tuple[str, ...]) -> tuple[Program, Entries]:
         program = load_program(request.program, request.entries, without=without)
@@ -88,12 +99,12 @@ def compile_version(
     try:
         found = split_with_what_fits(
             load,
-            lambda p: _split(job, p, source, previous, target_compiler),
-            previous,
+            lambda p: _split(job, p, source, previous, targets),
+            previous if _is_up_to_date(job, source) else None,
             kept.clones if kept else (),
         )
     except UnsupportedError as error:
-        return Refusal((Reason("unsupported", str(error), proven=True),))
+        return Refusal((Reason("unsupported", str(error)),))
     if isinstance(found, Refusal):
         return found
     program, entries, result = found
@@ -103,6 +114,10 @@ def compile_version(
     kept_presets = _earlier_presets(job, blobs, {register.id for register in registers.values()})
     entries = replace(entries, presets={**kept_presets, **entries.presets})
     banks = segment_entries(program, result, entries)
+    try:
+        targets.load_banks(result.segments, banks)
+    except UnsupportedError as error:
+        return Refusal((Reason("unsupported", f"A switch could not load its entries: {error}"),))
     fits_beside = partial(_fits_beside, program, blobs, written_rows or {})
     segments = tuple(
         ChainSegment(
@@ -145,17 +160,13 @@ def schema_of(request: Request) -> Schema | None:
 
 
 def _split(
-    job: CompileJob,
-    program: Program,
-    source: str,
-    previous: Split | None,
-    target_compiler: TargetCompiler,
+    job: CompileJob, program: Program, source: str, previous: Split | None, targets: "_Targets"
 ) -> Split | Refusal:
-    if previous and job.may_keep_split and not job.improve and job.earlier[-1].source == source:
+    if previous and job.may_keep_split and not job.improve and _is_up_to_date(job, source):
         held = {name for segment in previous.segments for name in segment.tables}
         if held.intersection(FAN_OUT_TABLES) == program.tables().keys() & FAN_OUT_TABLES:
             return previous
-    result = split(
+    return split(
         program,
         job.limits,
         time_limit_s=job.search_s,
@@ -163,13 +174,36 @@ def _split(
         seed=job.seed,
         previous=previous,
         improve=job.improve,
+        try_segment=targets.compile,
     )
-    if isinstance(result, Split):
-        # A switch would find out only once it has been emptied, and the version acknowledged.
-        for segment in result.segments:
-            if previous is None or all(segment.program != old.program for old in previous.segments):
-                target_compiler(load_segment(segment.program))
-    return result
+
+
+def _is_up_to_date(job: CompileJob, source: str) -> bool:
+    """Say whether the latest build is of this source, and by this compiler."""
+    return bool(job.earlier) and job.earlier[-1].source == source and not job.earlier[-1].is_outdated
+
+
+class _Targets:
+    """Loads segments and banks as a switch would. That would find a fault only after the acknowledgement."""
+
+    def __init__(self, job: CompileJob, target_compiler: TargetCompiler) -> None:
+        self._target_compiler = target_compiler
+        self._compiled: dict[bytes, tuple[Program, Target]] = {}
+        self._known_to_load: set[tuple[str, str]] = set()
+        for build in job.earlier:
+            if not build.is_outdated:
+                self._known_to_load.update(zip(build.programs, build.banks, strict=True))
+
+    def compile(self, segment: Segment, program: Program) -> None:
+        self._compiled[segment.program] = program, self._target_compiler(program)
+
+    def load_banks(self, segments: Sequence[Segment], banks: Sequence[bytes]) -> None:
+        for segment, bank in zip(segments, banks, strict=True):
+            if (digest(segment.program), digest(bank)) not in self._known_to_load:
+                if segment.program not in self._compiled:
+                    self.compile(segment, load_segment(segment.program))
+                program, target = self._compiled[segment.program]
+                target.load_bank(load_entries(bank, program))
 
 
 def _segment_id(job: CompileJob, segment: Segment, fits_beside: Callable[[str], bool]) -> str:

@@ -50,7 +50,13 @@ def _remember_what_served(tables: Tables) -> None:
             deployment.update(serving=deployment["target"], is_starting=True)
 
 
-_STEPS_TO_4: list[Callable[[Tables], None]] = [_remember_what_served]
+def _date_the_builds(tables: Tables) -> None:
+    """Mark every build as the work of an earlier compiler, so that it is split again."""
+    for release in tables["releases"].values():
+        release["build"].setdefault("compiler", 0)
+
+
+_STEPS_TO_4: list[Callable[[Tables], None]] = [_date_the_builds, _remember_what_served]
 """Version 4 gathers several unrelated changes. Each is a function of its own, and they run in this order."""
 
 

@@ -27,8 +27,9 @@ class Catalog:
                 base[Space(Kind.DEFAULT, name)] = {b"": _value(0, (held.default,))}
             rows: dict[bytes, bytes] = {}
             for order, row in enumerate(table.const_entries or held.rows):
+                calls = tuple(map(table.as_shown, row.calls)) if table.const_entries else row.calls
                 rows.setdefault(
-                    items.row_key(row.match, row.priority), _value(order, row.calls, row.idle_timeout_ns)
+                    items.row_key(row.match, row.priority), _value(order, calls, row.idle_timeout_ns)
                 )
             if rows:
                 base[Space(Kind.ROW, name)] = rows

@@ -49,7 +49,9 @@ class Schema:
     @classmethod
     def of(cls, program: p4.Program, profiles: Iterable[ActionProfile] = ()) -> "Schema":
         tables = program.tables()
-        defaults = {name: items.pack_calls([t.default])[0] for name, t in tables.items() if t.default}
+        defaults = {
+            name: items.pack_calls([t.as_shown(t.default)])[0] for name, t in tables.items() if t.default
+        }
         return cls(
             {name: p4.signature_of(table, program) for name, table in tables.items()},
             {profile.name: profile for profile in profiles if tables.keys() >= set(profile.tables)},

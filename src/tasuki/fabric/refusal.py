@@ -18,7 +18,17 @@ class Reason:
     subjects: tuple[str, ...] = ()
     remedy: str | None = None
 
+    @property
+    def is_of_the_code(self) -> bool:
+        """Whether the program's code is at fault, so that no other room, split or time would help."""
+        return self.code in ("unsupported", "packet_work")
+
 
 @dataclass(frozen=True, slots=True)
 class Refusal:
     reasons: tuple[Reason, ...]
+
+    @property
+    def is_final(self) -> bool:
+        """Whether it is useless to wait for room, or to make some."""
+        return any(reason.proven or reason.is_of_the_code for reason in self.reasons)

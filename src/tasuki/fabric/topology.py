@@ -30,6 +30,11 @@ class SwitchModel:
             self.registers_per_stage,
         )
 
+    def covers(self, other: "SwitchModel") -> bool:
+        """Whether every segment that fits the other model fits this one too."""
+        resources = zip(self.per_stage, other.per_stage, strict=True)
+        return self.stages >= other.stages and all(more >= less for more, less in resources)
+
 
 @dataclass(frozen=True, slots=True)
 class Switch:

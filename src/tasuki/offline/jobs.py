@@ -67,7 +67,7 @@ def run_job(job: Job) -> Done:
         with naming(job.deployment.file):
             result = _compile(job)
     except UnsupportedError as error:
-        result = Refusal((Reason("unsupported", str(error), proven=True),))
+        result = Refusal((Reason("unsupported", str(error)),))
     except TasukiError:
         raise
     except Exception as error:  # A fault of ours on one program must not cost the others their plan.

@@ -115,7 +115,7 @@ class _Schedule:
         waiting = []
         for name, tenant in self._tenants.items():
             has_split = tenant.is_refused and tenant.unplaced
-            if has_split and name not in self._had_last_chance and not _is_proven(tenant.refusal()):
+            if has_split and name not in self._had_last_chance and not tenant.refusal().is_final:
                 waiting.append(tenant)
         return waiting
 
@@ -201,7 +201,7 @@ class _Schedule:
         return False
 
     def _places_by_moving_others(self, tenant: Tenant, compiled: Compiled, refusal: Refusal) -> bool:
-        if _is_proven(refusal):
+        if refusal.is_final:
             return False
         most_ms = _SEARCHES_BEFORE_ANOTHER_SPLIT * thorough_ms(self._network)
         return isinstance(self._make_room(tenant, compiled, {}, most_ms), RoomMade)
@@ -313,7 +313,3 @@ def _shares(deployments: Sequence[Deployment], time_s: float, cores: int) -> dic
         sizes[deployment.name] = 1 + (program.stat().st_size if isinstance(program, Path) else len(program))
     total = sum(sizes.values()) + (cores - 1) * max(sizes.values(), default=0)
     return {name: time_s * cores * size / total for name, size in sizes.items()}
-
-
-def _is_proven(refusal: Refusal) -> bool:
-    return any(reason.proven for reason in refusal.reasons)

@@ -68,7 +68,7 @@ class Tenant:
     def urgency(self) -> float:
         """Estimates what another slice may gain, for the time already spent. At zero it is not worth one."""
         if self.best is None:
-            hopeless = self.unsplit is None or any(reason.proven for reason in self.unsplit.reasons)
+            hopeless = self.unsplit is None or self.unsplit.is_final
             return 0.0 if hopeless or self.fruitless + self.running >= _RETRIES else math.inf
         carried_bytes = self.best.split.carried_bytes
         if not carried_bytes or self.fruitless + self.running >= _MOST_FRUITLESS:

@@ -14,6 +14,7 @@ from tasuki.p4.access import (
     statements_in,
     writes,
 )
+from tasuki.p4.arrival import counting_own_bytes
 from tasuki.p4.bmv2.dump import dump_program
 from tasuki.p4.bmv2.externs import Externs, load_externs
 from tasuki.p4.bmv2.load import load_program, load_segment
@@ -65,6 +66,7 @@ from tasuki.p4.program import (
     ARRIVAL_TIME,
     CHECKSUM_ERROR,
     CORE_ERRORS,
+    COUNTED_BYTES,
     DIGEST_PREFIX,
     DROP_PORT,
     EGRESS_PORT,
@@ -161,6 +163,7 @@ __all__ = [
     "COMPARISONS",
     "CONNECTIVES",
     "CORE_ERRORS",
+    "COUNTED_BYTES",
     "CRCS",
     "DIGEST_PREFIX",
     "DROP_PORT",
@@ -279,6 +282,7 @@ __all__ = [
     "calculation_reads",
     "cell_in",
     "config_in",
+    "counting_own_bytes",
     "digest_config_in",
     "digest_row",
     "digest_table",

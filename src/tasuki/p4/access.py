@@ -8,7 +8,17 @@ only count stages, adds `implicit_reads` and `implicit_writes`. A write is what 
 from collections.abc import Iterable
 
 from tasuki.p4.expressions import Field, Op, fields_in, valid, walk
-from tasuki.p4.program import EGRESS_SPEC, MCAST_GRP, Action, Conditional, Node, Program, Table
+from tasuki.p4.program import (
+    COUNTED_BYTES,
+    EGRESS_SPEC,
+    MCAST_GRP,
+    Action,
+    Conditional,
+    Node,
+    Program,
+    Table,
+    is_added,
+)
 from tasuki.p4.statements import (
     Assign,
     Calculation,
@@ -85,6 +95,13 @@ def arrays(code: Code) -> set[str]:
     }
 
 
+def counts_packets(code: Code) -> bool:
+    """Say whether it uses one of the program's own counters."""
+    if isinstance(code, Table) and code.direct_counter is not None and not is_added(code.direct_counter):
+        return True
+    return any(isinstance(statement, Count) for statement in statements_in(code))
+
+
 def most_writes(program: Program, register: str) -> int:
     """Bounds how often one packet writes to a register: each table runs once, and one of its actions."""
 
@@ -95,8 +112,10 @@ def most_writes(program: Program, register: str) -> int:
 
 
 def implicit_reads(code: Code, program: Program) -> set[Field]:
-    """A selector's inputs, and the validity on which a key, a hash or a header statement depends."""
+    """A selector's inputs, the bytes that are counted, and the validity on which anything depends."""
     found: set[Field] = set()
+    if (counted := program.intrinsic(COUNTED_BYTES)) and counts_packets(code):
+        found.add(counted)
     if isinstance(code, Table):
         found |= _validity_of((key.field for key in code.keys), program)
         if code.selector:

@@ -59,11 +59,15 @@ ARRIVAL_TIME = "intrinsic_metadata.ingress_global_timestamp"
 EGRESS_TIME = "intrinsic_metadata.egress_global_timestamp"
 PARSER_ERROR = "standard_metadata.parser_error"
 CHECKSUM_ERROR = "standard_metadata.checksum_error"
+COUNTED_BYTES = f"{ADDED_PREFIX}counted_bytes"
+"""What counters add for a packet, in place of the length of its frame. Only Tasuki's switches know it."""
 _QUEUE = tuple(
     f"queueing_metadata.{name}"
     for name in ("enq_timestamp", "enq_qdepth", "deq_timedelta", "deq_qdepth", "qid")
 )
-INTRINSICS = (MCAST_GRP, PRIORITY, ARRIVAL_TIME, EGRESS_TIME, PARSER_ERROR, CHECKSUM_ERROR, *_QUEUE)
+INTRINSICS = (
+    MCAST_GRP, PRIORITY, ARRIVAL_TIME, EGRESS_TIME, PARSER_ERROR, CHECKSUM_ERROR, COUNTED_BYTES, *_QUEUE
+)  # fmt: skip
 
 # simple_switch numbers those that a program leaves out in this order, after the program's own.
 CORE_ERRORS = (
@@ -112,6 +116,10 @@ class Header:
     @property
     def fixed_bits(self) -> int:
         return sum(kind.bits for kind in self.fields.values() if not kind.varbit)
+
+    @property
+    def has_varbit(self) -> bool:
+        return any(kind.varbit for kind in self.fields.values())
 
     def type_of(self, name: str) -> FieldType:
         return _ONE_BIT if name == VALID else self.fields[name]
@@ -192,6 +200,8 @@ class Parser:
 
 @dataclass(frozen=True, slots=True)
 class Parameter:
+    """An entry's argument is unsigned, as on simple_switch. One that the program gives may be negative."""
+
     name: str
     bits: int
 
@@ -284,6 +294,21 @@ class Table:
 
     def action(self, name: str) -> Action:
         return {action.name: action for action in self.actions}[name]
+
+    def signed_parameters(self) -> set[tuple[str, int]]:
+        """Return (action, position) of each parameter to which the program gives a negative argument."""
+        calls = [call for entry in self.const_entries for call in entry.calls]
+        signed: set[tuple[str, int]] = set()
+        for call in [*calls, self.default] if self.default else calls:
+            signed.update((call.action, i) for i, argument in enumerate(call.arguments) if argument < 0)
+        return signed
+
+    def as_shown(self, call: Call) -> Call:
+        """Return a call as a controller reads it, with any negative argument in two's complement."""
+        if min(call.arguments, default=0) >= 0:
+            return call
+        given = zip(self.action(call.action).parameters, call.arguments, strict=True)
+        return Call(call.action, tuple(argument % (1 << parameter.bits) for parameter, argument in given))
 
     def next_after(self, action: str | None, *, hit: bool) -> str | None:
         match self.next:

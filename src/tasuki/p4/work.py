@@ -8,8 +8,9 @@ A lookup costs the same whatever its table holds: the memory of a switch already
 """
 
 import graphlib
+from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from tasuki.p4.expressions import (
@@ -57,6 +58,8 @@ FRAME_BYTES = 1514
 
 _WORD_BITS = 64
 _LOOKUP = 16
+_MOST_STATES_TIMES_EDGES = 20_000
+"""Past this, a loop is not searched for its dearest cycle, and gets a coarser bound."""
 
 # What a switch has no instruction for runs in software: rare hashes, and some arithmetic on wide values.
 _SOFTWARE_CALL = 400
@@ -84,9 +87,10 @@ class Work:
 def worst_case(program: Program) -> list[Work]:
     """The places on the dearest way through the program, with what each costs."""
     prices = _Prices(program)
-    places = _parser_work(program, prices)
-    places += _pipeline_work(program.ingress, prices)
-    places += _pipeline_work(program.egress, prices)
+    state_costs = {name: prices.state(state) for name, state in program.parser.states.items()}
+    places = _parser_work(program, state_costs, FRAME_BYTES)
+    places += _pipeline_work(program.ingress, prices.node)
+    places += _pipeline_work(program.egress, prices.node)
     for checksum in program.checksums:
         once = prices.value(checksum.condition) + prices.calculation(checksum.calculation)
         name = str(checksum.target)
@@ -94,13 +98,27 @@ def worst_case(program: Program) -> list[Work]:
     return [*places, Work(prices.headers(program.deparser), "the deparser")]
 
 
-def _pipeline_work(pipeline: Pipeline, prices: "_Prices") -> list[Work]:
-    work = {name: prices.node(node) for name, node in pipeline.nodes.items()}
+def dearest_by(program: Program, *, states: Mapping[str, int], nodes: Mapping[str, int]) -> int:
+    """Return the cost of the dearest way through the parser and both pipelines, at these prices."""
+    places = _parser_work(program, states, FRAME_BYTES)
+    for pipeline in (program.ingress, program.egress):
+        places += _pipeline_work(pipeline, lambda node: Work(nodes[node.name], node.name))
+    return sum(place.operations for place in places)
+
+
+def may_time_out(program: Program, frame_bytes: int) -> bool:
+    """Say whether a frame of up to this length might keep the parser going until ParserTimeout."""
+    steps = {name: 1 + len(state.steps) for name, state in program.parser.states.items()}
+    return sum(place.operations for place in _parser_work(program, steps, frame_bytes)) >= MAX_PARSER_STEPS
+
+
+def _pipeline_work(pipeline: Pipeline, price: Callable[[Node], Work]) -> list[Work]:
+    work = {name: price(node) for name, node in pipeline.nodes.items()}
     following = {name: list(filter(None, node.successors)) for name, node in pipeline.nodes.items()}
     return _dearest_path(pipeline.start, work, following)
 
 
-def _parser_work(program: Program, prices: "_Prices") -> list[Work]:
+def _parser_work(program: Program, costs: Mapping[str, int], frame_bytes: int) -> list[Work]:
     """Each loop is taken as one place, under the name of its first state. That leaves an acyclic graph."""
     states = program.parser.states
     graph = {}
@@ -109,36 +127,38 @@ def _parser_work(program: Program, prices: "_Prices") -> list[Work]:
     components = _strong_components(graph, program.parser.start)
     first_of = {name: component[0] for component in components for name in component}
 
-    work, following = {}, {}
+    work, following, supply = {}, {}, _Supply(program, frame_bytes)
     for component in components:
         first = component[0]
         if len(component) > 1 or first in graph[first]:
-            work[first] = _loop_work([states[name] for name in component], graph, prices)
+            work[first] = _loop_work([states[name] for name in component], graph, costs, supply)
         else:
-            work[first] = Work(prices.state(states[first]), f"parser state {first}", (first,))
+            work[first] = Work(costs[first], f"parser state {first}", (first,))
         targets = {first_of[target] for name in component for target in graph[name]}
         following[first] = sorted(targets - {first})
     path = _dearest_path(program.parser.start, work, following)
 
     # There is one timeout for all of a packet's loops.
-    most = _until_timeout(states.values(), prices)
+    most = _until_timeout(states.values(), costs)
     if sum(place.operations for place in path) > most:
         return [replace(max(path, key=lambda place: place.operations), operations=most)]
     return path
 
 
-def _until_timeout(states: Iterable[ParserState], prices: "_Prices") -> int:
+def _until_timeout(states: Iterable[ParserState], costs: Mapping[str, int]) -> int:
     """The timeout counts states and their steps, so the worst is to stay where steps are dearest."""
-    return max(prices.state(state) * MAX_PARSER_STEPS // (1 + len(state.steps)) for state in states)
+    return max(costs[state.name] * MAX_PARSER_STEPS // (1 + len(state.steps)) for state in states)
 
 
-def _loop_work(loop: Sequence[ParserState], graph: _Graph, prices: "_Prices") -> Work:
+def _loop_work(
+    loop: Sequence[ParserState], graph: _Graph, all_costs: Mapping[str, int], supply: "_Supply"
+) -> Work:
     """A loop ends at the parser's timeout, or sooner if every round uses up some of a stack or the packet."""
-    costs = {state.name: prices.state(state) for state in loop}
-    operations = _until_timeout(loop, prices)
+    costs = {state.name: all_costs[state.name] for state in loop}
+    operations = _until_timeout(loop, costs)
     ending = "which runs until the parser times out"
 
-    most_visits = {state.name: visits for state in loop if (visits := prices.most_visits(state))}
+    most_visits = {state.name: visits for state in loop if (visits := supply.most_visits(state))}
     others = costs.keys() - most_visits.keys()
     if _is_acyclic({name: others.intersection(graph[name]) for name in others}):
         # Between two visits to states that use something up, each of the others runs once at most.
@@ -147,10 +167,39 @@ def _loop_work(loop: Sequence[ParserState], graph: _Graph, prices: "_Prices") ->
         bounded += (rounds + 1) * sum(costs[name] for name in others)
         if bounded < operations:
             operations, ending = bounded, f"which can run {rounds:,} times"
+        consumed_bits = {state.name: supply.consumed_bits(state) for state in loop}
+        operations = _by_the_dearest_cycle(costs, consumed_bits, graph, supply.frame_bits, operations)
     dearest_first = sorted(costs, key=costs.__getitem__, reverse=True)
     return Work(
         operations, f"the parser's loop through state {dearest_first[0]}, {ending}", (*dearest_first,)
     )
+
+
+def _by_the_dearest_cycle(
+    costs: Mapping[str, int], consumed_bits: Mapping[str, int], graph: _Graph, frame_bits: int, known: int
+) -> int:
+    """Improve on a `known` bound for a loop, by the fact that its states share one frame.
+
+    Any way through the loop is some cycles and one path that repeats no state. So if no cycle costs more
+    than some price for each bit that it consumes, the cycles together cost at most that for the whole frame.
+    """
+    edges = sorted({(name, target) for name in costs for target in graph[name] if target in costs})
+    if len(costs) * len(edges) > _MOST_STATES_TIMES_EDGES:
+        return known
+
+    def is_enough(for_the_frame: int) -> bool:
+        """Bellman and Ford's search for a cycle that costs more than its bits pay for."""
+        excess = {name: costs[name] * frame_bits - consumed_bits[name] * for_the_frame for name in costs}
+        dearest = dict.fromkeys(costs, 0)
+        for _ in costs:
+            before = dearest.copy()
+            for name, target in edges:
+                dearest[target] = max(dearest[target], dearest[name] + excess[name])
+            if dearest == before:
+                return True
+        return False
+
+    return min(known, bisect_left(range(known), True, key=is_enough) + sum(costs.values()))
 
 
 def _dearest_path(start: str | None, work: Mapping[str, Work], following: _Graph) -> list[Work]:
@@ -209,6 +258,39 @@ def _words(bits: int) -> int:
     return max(1, -(-bits // _WORD_BITS))
 
 
+class _Supply:
+    """What a parser's loop can use up: the frame, and the elements of stacks."""
+
+    def __init__(self, program: Program, frame_bytes: int) -> None:
+        self._program, self.frame_bits = program, 8 * frame_bytes
+        self._rewound_stacks = set()
+        for state in program.parser.states.values():
+            for step in state.steps:
+                if isinstance(step, ShiftStack | CopyStack):
+                    self._rewound_stacks.add(step.stack if isinstance(step, ShiftStack) else step.target)
+
+    def consumed_bits(self, state: ParserState) -> int:
+        """Return the least that a packet which passes the state gives up."""
+        consumed_bits = 0
+        for step in state.steps:
+            match step:
+                case Extract(header):
+                    consumed_bits += self._program.headers[header].fixed_bits
+                case ExtractNext(stack) if elements := self._program.stacks[stack]:
+                    consumed_bits += self._program.headers[elements[0]].fixed_bits
+                case Advance(Const(bits)) if bits > 0:
+                    consumed_bits += bits
+        return consumed_bits
+
+    def most_visits(self, state: ParserState) -> int | None:
+        """How often one packet can enter a state, the last time to fail. None if it may use nothing up."""
+        stacks = {step.stack for step in state.steps if isinstance(step, ExtractNext)} - self._rewound_stacks
+        bounds = [len(elements) for stack in stacks if (elements := self._program.stacks[stack])]
+        if consumed_bits := self.consumed_bits(state):
+            bounds.append(self.frame_bits // consumed_bits)
+        return min(bounds) + 1 if bounds else None
+
+
 class _Prices:
     """The operations that one run of each part of a program takes."""
 
@@ -217,11 +299,6 @@ class _Prices:
         self._header_words = {}
         for name, header in program.headers.items():
             self._header_words[name] = 1 + _words(sum(kind.bits for kind in header.fields.values()))
-        self._rewound_stacks = set()
-        for state in program.parser.states.values():
-            for step in state.steps:
-                if isinstance(step, ShiftStack | CopyStack):
-                    self._rewound_stacks.add(step.stack if isinstance(step, ShiftStack) else step.target)
 
     def node(self, node: Node) -> Work:
         if isinstance(node, Conditional):
@@ -237,23 +314,6 @@ class _Prices:
     def state(self, state: ParserState) -> int:
         key_words = sum(map(self.value, state.keys))
         return 1 + self._steps(state.steps) + key_words + len(state.cases) * len(state.keys)
-
-    def most_visits(self, state: ParserState) -> int | None:
-        """How often one packet can enter a state, the last time to fail. None if it may use nothing up."""
-        bounds, consumed_bits = [], 0
-        for step in state.steps:
-            match step:
-                case Extract(header):
-                    consumed_bits += self._program.headers[header].fixed_bits
-                case ExtractNext(stack) if elements := self._program.stacks[stack]:
-                    consumed_bits += self._program.headers[elements[0]].fixed_bits
-                    if stack not in self._rewound_stacks:
-                        bounds.append(len(elements))
-                case Advance(Const(bits)) if bits > 0:
-                    consumed_bits += bits
-        if consumed_bits:
-            bounds.append(8 * FRAME_BYTES // consumed_bits)
-        return min(bounds) + 1 if bounds else None
 
     def headers(self, names: Iterable[str]) -> int:
         return sum(self._header_words[name] for name in names)

@@ -9,8 +9,8 @@ from scipy.sparse.csgraph import maximum_flow
 
 from tasuki.fabric import TAG_BYTES, Reason
 from tasuki.place.hosts import Room, Shortage, Site, totals
-from tasuki.place.model import Chain, ChainSegment, Outage
-from tasuki.place.network import FAR
+from tasuki.place.model import Chain, ChainSegment, Load, Outage
+from tasuki.place.network import FAR, Network
 
 _RESOURCES = (
     ("table_slots", "table slots"),
@@ -22,7 +22,7 @@ _FLOW_UNITS = 1_000_000
 
 
 def of_any_split(site: Site) -> Iterator[Reason]:
-    """Yields what the fabric rules out, however the program is split. All of it is proven."""
+    """Yields what the fabric rules out, however the program is split."""
     yield from _of_too_few_switches(site)
     yield from _of_ports_apart(site)
     yield from _of_shortest_paths(site)
@@ -80,8 +80,10 @@ def _of_demand(site: Site) -> Iterator[Reason]:
         sources, sinks = uplinks[demand.from_port], uplinks[demand.to_port]
         # A demand that a typical link could carry is left to the search, which is cheaper than this.
         if mbps > network.typical_mbps and set(sources).isdisjoint(sinks):
-            available = _maximum_flow_mbps(site, sources, sinks, at_most_mbps=mbps)
+            available = _maximum_flow_mbps(network, site.occupancy.load, sources, sinks, at_most_mbps=mbps)
             if 0 < available < mbps:
+                # Others might move, so only what empty links cannot carry is proven.
+                proven = _maximum_flow_mbps(network, {}, sources, sinks, at_most_mbps=mbps) < mbps
                 flow = f"port {demand.from_port} to port {demand.to_port}"
                 message = (
                     f"The demand from {flow} is {mbps:.1f} Mbit/s,"
@@ -89,20 +91,19 @@ def _of_demand(site: Site) -> Iterator[Reason]:
                 )
                 remedy = f"Lower it to at most {int(demand.pps * available / mbps)} packets a second."
                 yield Reason(
-                    "link_capacity", message, mbps, available, proven=True, subjects=(flow,), remedy=remedy
+                    "link_capacity", message, mbps, available, proven, subjects=(flow,), remedy=remedy
                 )
 
 
 def _maximum_flow_mbps(
-    site: Site, sources: Sequence[str], sinks: Sequence[str], *, at_most_mbps: float
+    network: Network, load: Load, sources: Sequence[str], sinks: Sequence[str], *, at_most_mbps: float
 ) -> float:
     """Finds the most that the free links can carry. Capacities are rounded up, so it is never too low."""
-    network = site.network
     source, sink = len(network.switches), len(network.switches) + 1
     number = network.index | dict.fromkeys(sinks, sink)
     edges = [(source, number[switch], at_most_mbps) for switch in sources]
     for (start, end), capacity_mbps in network.fabric.capacity_mbps.items():
-        free_mbps = max(0.0, capacity_mbps - site.occupancy.load.get((start, end), 0.0))
+        free_mbps = max(0.0, capacity_mbps - load.get((start, end), 0.0))
         if number[start] != sink:
             edges.append((number[start], number[end], min(at_most_mbps, free_mbps)))
     starts, ends, free = np.array(edges).T

@@ -18,12 +18,6 @@ def size(model: SwitchModel) -> float:
     return float(model.stages * (tables * sram_blocks * (tcam_blocks + 1) * (arrays + 1)) ** 0.2)
 
 
-def covers(larger: SwitchModel, smaller: SwitchModel) -> bool:
-    """Whether every segment that fits `smaller` fits `larger` too."""
-    resources = zip(larger.per_stage, smaller.per_stage, strict=True)
-    return larger.stages >= smaller.stages and all(more >= less for more, less in resources)
-
-
 class Census:
     """Counts the programmable switches of each model. `models` are sorted from the largest down."""
 
@@ -33,12 +27,12 @@ class Census:
 
     def hosts_for(self, model: SwitchModel) -> int:
         """Counts the switches that can hold any segment that was cut for this model."""
-        return sum(count for other, count in self._counts.items() if covers(other, model))
+        return sum(count for other, count in self._counts.items() if other.covers(model))
 
     def share_for(self, model: SwitchModel) -> float:
         """The share of all room that is in those switches."""
         room = {other: count * size(other) for other, count in self._counts.items()}
-        return sum(room[other] for other in room if covers(other, model)) / (sum(room.values()) or 1)
+        return sum(room[other] for other in room if other.covers(model)) / (sum(room.values()) or 1)
 
     def is_plentiful(self, model: SwitchModel) -> bool:
         return self.share_for(model) >= _PLENTY

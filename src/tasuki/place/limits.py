@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from functools import lru_cache, reduce
 
 from tasuki.fabric import TAG_BYTES, Refusal, Service, StageUse, SwitchModel, free_room, pack
-from tasuki.place.census import Census, covers, size
+from tasuki.place.census import Census, size
 from tasuki.place.model import Chain, Occupancy, Outage
 from tasuki.place.network import FAR, Network
 from tasuki.split.result import Limits
@@ -49,7 +49,7 @@ def next_limits(
 ) -> Limits | None:
     """Returns the limits that are likeliest to do better than the attempts so far, if any might."""
     reasons = [(attempt, reason) for attempt in attempts for reason in attempt.refusal.reasons]
-    if any(reason.code == "unsupported" or (reason.proven and a.segments) for a, reason in reasons):
+    if any(reason.is_of_the_code or (reason.proven and a.segments) for a, reason in reasons):
         return None
     choices = _Choices(network, service, avoid)
     shorter, smaller = list(choices.for_shorter_chains()), list(choices.for_smaller_segments(occupancy))
@@ -64,11 +64,13 @@ def refusal_of(attempts: Sequence[Attempt]) -> Refusal:
     """Sums up failed attempts: the reasons of the most telling one, and those of other kinds from the rest.
 
     That is the first to get as far as placement, or else the one with the largest model. What the splitter
-    proved under narrower limits is no proof for the fabric.
+    proved for fewer segments than the first attempt allowed is no proof for the fabric.
     """
     placed = [attempt for attempt in attempts if attempt.segments]
     telling = placed[0] if placed else max(attempts, key=lambda attempt: size(attempt.limits.model))
     reasons = list(telling.refusal.reasons)
+    if not placed and telling.limits.max_segments != attempts[0].limits.max_segments:
+        reasons = [replace(reason, proven=False) for reason in reasons]
     for attempt in placed:
         known = {reason.code for reason in reasons}
         reasons += [reason for reason in attempt.refusal.reasons if reason.code not in known]
@@ -96,7 +98,7 @@ def _rules_out(attempt: Attempt, limits: Limits) -> bool:
     tried, most_segments = attempt.limits, limits.max_segments or FAR
     if attempt.segments is not None:
         return limits.model == tried.model and most_segments >= attempt.segments
-    return covers(tried.model, limits.model) and most_segments <= (tried.max_segments or FAR)
+    return tried.model.covers(limits.model) and most_segments <= (tried.max_segments or FAR)
 
 
 class _Choices:
@@ -115,12 +117,14 @@ class _Choices:
         usual_model = plentiful[0] if plentiful else max(models, key=census.share_for)
 
         others = [model for model in models if model != usual_model]
-        self._smaller_models = [model for model in others if covers(usual_model, model)]
-        self.larger_models = [model for model in reversed(others) if not covers(usual_model, model)]
+        self._smaller_models = [model for model in others if usual_model.covers(model)]
+        self.larger_models = [model for model in reversed(others) if not usual_model.covers(model)]
         most_segments, *self._fewer_segments = _segment_limits(network, service)
         budget_bytes = network.fabric.metadata_budget_bytes - TAG_BYTES
-        self._largest = max([usual_model, *self.larger_models], key=size)
-        self.usual = self._for(usual_model, Limits(usual_model, budget_bytes, most_segments))
+        self._largest_first = sorted([usual_model, *self.larger_models], key=size, reverse=True)
+        self._largest = self._largest_first[0]
+        limits = Limits(usual_model, budget_bytes, most_segments, every_model=tuple(network.census.models))
+        self.usual = self._for(usual_model, limits)
 
     def for_shorter_chains(self) -> Iterator[Limits]:
         """Yields limits that give fewer segments or fewer bytes: larger models, and lower counts."""
@@ -138,8 +142,8 @@ class _Choices:
         models = list(self._smaller_models)
         for segments in _SEGMENTS_TO_PLAN_FOR if windows else ():
             model = _common(windows[: self._service.copies * segments])
-            is_new = not any(covers(model, known) and covers(known, model) for known in models)
-            if model.stages and model.tables_per_stage and is_new and not covers(model, self.usual.model):
+            is_new = not any(model.covers(known) and known.covers(model) for known in models)
+            if model.stages and model.tables_per_stage and is_new and not model.covers(self.usual.model):
                 models.append(model)
         for model in sorted(models, key=size, reverse=True):
             yield self._for(model, self.usual)
@@ -148,7 +152,8 @@ class _Choices:
             yield replace(self.usual, max_segments=one_switch_each)
 
     def _for(self, model: SwitchModel, limits: Limits) -> Limits:
-        return replace(limits, model=model, largest=None if model == self._largest else self._largest)
+        larger = tuple(other for other in self._largest_first if not model.covers(other))
+        return replace(limits, model=model, larger=larger)
 
 
 def _segment_limits(network: Network, service: Service) -> list[int | None]:

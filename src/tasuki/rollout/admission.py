@@ -171,7 +171,7 @@ class Admission:
         try:
             yield from self._check_ports(edit, submission)
             outcome = yield from self.first_split_that_fits(subject, store)
-            if isinstance(outcome, Refusal) and not _is_proven(outcome):
+            if isinstance(outcome, Refusal) and not outcome.is_final:
                 decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
                 outcome = (yield from self.make_room(subject, decide, tried)) or outcome
         finally:
@@ -208,7 +208,7 @@ class Admission:
 
         yield from self._check_ports(edit, submission)
         outcome = yield from self.first_split_that_fits(subject, propose)
-        if isinstance(outcome, Refusal) and not _is_proven(outcome):
+        if isinstance(outcome, Refusal) and not outcome.is_final:
             room_maker = self.room_maker(subject, decide)
             for build in _worth_making_room_for(tried):
                 if plan := (yield from room_maker.plan(build)):
@@ -287,7 +287,7 @@ class Admission:
                 attempt = Attempt(limits, outcome, len(compiled.build.chain.segments))
                 if (
                     is_first
-                    and not _is_proven(outcome)
+                    and not outcome.is_final
                     and self._is_kept_beyond(limits, subject, compiled.build)
                 ):
                     kept.append(attempt)  # It says nothing of these limits, which are yet to be tried.
@@ -393,7 +393,7 @@ class Admission:
             yield from self._right_of_way.give_way()
         was_at_rest = rest.is_at_rest(self._now())
         outcome = yield from self._place_in_turn(placing)
-        if not (may_wait and isinstance(outcome, Refusal)) or _is_proven(outcome):
+        if not (may_wait and isinstance(outcome, Refusal)) or outcome.is_final:
             return outcome
         if was_at_rest and rest.is_at_rest(self._now()):
             return outcome
@@ -510,7 +510,7 @@ def find_placement(
     # A switch that holds the fabric together may divide none of its flows. The rehearsal will tell.
     doubtful = job.occupancy.pinned & situation.fabric.cut_switches
     doubtful -= undrainable.union(situation.state.requested(), situation.observed.down)
-    if isinstance(placement, Refusal) and doubtful and not _is_proven(placement):
+    if isinstance(placement, Refusal) and doubtful and not placement.is_final:
         job = replace(job, occupancy=replace(job.occupancy, pinned=job.occupancy.pinned - doubtful))
         placement = job.run(network)
     quota = quota_of(situation, tenant, deployment)
@@ -593,7 +593,3 @@ def _acknowledge_in_turn(
 
 def _decide_on(decide: Decide, placement: Placement, situation: Situation) -> State | Refusal:
     return decide(situation, placement)
-
-
-def _is_proven(refusal: Refusal) -> bool:
-    return any(reason.proven for reason in refusal.reasons)

@@ -158,7 +158,8 @@ def _retarget(
 
 def _is_indistinguishable(release: Release, build: Build, placement: Placement) -> bool:
     has_same_entries = (release.build.banks, release.build.lineage) == (build.banks, build.lineage)
-    return has_same_entries and (release.chain, release.placement) == (build.chain, placement)
+    has_same_code = (release.build.compiler, release.chain) == (build.compiler, build.chain)
+    return has_same_entries and has_same_code and release.placement == placement
 
 
 def _faults(
@@ -238,7 +239,7 @@ def lowers_the_mtu(old: Release, build: Build) -> tuple[Reason, ...]:
     if needed <= allowed:
         return ()
     message = (
-        f"A split for the other switches adds {needed} bytes, and version {old.version} adds {allowed}."
+        f"The new split adds {needed} bytes, and version {old.version} adds {allowed}."
         " Its full frames would be dropped."
     )
     remedy = "Lower its hosts' MTU, and apply the deployment again."
@@ -298,6 +299,18 @@ def note_stuck(given: Situation, old: Release, refusal: Refusal) -> State:
     situation = given.draft()
     if deployment := _owner(situation, old):
         situation.update_deployment(deployment, stuck=refusal.reasons, stuck_release=old.serial)
+    return situation.state
+
+
+def note_outdated(given: Situation, old: Release, refusal: Refusal) -> State:
+    """Report why a release that an earlier compiler split could not be replaced."""
+    situation = given.draft()
+    if deployment := _owner(situation.state, old):
+        message = (
+            f"Version {old.version} of {deployment.name} keeps a split of an earlier compiler, which may"
+            f" treat some packets wrongly. {refusal.reasons[0].message} {refusal.reasons[0].remedy or ''}"
+        )
+        situation.record("outdated", message.strip(), deployment=deployment.id, version=old.version)
     return situation.state
 
 

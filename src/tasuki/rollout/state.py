@@ -13,6 +13,7 @@ from tasuki.rollout.hardware.records import Machine, Topology
 from tasuki.rollout.indexed import IndexedTable, differ
 from tasuki.rollout.lifecycle import AdminState
 from tasuki.rollout.retention import name_prefix, to_forget
+from tasuki.split.result import COMPILER_VERSION
 
 KEPT_EVENTS = 4096
 
@@ -87,6 +88,12 @@ class Build:
     banks: tuple[str, ...]
     catalog: str = ""
     lineage: int = 0
+    compiler: int = COMPILER_VERSION
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether it was split by a compiler that has been mended since."""
+        return self.compiler < COMPILER_VERSION
 
 
 @dataclass(frozen=True, eq=False)

@@ -1,4 +1,4 @@
-"""Work that nobody asked for: copies moved off absent switches, better splits, and shorter routes.
+"""Work that nobody asked for: copies moved off absent switches, mended or better splits, and shorter routes.
 
 Each is a new release of the version that is there, and is placed and rehearsed just as an edit is.
 """
@@ -22,6 +22,20 @@ from tasuki.rollout.state import Build, Deployment, Release, State, version_key
 
 _SPLITTERS_FOR_A_SEARCH = 16
 """The search for better splits takes one splitter in so many."""
+_MENDED = "It is split again, since the compiler has been mended."
+
+
+@dataclass(frozen=True, slots=True)
+class _Failures:
+    """How often a deployment has been split again in vain, and when last."""
+
+    count: int
+    last_s: float
+
+    def allow_another(self, situation: Situation) -> bool:
+        wait_s = situation.policy.split_again_after_s * (1 << self.count - 1)
+        return not 0 <= situation.now_s - self.last_s < wait_s
+
 
 _WHY_IT_MOVES = "It moves off switches or links that are dead, blocked, retired or under maintenance."
 
@@ -40,6 +54,7 @@ class Upkeep:
         self._demands: Hashable = None
         self._moves_made: Counter[str] = Counter()
         self._searches = Searches(now().now_s, now().policy)
+        self._splits_again: dict[str, _Failures] = {}
         self._last_shortened_s = now().now_s
         # A new leader would otherwise begin with the same deployments as the last one did.
         self._turn_to_shorten = epoch
@@ -51,7 +66,11 @@ class Upkeep:
             if name not in self._moving and _may_try_moving(situation, name, move):
                 self._moving.add(name)
                 yield _marked(self._moving, name, self._move(situation.state.deployments[name], move))
-        if found := self._next_to_improve(situation):
+        if found := self._next_outdated(situation):
+            deployment, release = found
+            self._improving.add(deployment.id)
+            yield _marked(self._improving, deployment.id, self._split_again(deployment, release))
+        elif found := self._next_to_improve(situation):
             deployment, release = found
             self._improving.add(deployment.id)
             yield _marked(self._improving, deployment.id, self._improve(deployment, release))
@@ -146,6 +165,36 @@ class Upkeep:
         chain = new.build.chain
         return (yield from self._admission.place(deployment.id, chain, decide, move=move, may_wait=may_wait))
 
+    # Splits of an earlier compiler
+
+    def _next_outdated(self, situation: Situation) -> tuple[Deployment, Release] | None:
+        state = situation.state
+        if len(self._improving) >= self._most_searches or state.is_stopped:
+            return None
+        for deployment in state.deployments.values():
+            target = state.release(deployment.target)
+            if target is None or not target.build.is_outdated or deployment.id in self._improving:
+                continue
+            failures = self._splits_again.get(deployment.id)
+            if failures is None or failures.allow_another(situation):
+                return deployment, target
+        return None
+
+    def _split_again(self, deployment: Deployment, old: Release) -> Procedure[None]:
+        """Replace a split that may be wrong. If that would add bytes, or does not fit, say so."""
+        situation = self._now()
+        earlier = self._splits_again.get(deployment.id, _Failures(0, 0.0))
+        # It counts as failed until it has succeeded, so that an error is not repeated at once.
+        self._splits_again[deployment.id] = _Failures(earlier.count + 1, situation.now_s)
+        fit = partial(self._rearrange, deployment, Move(old, situation.switches_to_avoid()), _MENDED)
+        outcome = yield from self._admission.first_split_that_fits(
+            subject_of(situation.state, deployment, old), fit
+        )
+        if isinstance(outcome, Refusal):
+            yield from commit(partial(intent.note_outdated, old=old, refusal=outcome))
+        else:
+            del self._splits_again[deployment.id]
+
     # Better splits
 
     def _next_to_improve(self, situation: Situation) -> tuple[Deployment, Release] | None:
@@ -161,9 +210,10 @@ class Upkeep:
         subject = subject_of(self._now().state, deployment, old)
         job = self._admission.compile_job(subject, limits, situation.policy.improve_search_s)
         compiled = yield from self._admission.compile(replace(job, improve=True, seed=seed), None)
-        if isinstance(compiled, Compiled) and (
-            why := gain(old.chain, compiled.build.chain, situation.policy)
-        ):
+        if isinstance(compiled, Refusal):
+            return
+        why = _MENDED if old.build.is_outdated else gain(old.chain, compiled.build.chain, situation.policy)
+        if why:
             move = Move(old, self._now().switches_to_avoid())
             try:
                 yield from self._rearrange(deployment, move, why, compiled, may_wait=False)

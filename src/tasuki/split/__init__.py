@@ -8,12 +8,23 @@ whole story.
 from tasuki.split.graph import DependencyGraph, Edge, GraphTable, dependency_graph
 from tasuki.split.naming import stable_names
 from tasuki.split.optional import split_with_what_fits, tables_left_out
-from tasuki.split.result import ALL_PASSES, CarriedValue, Limits, Pass, RegisterShape, Segment, Solver, Split
+from tasuki.split.result import (
+    ALL_PASSES,
+    COMPILER_VERSION,
+    CarriedValue,
+    Limits,
+    Pass,
+    RegisterShape,
+    Segment,
+    Solver,
+    Split,
+)
 from tasuki.split.splitter import segment_entries, split
 from tasuki.split.unsupported import with_omissions
 
 __all__ = [
     "ALL_PASSES",
+    "COMPILER_VERSION",
     "CarriedValue",
     "DependencyGraph",
     "Edge",

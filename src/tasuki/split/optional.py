@@ -24,8 +24,9 @@ def split_with_what_fits(
 ) -> tuple[p4.Program, p4.Entries, Split] | Refusal:
     """`load` is given what to do without: whole envelopes, or tables of sessions.
 
-    What `previous` did without is not tried again, so that an edit is split only once. But a session brings
-    back the clones. The tables of sessions that are `needed` are never left out: writes have filled them.
+    `previous` must be a split of this very source. What it did without is not tried again, so that a change
+    of entries needs no new split. But a session brings back the clones. The tables of sessions that are
+    `needed` are never left out: writes have filled them.
     """
     program, entries = load(())
     tables = program.tables()
@@ -48,7 +49,7 @@ def split_with_what_fits(
             return program, entries, replace(found, warnings=tuple(left_out.values()))
         refusal, reason = found, found.reasons[0]
         name = next((name for name in optional if name not in left_out), None)
-        if name is None or (reason.proven and reason.code != "metadata_budget" and not left_out):
+        if name is None or reason.proven:
             return found
         is_stash = name == p4.WHOLE_ENVELOPES
         left_out[name] = (

@@ -88,12 +88,13 @@ def over_budget(cut: WorstCut, limits: Limits) -> Reason:
 
 
 def envelope_over_budget(program: p4.Program, limits: Limits) -> Reason:
+    """Never proven, since a preserved field might be narrowed."""
     needed, available = p4.envelope_bytes(program), limits.carried_budget_bytes
     message = (
         f"A packet takes {needed} bytes to its next pass, and the budget leaves {available} beside the tag."
     )
     remedy = "Preserve fewer fields. A clone from egress also keeps the headers that are not emitted."
-    return Reason("metadata_budget", message, needed, available, proven=True, remedy=remedy)
+    return Reason("metadata_budget", message, needed, available, remedy=remedy)
 
 
 def _described(abstraction: Abstraction, later: Sequence[Part]) -> dict[Term, CarriedValue]:

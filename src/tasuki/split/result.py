@@ -12,26 +12,33 @@ Pass = Literal["rename", "recompute", "repeat", "narrow", "park", "grow", "overl
 ALL_PASSES: frozenset[Pass] = frozenset(get_args(Pass))
 MOST_NAMED_TABLES = 3
 
+COMPILER_VERSION = 1
+"""Raise it with every change that mends what a segment does. All that is deployed is then split again."""
+
 
 @dataclass(frozen=True, slots=True)
 class Limits:
     """Each segment must pack into an empty switch of `model`. The budget leaves out the tag.
 
-    Only a table or an array's tables that cannot fit `model` may have a segment that needs `largest`.
+    Only a table or an array's tables that cannot fit `model` may have a segment that needs one of `larger`.
+    `every_model` are all that the fabric has. A refusal is proven only if it holds against each of them.
     """
 
     model: SwitchModel
     carried_budget_bytes: int
     max_segments: int | None = None
-    largest: SwitchModel | None = None
+    larger: tuple[SwitchModel, ...] = ()
+    every_model: tuple[SwitchModel, ...] = ()
 
     def holds(self, needs: Needs, *, thorough: bool = False) -> bool:
         """Whether a segment with these needs is found to pack into a switch."""
         return not needs.tables or pack(needs, self.model, thorough=thorough) is not None
 
-    def largest_holds(self, needs: Needs) -> bool:
-        """Whether a segment packs into an empty switch of the largest model, where there is one."""
-        return self.largest is not None and pack(needs, self.largest, thorough=True) is not None
+    def any_holds(self, needs: Needs) -> bool:
+        """Whether a segment packs into an empty switch of `model`, or of a larger one."""
+        if self.holds(needs, thorough=True):
+            return True
+        return any(pack(needs, model, thorough=True) is not None for model in self.larger)
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,3 +96,7 @@ class Split:
     envelope_bytes: int = 0
     warnings: tuple[Reason, ...] = ()
     growth_bytes: tuple[int, int] = (0, 0)
+
+    def as_a_hint(self) -> "Split":
+        """Keep only where a search may start, so that no segment of it is used again unchecked."""
+        return Split((), self.carried_bytes, self.memo)

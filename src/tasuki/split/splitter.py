@@ -11,11 +11,12 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import cache, partial
+from typing import TypeVar
 
 import msgspec
 
 from tasuki import p4
-from tasuki.errors import UnsupportedError
+from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Reason, Refusal, needs_of
 from tasuki.split import search
 from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
@@ -30,8 +31,8 @@ from tasuki.split.report import (
     worst_compiled_cut,
     worst_plain_cut,
 )
-from tasuki.split.result import ALL_PASSES, Limits, Pass, Solver, Split
-from tasuki.split.verifier import verify, without_unused_arrays
+from tasuki.split.result import ALL_PASSES, Limits, Pass, Segment, Solver, Split
+from tasuki.split.verifier import verify, verify_segment, without_unused_arrays
 
 _SHARE_NEAR_PREVIOUS = 0.25
 _WRITING_FACTOR = 1.5
@@ -44,6 +45,9 @@ _MISLED_BY_BYTES = 24
 _MOST_TABLES_SEARCHED_TWICE = 250
 _SHARE_WITH_PARKING = 0.55
 
+_LONGEST_MESSAGE = 500
+
+T = TypeVar("T")
 _Segments = tuple[tuple[int, ...], ...]
 
 
@@ -64,6 +68,7 @@ class _Proposal:
     carried_bytes: int
     write: Callable[[], Split]
     explain: Callable[[], WorstCut]
+    replays_the_parser: bool
 
 
 def split(
@@ -77,24 +82,64 @@ def split(
     improve: bool = False,
     solver: Solver = "default",
     passes: Collection[Pass] = ALL_PASSES,
+    try_segment: Callable[[Segment, p4.Program], object] = lambda *_: None,
 ) -> Split | Refusal:
     """A chain of segments that does what the program does, or why none was found.
 
     After `previous` it changes as few segments as it can, unless it is asked to `improve` on it.
+    `try_segment` is given each new segment, also as loaded, and raises `UnsupportedError` to turn it down.
     """
     if (envelope_bytes := p4.envelope_bytes(program)) > limits.carried_budget_bytes:
         return Refusal((envelope_over_budget(program, limits),))
     limits = replace(limits, carried_budget_bytes=limits.carried_budget_bytes - envelope_bytes)
-    found = _split(program, limits, time_limit_s, clock, seed, previous, improve, solver, passes)
+    judge = _Judge(limits, previous, try_segment)
+    found = _split(program, judge, time_limit_s, clock, seed, previous, improve, solver, passes)
     if isinstance(found, Refusal):
         return found
     growth_bytes = p4.least_growth_bytes(program), p4.greatest_growth_bytes(program)
     return replace(found, envelope_bytes=envelope_bytes, growth_bytes=growth_bytes)
 
 
+class _Judge:
+    """Holds the limits against segments as they are written and loaded, and not against any estimate."""
+
+    def __init__(
+        self, limits: Limits, previous: Split | None, try_segment: Callable[[Segment, p4.Program], object]
+    ) -> None:
+        self.limits, self._try_segment = limits, try_segment
+        self._passed = {segment.program for segment in previous.segments} if previous else set()
+
+    def decide(self, proposal: _Proposal | Refusal) -> Split | Refusal:
+        if isinstance(proposal, Refusal):
+            return proposal
+        if proposal.carried_bytes > self.limits.carried_budget_bytes:
+            return Refusal((over_budget(proposal.explain(), self.limits),))
+        written = proposal.write()
+        for number, segment in enumerate(written.segments):
+            if not self.limits.any_holds(segment.needs):
+                message = f"Segment {number} of the best split found was not found to pack into a switch."
+                return Refusal((Reason("stages", message, remedy="Shrink its largest tables."),))
+        return self.loaded(written, replays_the_parser=proposal.replays_the_parser)
+
+    def loaded(self, written: Split, *, replays_the_parser: bool) -> Split | Refusal:
+        """A switch would find a fault only once it has been emptied, and the version acknowledged."""
+        for number, segment in enumerate(written.segments):
+            if segment.program in self._passed:
+                continue
+            try:
+                program = p4.load_segment(segment.program)
+                if reason := verify_segment(program, replays_the_parser=replays_the_parser):
+                    return Refusal((reason,))
+                self._try_segment(segment, program)
+            except (InputError, UnsupportedError) as error:
+                message = f"A switch could not load segment {number} of the best split found: {error}"
+                return Refusal((Reason("unsupported", message, remedy="Shrink or simplify the program."),))
+        return written
+
+
 def _split(
     program: p4.Program,
-    limits: Limits,
+    judge: _Judge,
     time_limit_s: float,
     clock: Callable[[], float],
     seed: int,
@@ -103,55 +148,61 @@ def _split(
     solver: Solver,
     passes: Collection[Pass],
 ) -> Split | Refusal:
-    deadline_s = clock() + time_limit_s
-    if settled := _reserved_names(program) or verify(program) or _unsplit(program, limits, previous):
-        return settled
+    deadline_s, limits = clock() + time_limit_s, judge.limits
+    if refusal := _reserved_names(program) or verify(program):
+        return refusal
+    if whole := _unsplit(program, limits, previous):
+        return judge.loaded(whole, replays_the_parser=False)
     with _collector_paused():
         if solver == "plain":
-            return _decided(limits, _propose_plainly(program, limits))
+            return judge.decide(_propose_plainly(program, limits))
         memo, usual_bytes = _memo_of(previous), previous.carried_bytes if previous and not improve else -1
-        if memo.landmarks and (same := _same_plain_cuts(program, limits, memo.landmarks, usual_bytes)):
-            return same.write()
+        same = _same_plain_cuts(program, limits, memo.landmarks, usual_bytes) if memo.landmarks else None
+        if same and isinstance(kept := judge.decide(same), Split):
+            return kept
         solve = partial(search.solve, limits=limits, clock=clock, seed=seed, solver=solver)
         compiler_for = partial(
             _Compiler, program, solve=solve, left_s=lambda: deadline_s - clock(), improves=improve
         )
-        try:
-            compiled = _propose_compiled(compiler_for, frozenset(passes), memo, limits.carried_budget_bytes)
-        except UnsupportedError as error:
-            compiled = _unsupported(error)
+        compiled = _or_refusal(
+            partial(_propose_compiled, compiler_for, frozenset(passes), memo, limits.carried_budget_bytes)
+        )
         if solver != "default":
-            return _decided(limits, compiled)
-        return _no_worse_than_plain(program, limits, compiled, usual_bytes)
+            return judge.decide(compiled)
+        return _no_worse_than_plain(program, judge, compiled, usual_bytes)
 
 
 def _no_worse_than_plain(
-    program: p4.Program, limits: Limits, compiled: _Proposal | Refusal, usual_bytes: int
+    program: p4.Program, judge: _Judge, compiled: _Proposal | Refusal, usual_bytes: int
 ) -> Split | Refusal:
     """An edit that has added no byte keeps its segments, since the plain split would replace them all."""
-    if isinstance(compiled, _Proposal) and compiled.carried_bytes > max(usual_bytes, _LEAST_PLAIN_BYTES):
-        plain = _propose_plainly(program, limits, below_bytes=compiled.carried_bytes)
-        if isinstance(plain, _Proposal):
-            return _decided(limits, plain)
-    found = _decided(limits, compiled)
-    if isinstance(found, Refusal) and found.reasons[0].code != "metadata_budget":
-        plain = _propose_plainly(program, limits, below_bytes=limits.carried_budget_bytes + 1)
-        return found if isinstance(plain, Refusal) else plain.write()
-    return found
+    budget_bytes = judge.limits.carried_budget_bytes
+
+    def plainly(below_bytes: int) -> Split | Refusal:
+        return judge.decide(_propose_plainly(program, judge.limits, below_bytes))
+
+    is_compared = isinstance(compiled, _Proposal) and compiled.carried_bytes > max(
+        usual_bytes, _LEAST_PLAIN_BYTES
+    )
+    if is_compared:
+        plain = plainly(below_bytes=int(_bytes_of(compiled)))
+        if isinstance(plain, Split) or plain.reasons[0].code == "metadata_budget":
+            return plain
+    found = _or_refusal(partial(judge.decide, compiled))
+    if isinstance(found, Split) or (is_compared and found.reasons[0].code == "metadata_budget"):
+        return found
+    plain = plainly(below_bytes=budget_bytes + 1)
+    return plain if isinstance(plain, Split) else found
 
 
-def _decided(limits: Limits, proposal: _Proposal | Refusal) -> Split | Refusal:
-    """The limits are held against the segments as they are written, and not against any estimate."""
-    if isinstance(proposal, Refusal):
-        return proposal
-    if proposal.carried_bytes > limits.carried_budget_bytes:
-        return Refusal((over_budget(proposal.explain(), limits),))
-    written = proposal.write()
-    for number, segment in enumerate(written.segments):
-        if not limits.holds(segment.needs, thorough=True) and not limits.largest_holds(segment.needs):
-            message = f"Segment {number} of the best split found was not found to pack into a switch."
-            return Refusal((Reason("stages", message, remedy="Shrink its largest tables."),))
-    return written
+def _or_refusal(compile_cleverly: Callable[[], T | Refusal]) -> T | Refusal:
+    """Whatever goes wrong in the compiler is only a refusal, so that the plain split still has its turn."""
+    try:
+        return compile_cleverly()
+    except UnsupportedError as error:
+        return _unsupported(error)
+    except Exception as error:
+        return Refusal((Reason("internal_error", f"The splitter failed with {error!r}."[:_LONGEST_MESSAGE]),))
 
 
 def _propose_compiled(
@@ -234,6 +285,7 @@ class _Compiler:
             solution.carried_bytes,
             lambda: replace(compiled_split(abstraction, best), memo=stored),
             lambda: worst_compiled_cut(abstraction, best),
+            replays_the_parser=True,
         )
 
     def _measure(self, solution: search.Solution) -> int:
@@ -283,6 +335,7 @@ def _plain_proposal(plain: PlainSplitter, places: list[int]) -> _Proposal:
         max((plain.cuts[place].bytes for place in places), default=0),
         lambda: replace(plain_split(plain, places), memo=stored),
         lambda: worst_plain_cut(plain, places),
+        replays_the_parser=False,
     )
 
 
@@ -326,7 +379,7 @@ def _reserved_names(program: p4.Program) -> Refusal | None:
 
 def _unsplit(program: p4.Program, limits: Limits, previous: Split | None) -> Split | None:
     """A program that fits one switch runs as it was written. A tight fit is worth one thorough look."""
-    if not limits.holds(needs_of(program), thorough=previous is None or len(previous.segments) == 1):
+    if not limits.holds(needs_of(program), thorough=previous is None or len(previous.segments) <= 1):
         return None
     return Split((segment_of(without_unused_arrays(program)),), 0)
 

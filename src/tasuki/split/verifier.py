@@ -9,15 +9,33 @@ from dataclasses import replace
 from tasuki import p4
 from tasuki.fabric import Reason, Refusal
 from tasuki.p4.limits import MAX_PACKET_OPERATIONS
-from tasuki.p4.work import worst_case
+from tasuki.p4.work import FRAME_BYTES, may_time_out, worst_case
+from tasuki.split.parsing import MOST_LOG_BYTES, state_steered_by
 
 _MOST_SUBJECTS = 8
 
 
 def verify(program: p4.Program) -> Refusal | None:
-    """Gives every reason why no switch may run the program, however it is split. None if there is none."""
-    reasons = (*_arrays_in_the_parser(program), *_too_much_work(program))
+    """Gives every reason why no switch may run the program, however it is split. None if there is none.
+
+    None is proven: the count is a bound, and may charge for a path that no packet takes.
+    """
+    reasons = (*_arrays_in_the_parser(program), *_too_much_work(program), *_clones_parsed_otherwise(program))
     return Refusal(reasons) if reasons else None
+
+
+def verify_segment(segment: p4.Program, *, replays_the_parser: bool) -> Reason | None:
+    """Say why no switch may run a segment, although its source passed. A switch runs only the segments.
+
+    One that replays the source's parser takes more steps for each round of a loop, and so must be known never
+    to reach ParserTimeout before its log is full.
+    """
+    for reason in _too_much_work(segment):
+        return replace(reason, message=f"Once the program is split: {reason.message}")
+    if replays_the_parser and may_time_out(segment, FRAME_BYTES + MOST_LOG_BYTES):
+        message = "Once the program is split, its parser could time out where the source's does not."
+        return Reason("unsupported", message, remedy="Have each round of its loop extract more.")
+    return None
 
 
 def without_unused_arrays(program: p4.Program) -> p4.Program:
@@ -40,9 +58,35 @@ def _arrays_in_the_parser(program: p4.Program) -> Iterator[Reason]:
             "unsupported",
             f"Parser state {users[name]} uses the {program.arrays[name].kind} {name}, and no table does. "
             "A switch keeps its arrays in its tables' stages.",
-            proven=True,
             subjects=(name,),
             remedy="Use it in an action instead.",
+        )
+
+
+def _clones_parsed_otherwise(program: p4.Program) -> Iterator[Reason]:
+    """An ingress clone takes the headers of the pass that made it, and simple_switch would parse it anew.
+
+    It would do so with the port by which the packet first came, and without what a later pass has preserved.
+    The two differ only if the parser goes by those.
+    """
+    sessions = program.tables().get(p4.INGRESS_SESSIONS)
+    if sessions is None:
+        return
+    differing: set[p4.Field] = set()
+    own_states = []
+    for state in program.parser.states.values():
+        if not p4.is_added(state.name):
+            own_states.append(state)
+        elif p4.Assign(p4.INGRESS_PORT, p4.Const(0)) in state.steps:
+            differing.update(step.target for step in state.steps if isinstance(step, p4.Assign))
+    differing = {field for field in differing - {p4.PACKET_LENGTH} if not p4.is_added(field.header)}
+    if differing and (steered := state_steered_by(differing, own_states, program)):
+        yield Reason(
+            "unsupported",
+            f"A packet that is resubmitted or recirculated cannot be cloned in ingress ({sessions.source}),"
+            f" since parser state {steered} goes by its port, its instance type or a preserved field.",
+            subjects=(steered,),
+            remedy="Clone in egress, or make that choice in a control.",
         )
 
 
@@ -58,7 +102,6 @@ def _too_much_work(program: p4.Program) -> Iterator[Reason]:
         f"The dearest place takes {dearest.operations:,}: {dearest.description}.",
         needed=operations,
         available=MAX_PACKET_OPERATIONS,
-        proven=True,
         subjects=dearest.names[:_MOST_SUBJECTS],
         remedy="Do less there. A parser's loop costs least if each round extracts into a header stack.",
     )

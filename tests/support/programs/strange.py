@@ -24,6 +24,12 @@ def strange_program(seed: int) -> p4.Program:
     return _Draw(Random(seed)).program()
 
 
+def _sometimes_negative(argument: int, parameter: p4.Parameter) -> int:
+    """Go by the argument's own bits, so that a seed draws the rest of its program as it always has."""
+    is_negative = argument >> parameter.bits - 1 and argument & 1
+    return argument - (1 << parameter.bits) if is_negative else argument
+
+
 class _Draw:
     def __init__(self, random: Random) -> None:
         self._random = random
@@ -193,6 +199,9 @@ class _Draw:
         keys = tuple(self._key(field) for field in random.sample(self._keys, random.randint(0, 3)))
         actions = tuple(self._action(f"do{i}") for i in range(random.randint(1, 3)))
         default = p4.Call("do0", tuple(random.getrandbits(p.bits) for p in actions[0].parameters))
+        default = replace(
+            default, arguments=tuple(map(_sometimes_negative, default.arguments, actions[0].parameters))
+        )
         by_action = p4.ByAction(tuple((a.name, random.choice(onward)) for a in actions), onward[-1])
         return p4.Table(
             name,

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 
 from tasuki import api
 from tasuki.control.views.fabric import reasons
+from tasuki.fabric import Reason
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS
 from tasuki.rollout import (
     Damage,
@@ -71,7 +72,9 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         drops=_dropped(packets),
         register_losses=state.totals.get(shown.id, Totals()).register_losses,
         stranded=reasons(current.routing.stranded if current else ()),
-        warnings=reasons((*target.chain.warnings, *target.placement.warnings, *shown.stuck)),
+        warnings=reasons(
+            (*target.chain.warnings, *target.placement.warnings, *shown.stuck, *_outdated(state, shown))
+        ),
     )
 
 
@@ -81,6 +84,17 @@ def _may_serve(state: State, shown: Deployment) -> Iterator[Release]:
     for generation in state.generations_of(shown.id) if shown.live_version != shown.version else ():
         if release := state.release(generation.release):
             yield release
+
+
+def _outdated(state: State, shown: Deployment) -> list[Reason]:
+    """Warn for as long as packets may meet a split that an earlier compiler made."""
+    versions = sorted({release.version for release in state.releases_of(shown) if release.build.is_outdated})
+    message = (
+        "Version {} was split by an earlier compiler, and may treat some packets wrongly. It is split again,"
+        " unless a pause holds it, or it would add more bytes or no longer fit. Its events say which."
+    )
+    remedy = "If this lasts, resume it or apply it again with --force."
+    return [Reason("outdated_split", message.format(version), remedy=remedy) for version in versions]
 
 
 def _dropped(packets: Counter[str]) -> dict[str, int]:

@@ -11,13 +11,14 @@ code from the first use of an array to its last is a *zone*, which packets go th
 import enum
 import struct
 from array import array
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from tasuki.emulator.engine._native import LANES
 from tasuki.emulator.engine.memory import WORD_BITS
 from tasuki.errors import UnsupportedError
+from tasuki.p4.limits import MAX_PACKET_OPERATIONS
 
 SLOT_COUNT = 1 << 16
 NO_PORT = 0xFFFF
@@ -29,6 +30,10 @@ FIRST_ARGUMENT = 32_768
 _FIRST_TEMPORARY = 36_864
 FIRST_CONSTANT = 45_056
 _MAX_INSTRUCTIONS = 1 << 24
+MAX_PACKET_INSTRUCTIONS = 4 * MAX_PACKET_OPERATIONS
+"""`p4.work` counts a program's operations from its text. This bounds what they really compile to."""
+
+T = TypeVar("T")
 
 
 class Opcode(enum.IntEnum):
@@ -100,7 +105,10 @@ class Label:
 
 
 class Assembler:
-    """Collects instructions, and hands out slots. Variables start each packet as 0."""
+    """Collects instructions, and hands out slots. Variables start each packet as 0.
+
+    `effort` is the most instructions that one packet can run of those emitted since `take_effort`.
+    """
 
     def __init__(self) -> None:
         self.constants = array("Q")
@@ -112,6 +120,20 @@ class Assembler:
         self._constant_slots: dict[tuple[int, ...], int] = {(0,) * LANES: ZERO}
         self._next_temporary = _FIRST_TEMPORARY
         self._placed_at = 0
+        self.effort = 0
+
+    def take_effort(self) -> int:
+        effort, self.effort = self.effort, 0
+        return effort
+
+    def only_one_of(self, alternatives: Iterable[T]) -> Iterator[T]:
+        """Yield alternatives of which a packet runs one at most, so that only the dearest adds effort."""
+        before = dearest = self.effort
+        for alternative in alternatives:
+            self.effort = before
+            yield alternative
+            dearest = max(dearest, self.effort)
+        self.effort = dearest
 
     def variables(self, count: int = 1) -> int:
         first = self.variable_count
@@ -148,12 +170,17 @@ class Assembler:
             _within(FIRST_CONSTANT + len(self.constants) // LANES, SLOT_COUNT, "constants")
         return self._constant_slots[words]
 
-    def escape(self, function: Escape) -> int:
+    def escape(self, function: Escape, effort: int) -> int:
+        """`effort` stands for the call's time, where `p4.work` cannot know that from the program's text."""
+        self.effort += effort
         self.escapes.append(function)
         return _within(len(self.escapes), SLOT_COUNT, "operations on wide values") - 1
 
     def emit(self, opcode: Opcode, d: int = 0, a: int = 0, b: int = 0, bits: int = WORD_BITS) -> int:
         """Returns d, so that a result can be used at once."""
+        self.effort += 1
+        if self.effort > MAX_PACKET_INSTRUCTIONS:
+            check_effort(self.effort)
         self._code.append(opcode | (WORD_BITS - bits) << 8 | d << 16 | a << 32 | b << 48)
         return d
 
@@ -206,6 +233,10 @@ def _merged(spans: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
             start, end = merged[-1][0], max(end, merged.pop()[1])
         merged.append((start, end))
     return merged
+
+
+def check_effort(instructions: int) -> None:
+    _within(instructions, MAX_PACKET_INSTRUCTIONS, "instructions for one packet")
 
 
 def _within(used: int, limit: int, what: str) -> int:

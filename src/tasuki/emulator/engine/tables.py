@@ -26,6 +26,23 @@ from tasuki.p4 import Call, Entries, Entry, Masked, Table, is_added, row_id
 _HALF_WORD_MASK = (1 << 32) - 1
 
 
+class Argument(NamedTuple):
+    """How a row holds an argument. One that may be negative has a sign bit above its parameter's bits."""
+
+    bits: int
+    signed: bool
+
+
+def arguments_of(table: Table) -> dict[str, tuple[Argument, ...]]:
+    """Return how the table's rows hold the arguments of each action."""
+    signed, arguments = table.signed_parameters(), {}
+    for action in table.actions:
+        signs = [(action.name, position) in signed for position in range(len(action.parameters))]
+        pairs = zip(action.parameters, signs, strict=True)
+        arguments[action.name] = tuple(Argument(parameter.bits + sign, sign) for parameter, sign in pairs)
+    return arguments
+
+
 class Shape(NamedTuple):
     """A table's widths. Its key is `masked_words` and then `range_words`."""
 
@@ -55,7 +72,7 @@ class RowFormat:
     branches: Mapping[tuple[str | None, bool], int]  # by action and hit
     dispatches: bool
     call_words: int
-    parameter_bits: Mapping[str, tuple[int, ...]]
+    arguments: Mapping[str, tuple[Argument, ...]]
     default: Call | None
     has_priorities: bool
     has_selector: bool
@@ -73,9 +90,7 @@ class RowFormat:
             branches,
             dispatches=any(branches.values()),
             call_words=call_words,
-            parameter_bits={
-                a.name: tuple(parameter.bits for parameter in a.parameters) for a in table.actions
-            },
+            arguments=arguments_of(table),
             default=table.default,
             has_priorities=table.has_priorities,
             has_selector=table.selector is not None,
@@ -112,11 +127,11 @@ class RowFormat:
 
     def can_hold(self, calls: Sequence[Call]) -> bool:
         for call in calls:
-            widths = self.parameter_bits.get(call.action)
-            if widths is None or len(widths) != len(call.arguments):
+            forms = self.arguments.get(call.action)
+            if forms is None or len(forms) != len(call.arguments):
                 return False
-            for argument, bits in zip(call.arguments, widths, strict=True):
-                if argument >> bits:
+            for argument, (bits, signed) in zip(call.arguments, forms, strict=True):
+                if argument >> bits - signed:
                     return False
         return bool(calls)
 
@@ -125,8 +140,8 @@ class RowFormat:
         if self.dispatches:
             data, position = self.branches[call.action if call else None, hit], WORD_BITS
         if call:
-            for bits, argument in zip(self.parameter_bits[call.action], call.arguments, strict=True):
-                data |= argument << position
+            for (bits, signed), argument in zip(self.arguments[call.action], call.arguments, strict=True):
+                data |= (argument % (1 << bits) if signed else argument) << position
                 position += words_for(bits) * WORD_BITS
         return data
 

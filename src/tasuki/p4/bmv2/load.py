@@ -3,6 +3,7 @@
 from collections.abc import Container, Mapping
 
 from tasuki.errors import InputError, UnsupportedError
+from tasuki.p4.arrival import counting_own_bytes
 from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.externs import Externs
 from tasuki.p4.bmv2.operands import Scope
@@ -31,6 +32,7 @@ from tasuki.p4.program import (
     Program,
     is_added,
 )
+from tasuki.p4.replication.envelopes import envelope_bytes
 from tasuki.p4.replication.rewriting import FieldLists, makes_copies, rewrite_replication
 from tasuki.p4.settings import Settings, read_settings
 from tasuki.p4.statements import Calculation, Learn, Literal
@@ -57,7 +59,8 @@ def load_program(
         program = rewrite_meters(program, units)
         if settings.digests:
             program = rewrite_digests(program, learn_lists, sorted(settings.digests))
-        return rewrite_replication(program, field_lists, without)
+        program = rewrite_replication(program, field_lists, without)
+        return counting_own_bytes(program) if envelope_bytes(program) else program
 
 
 def load_segment(document: Document) -> Program:

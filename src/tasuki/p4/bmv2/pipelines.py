@@ -192,7 +192,13 @@ def _call(raw: schema.Call, actions: Mapping[int, Action]) -> Call:
         raise InputError(
             f"{action.name!r} takes {len(action.parameters)} arguments, and has {len(raw.action_data)}"
         )
-    return Call(action.name, tuple(map(hexadecimal, raw.action_data)))
+    arguments = tuple(map(hexadecimal, raw.action_data))
+    for parameter, argument in zip(action.parameters, arguments, strict=True):
+        needed_bits = argument.bit_length() if argument >= 0 else (~argument).bit_length() + 1
+        if needed_bits > parameter.bits:
+            place = f"{action.name!r}: parameter {shown(parameter.name)}"
+            raise InputError(f"{place}: {shown(argument)} does not fit in {parameter.bits} bits")
+    return Call(action.name, arguments)
 
 
 def _const_match(raw: schema.Match, key: Key, bits: int) -> Match:

@@ -8,7 +8,7 @@ from tasuki.p4.expressions import Const, Expression, Field, LastField, Lookahead
 from tasuki.p4.hashes import HASHES
 from tasuki.p4.interpreter.state import State
 from tasuki.p4.interpreter.values import apply_operator, stored
-from tasuki.p4.program import DROP_PORT, EGRESS_SPEC, MCAST_GRP, Key, Program
+from tasuki.p4.program import COUNTED_BYTES, DROP_PORT, EGRESS_SPEC, MCAST_GRP, Key, Program
 from tasuki.p4.statements import (
     Assign,
     Calculation,
@@ -75,6 +75,10 @@ class Packet:
     def put_intrinsic(self, name: str, value: int) -> None:
         if field := self.program.intrinsic(name):
             self.put(field, value)
+
+    def counted_bytes(self) -> int:
+        field = self.program.intrinsic(COUNTED_BYTES)
+        return self.unsigned(field) % _WORD_64 if field else len(self.frame)
 
     def width(self, field: Field) -> int:
         kind = self.program.type_of(field)
@@ -200,9 +204,9 @@ class Packet:
                 cells = self._state.registers.setdefault(array.name, {})
                 cells[index] = self.evaluate(value, arguments) % (1 << array.bits)
             case Count():
-                self._state.count((array.name, index), len(self.frame))
+                self._state.count((array.name, index), self.counted_bytes())
             case Meter(target):
-                self._state.count((array.name, index), len(self.frame))
+                self._state.count((array.name, index), self.counted_bytes())
                 self.put(target, GREEN)
 
     def _edit_headers(self, statement: SetValid | SetInvalid | CopyHeader | CopyStack | ShiftStack) -> None:

@@ -222,9 +222,9 @@ class Interpreter:
             call = entry.calls[packet.calculate(table.selector) % len(entry.calls) if table.selector else 0]
             cell = row_id(entry.match, entry.priority) if table.direct_counter or table.direct_meter else 0
             if table.direct_counter is not None:
-                self.state.count((table.direct_counter, cell), len(packet.frame))
+                self.state.count((table.direct_counter, cell), packet.counted_bytes())
             if table.direct_meter:
-                self.state.count((table.direct_meter.name, cell), len(packet.frame))
+                self.state.count((table.direct_meter.name, cell), packet.counted_bytes())
                 packet.put(table.direct_meter.target, cell if table.direct_meter.gives_row_id else GREEN)
         if call:
             packet.run(table.action(call.action).body, call.arguments)

@@ -19,7 +19,7 @@ from tasuki.p4.metering.rates import (
     RATES_PREFIX,
     UNLIMITED,
 )
-from tasuki.p4.program import Action, Array, Key, Parameter, Table
+from tasuki.p4.program import Action, Array, FieldType, Key, Parameter, Table
 from tasuki.p4.statements import Assign, ReadRegister, Statement, WriteRegister
 
 _GREEN, _YELLOW, _RED = 0, 1, 2
@@ -51,13 +51,13 @@ class Buckets:
         cell_bits = _CELL_BITS + _OWNER_BITS * is_direct
         self.register = Array(f"{METER_PREFIX}_buckets.{meter.name}", "register", meter.size, cell_bits)
         self.header = f"{METER_PREFIX}.{meter.name}"
-        self.field_bits: dict[str, int] = {}
+        self.fields: dict[str, FieldType] = {}
         self.index = self.field("index", ROW_ID_BITS if is_direct else INDEX_BITS)
         self.colour = self.field("colour", _RED.bit_length())
 
-    def field(self, name: str, bits: int) -> Field:
+    def field(self, name: str, bits: int, *, signed: bool = False) -> Field:
         """Add a field to the meter's metadata."""
-        self.field_bits[name] = bits
+        self.fields[name] = FieldType(bits, signed)
         return Field(self.header, name)
 
     def table(self, now_us: Field, units: Expression) -> Table:

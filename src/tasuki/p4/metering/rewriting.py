@@ -24,7 +24,6 @@ from tasuki.p4.program import (
     Action,
     Array,
     DirectMeter,
-    FieldType,
     Header,
     Pipeline,
     Program,
@@ -68,7 +67,7 @@ def _with_rates(program: Program, meter: str, units: Expression) -> Program:
         program = replace(program, ingress=_around(table, halves, rates, program.ingress, buckets))
     else:
         program = replace(program, egress=_around(table, halves, rates, program.egress, buckets))
-    fields = {name: FieldType(bits) for name, bits in buckets.field_bits.items()}
+    fields = buckets.fields
     others = {name: array for name, array in program.arrays.items() if name != meter}
     return replace(
         program,
@@ -129,7 +128,7 @@ def _around(
 
 def _cut_actions(table: Table, buckets: Buckets, program: Program) -> dict[str, _Halves]:
     """Return what each action that runs the meter does before that, and what it does afterwards."""
-    halves = {}
+    halves, signed = {}, table.signed_parameters()
     for number, action in enumerate(table.actions, 1):
         if buckets.is_direct and table.direct_meter:
             cut = _cut_before_colour(action, table.direct_meter.target, buckets, program)
@@ -137,7 +136,7 @@ def _cut_actions(table: Table, buckets: Buckets, program: Program) -> dict[str, 
             cut = _cut_at_meter(action, buckets)
         else:
             continue
-        halves[action.name] = _with_arguments_saved(cut, action, number, buckets)
+        halves[action.name] = _with_arguments_saved(cut, action, number, buckets, signed)
     return halves
 
 
@@ -175,15 +174,19 @@ def _cut_before_colour(action: Action, target: Field, buckets: Buckets, program:
     return list(action.body[:position]), [colouring, *action.body[position:]]
 
 
-def _with_arguments_saved(halves: _Halves, action: Action, number: int, buckets: Buckets) -> _Halves:
+def _with_arguments_saved(
+    halves: _Halves, action: Action, number: int, buckets: Buckets, signed: set[tuple[str, int]]
+) -> _Halves:
     """Have the first half put the arguments that the second needs in fields."""
     first, second = halves
     saved: dict[Param, Field] = {}
 
     def without_arguments(part: Expression) -> Expression:
         if isinstance(part, Param):
-            bits = action.parameters[part.index].bits
-            return saved.setdefault(part, buckets.field(f"argument_{number}_{part.index}", bits))
+            has_sign = (action.name, part.index) in signed
+            bits = action.parameters[part.index].bits + has_sign
+            field = buckets.field(f"argument_{number}_{part.index}", bits, signed=has_sign)
+            return saved.setdefault(part, field)
         return part
 
     second = [rewrite_statement(statement, without_arguments) for statement in second]

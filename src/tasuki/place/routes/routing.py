@@ -69,6 +69,7 @@ def lay_primary(
     previous: Placed | None,
     serving: Placed | None,
     given: Sequence[EcmpPath] = (),
+    without_bypasses: frozenset[str] = frozenset(),
 ) -> Routing:
     """Routes a new placement within `max_hops`, so that it fits beside the `serving` version.
 
@@ -83,7 +84,7 @@ def lay_primary(
         before[port] = larger_load(load, before.get(port, {}))
     draft = _Draft(view, chain, hosts, occupancy, {})
     draft.lay(given, known=known, before=before, max_hops=chain.service.max_hops)
-    return draft.finish(Outage(), ())
+    return draft.finish(Outage(), (), without_bypasses=without_bypasses)
 
 
 class _Draft:

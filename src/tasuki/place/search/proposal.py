@@ -42,23 +42,42 @@ def propose(
         # Paths keep off these two where they can, and take them where they must.
         held = site.contest.held
         occupancy = occupancy.plus(Occupancy(spare_load=held.load, route_entries=held.route_entries))
+    usual_occupancy, full = occupancy, set[str]()
     for _ in range(_TRIES_FOR_ENTRIES):
         found = _route(site, view, copies, occupancy, effort, given)
         if isinstance(found, Placement) or any(reason.code != "route_entries" for reason in found.reasons):
-            break
+            return found
+        full.update(found.missing_entries())
         # Bypasses took entries that later paths could not do without. They do not if those seem taken.
         occupancy = occupancy.plus(Occupancy(route_entries=found.missing_entries()))
-    return found
+    if chain.service.copies > 1:
+        return found
+    # A single copy is promised no backup, so a switch that only a bypass crosses must not cost it its place.
+    unprotected = _route(site, view, copies, usual_occupancy, effort, given, without_bypasses=frozenset(full))
+    return unprotected if isinstance(unprotected, Placement) else found
 
 
 def _route(
-    site: Site, view: View, copies: Copies, occupancy: Occupancy, effort: Effort, given: Sequence[EcmpPath]
+    site: Site,
+    view: View,
+    copies: Copies,
+    occupancy: Occupancy,
+    effort: Effort,
+    given: Sequence[EcmpPath],
+    without_bypasses: frozenset[str] = frozenset(),
 ) -> Placement | Faults:
     """Routes as if `occupancy` were taken, and checks the result against what really is."""
     chain, fabric = site.chain, site.network.fabric
     hosts = tuple(tuple(copy.switch for copy in row) for row in copies)
     routing = lay_primary(
-        view, chain, hosts, occupancy, previous=site.previous, serving=site.serving, given=given
+        view,
+        chain,
+        hosts,
+        occupancy,
+        previous=site.previous,
+        serving=site.serving,
+        given=given,
+        without_bypasses=without_bypasses,
     )
     effort.spend(_MS_PER_ENTRY * sum(map(len, routing.entries.values())))
     if routing.stranded:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, replace
 from tasuki import p4
 from tasuki.split.dataflow.actions import EXITED, ActionRun, Fields, Ledger, Results
 from tasuki.split.dataflow.model import Step, Unit
-from tasuki.split.dataflow.terms import Term, all_bits
+from tasuki.split.dataflow.terms import UNBOUNDED, Term, all_bits
 
 _Outcome = tuple[frozenset[tuple[p4.Field, Term]], str | None]
 
@@ -52,13 +52,20 @@ class _Applying:
                 ones &= before.ones | 3
             self._meter = (results.get(target, 0, ones), before)
         self._runs: dict[str | None, ActionRun] = {}
+        signed = table.signed_parameters()
         for action in [*([] if table.default else [None]), *table.actions]:
-            parameters = action.parameters if action else ()
-            given = arguments or [at.terms.param(i, p.bits) for i, p in enumerate(parameters)]
+            given = arguments or (self._parameters(action, signed) if action else [])
             run = self._runs[action.name if action else None] = ActionRun(at, results, ledger, given)
             if self._meter and table.direct_meter:
                 run.write(table.direct_meter.target, self._meter[0])
             run.run(action.body if action else ())
+
+    def _parameters(self, action: p4.Action, signed: set[tuple[str, int]]) -> list[Term]:
+        """A negative argument has every high bit set, so nothing may be folded on its parameter's width."""
+        return [
+            self._terms.param(i, UNBOUNDED if (action.name, i) in signed else all_bits(parameter.bits))
+            for i, parameter in enumerate(action.parameters)
+        ]
 
     def finish(self, guard: Term) -> Applied:
         table, terms = self._table, self._terms

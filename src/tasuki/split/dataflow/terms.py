@@ -140,9 +140,9 @@ class Terms:
             term.value, term.choices, term.portable = value, frozenset({value}), value >= 0
         return term
 
-    def param(self, position: int, bits: int) -> Term:
-        if (term := self._known.get(("param", position, bits))) is None:
-            term = self._known["param", position, bits] = self.leaf("param", all_bits(bits))
+    def param(self, position: int, ones: int) -> Term:
+        if (term := self._known.get(("param", position, ones))) is None:
+            term = self._known["param", position, ones] = self.leaf("param", ones)
             term.value, term.has_params, term.portable = position, True, False
         return term
 

@@ -28,5 +28,11 @@ def depart(flow: Dataflow, values: Values, scratch: Scratch) -> list[Item]:
         if kind.varbit:
             value, filling = values.varbit(value, kind)
             reading += filling
-        writing.append(p4.Assign(field, p4.op("two_comp_mod", value, kind.bits) if kind.signed else value))
+        writing.append(p4.Assign(field, _signed(value, kind.bits) if kind.signed else value))
     return reading + writing
+
+
+def _signed(value: p4.Expression, bits: int) -> p4.Expression:
+    """Read bits as two's complement. `two_comp_mod` is not glue, and would take a stage nobody counted."""
+    negative = p4.op("|", value, -1 << bits)
+    return p4.op("?", p4.op("&", value, 1 << bits - 1), negative, p4.op("&", value, (1 << bits) - 1))

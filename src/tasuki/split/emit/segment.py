@@ -15,7 +15,15 @@ from tasuki.split.emit.departure import depart
 from tasuki.split.emit.link import Receiver, Sender
 from tasuki.split.emit.units import UnitWriter
 from tasuki.split.emit.values import LOCALS, ZERO, Scratch, Values
-from tasuki.split.parsing import CHOICES, PREFIX, SWITCH_HEADERS, Choice, checksum_fields, overran_skip
+from tasuki.split.parsing import (
+    CHOICES,
+    PREFIX,
+    SWITCH_HEADERS,
+    Choice,
+    checksum_fields,
+    overran_skip,
+    read_while_absent,
+)
 
 _START = f"{PREFIX}start"
 
@@ -92,8 +100,8 @@ class _Writer:
     def _parser(self) -> p4.Parser:
         wire = self._flow.wire
         steps = self._sender.first_steps() if self._sender else []
-        for name in sorted(name for name in wire.edited if not wire.headers[name].metadata):
-            steps += [p4.SetValid(name), p4.SetInvalid(name)]  # clears what an earlier packet left
+        for name in self._headers_to_clear():
+            steps += [p4.SetValid(name), p4.SetInvalid(name)]
         states = [p4.ParserState(_START, tuple(steps), default=wire.parser.start)] if steps else []
         start = _START if steps else wire.parser.start
         checked = {
@@ -103,6 +111,17 @@ class _Writer:
         first = self._receiver.first_states(start, fix_length=fix_length)
         states += [*first, *map(self._receiver.restoring, self._source_states())]
         return p4.Parser(first[0].name if first else start, {state.name: state for state in states})
+
+    def _headers_to_clear(self) -> list[str]:
+        """List those that may be read while invalid, since simple_switch leaves an earlier packet's values.
+
+        Segments would otherwise disagree about how a frame parses. And to copy a stale varbit kills it.
+        """
+        flow = self._flow
+        names = {*flow.wire.edited, *read_while_absent(flow.wire, self._source)}
+        if copies := [header.name for header in self._scratch.headers.values() if header.has_varbit]:
+            names.update(field.header for field in flow.parsed.varbits)
+        return [*sorted(name for name in names if not flow.wire.headers[name].metadata), *copies]
 
     def _source_states(self) -> Iterator[p4.ParserState]:
         """They follow the choices that came with the packet, and note those that are to go on with it."""

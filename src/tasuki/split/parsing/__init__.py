@@ -1,8 +1,9 @@
 """Makes a program's parser fit to be run by every segment, and says what it proves. Start at `wire.py`."""
 
 from tasuki.split.parsing.constants import Constants, parser_constants
-from tasuki.split.parsing.facts import Context, ParserFacts, parser_facts
+from tasuki.split.parsing.facts import Context, ParserFacts, parser_facts, read_while_absent, state_steered_by
 from tasuki.split.parsing.lengths import PARSED_BYTES, noting_lengths, varbit_bits
+from tasuki.split.parsing.loops import MOST_LOG_BYTES
 from tasuki.split.parsing.replay import CHOICES, Choice
 from tasuki.split.parsing.stacks import without_stacks
 from tasuki.split.parsing.steps import (
@@ -17,6 +18,7 @@ from tasuki.split.parsing.wire import WireFormat, overran_skip, wire_format
 
 __all__ = [
     "CHOICES",
+    "MOST_LOG_BYTES",
     "PARSED_BYTES",
     "PREFIX",
     "SWITCH_HEADERS",
@@ -31,6 +33,8 @@ __all__ = [
     "overran_skip",
     "parser_constants",
     "parser_facts",
+    "read_while_absent",
+    "state_steered_by",
     "step_reads",
     "step_writes",
     "varbit_bits",

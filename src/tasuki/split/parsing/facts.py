@@ -1,11 +1,18 @@
 """What the parser reads and writes, and what it proves about the headers that it extracts."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from tasuki import p4
 from tasuki.split.parsing.replay import Choice, choices_by_field
-from tasuki.split.parsing.steps import SWITCH_HEADERS, following, step_expressions, step_reads, step_writes
+from tasuki.split.parsing.steps import (
+    PREFIX,
+    SWITCH_HEADERS,
+    following,
+    step_expressions,
+    step_reads,
+    step_writes,
+)
 from tasuki.split.parsing.wire import WireFormat
 
 _WHOLE_FRAME_BITS = 8 << 16
@@ -94,6 +101,49 @@ def parser_facts(program: p4.Program, wire: WireFormat) -> ParserFacts:
         tuple(restored),
         frozenset(first_only),
     )
+
+
+def read_while_absent(wire: WireFormat, program: p4.Program) -> set[str]:
+    """Return the source's headers of which the parser may read a field before it has extracted them."""
+    program, found = replace(program, headers=wire.headers), set[str]()
+    surely_extracted = {wire.parser.start: frozenset[str]()}
+    pending = [wire.parser.start]
+    while pending:
+        state = wire.parser.states[pending.pop()]
+        present, read = set(surely_extracted[state.name]), set[p4.Field]()
+        for step in state.steps:
+            read.update(field for field in step_reads(step, program) if field.header not in present)
+            if isinstance(step, p4.Extract):
+                present.add(step.header)
+            elif isinstance(step, p4.CopyHeader) and step.source in present:
+                present.add(step.target)
+        read.update(key for key in state.keys if isinstance(key, p4.Field) and key.header not in present)
+        found.update(field.header for field in read if field.name != p4.VALID)
+        for later in following(state):
+            narrowed = frozenset(present.intersection(surely_extracted.get(later, present)))
+            if narrowed != surely_extracted.get(later):
+                surely_extracted[later] = narrowed
+                pending.append(later)
+    return {name for name in found if not name.startswith(PREFIX)}
+
+
+def state_steered_by(
+    fields: set[p4.Field], states: Sequence[p4.ParserState], program: p4.Program
+) -> str | None:
+    """Name a state in which these fields may decide, however indirectly, what becomes of the headers."""
+    flows = {
+        s.name: [(step_reads(step, program), step_writes(step, program)) for step in s.steps] for s in states
+    }
+    sources = _sources(flow for own in flows.values() for flow in own)
+    derived = fields | {field for field, made_of in sources.items() if not made_of.isdisjoint(fields)}
+    for state in states:
+        deciding = {key for key in state.keys if isinstance(key, p4.Field)}
+        for reads, writes in flows[state.name]:
+            if not writes or not all(program.headers[field.header].metadata for field in writes):
+                deciding |= reads
+        if not deciding.isdisjoint(derived):
+            return state.name
+    return None
 
 
 def _sources(flows: Iterable[tuple[set[p4.Field], set[p4.Field]]]) -> dict[p4.Field, set[p4.Field]]:

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from tasuki import p4
 from tasuki.split.parsing import checksum_fields, step_writes, varbit_bits
-from tasuki.split.plain.outline import NOTES, Outline, has_varbit
+from tasuki.split.plain.outline import NOTES, Outline
 from tasuki.split.plain.shapes import Shapes
 
 PORT = p4.Field(NOTES, "port")
@@ -73,7 +73,7 @@ class Liveness:
         headers = [name for name in self._outline.framed if any(shapes.may_have(r, name) for r in resumes)]
         live = frozenset().union(*(self.live[resume] for resume in resumes))
         fields = [(field, self._type_of(field)) for field in sorted(live & self._written[place])]
-        for header in (program.headers[name] for name in headers if has_varbit(program.headers[name])):
+        for header in (program.headers[name] for name in headers if program.headers[name].has_varbit):
             most_bits = sum(kind.bits for kind in header.fields.values())
             fields.append((varbit_bits(header.name), p4.FieldType(most_bits.bit_length())))
         bulge_bytes = max(map(shapes.bulge_bytes, resumes))

@@ -54,14 +54,10 @@ def exits(code: p4.Node | p4.Action) -> bool:
     return any(isinstance(statement, p4.Exit) for statement in p4.statements_in(code))
 
 
-def has_varbit(header: p4.Header) -> bool:
-    return any(kind.varbit for kind in header.fields.values())
-
-
 def outline_of(source: p4.Program) -> Outline:
     """Raises `UnsupportedError` for a program in which the length of a header cannot be followed."""
-    program = without_stacks(with_stable_names(source))
-    if varying := {name for name, header in program.headers.items() if has_varbit(header)}:
+    program = without_stacks(p4.counting_own_bytes(with_stable_names(source)))
+    if varying := {name for name, header in program.headers.items() if header.has_varbit}:
         _check_lengths_stay(program, varying)
         program = noting_lengths(program)
     ingress, egress = (p4.in_program_order(p.start, p.nodes) for p in (program.ingress, program.egress))

@@ -16,7 +16,7 @@ from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.split.naming import redirected
 from tasuki.split.parsing import PREFIX, SWITCH_HEADERS, checksum_fields, step_reads, step_writes, varbit_bits
 from tasuki.split.plain.liveness import LENGTH, PORT, Cut, Liveness
-from tasuki.split.plain.outline import NOTES, Outline, exits, has_varbit
+from tasuki.split.plain.outline import NOTES, Outline, exits
 
 INCOMING, _OUTGOING = f"{PREFIX}in", CARRIED_HEADER_PREFIX
 _RESUME = p4.Field(NOTES, "resume")
@@ -218,7 +218,7 @@ class _Writer:
         """They go by the carried header, since a half-edited frame need not parse as the source's would."""
         cut, following, states = self._incoming, None, []
         for name in reversed(cut.headers):
-            varies = has_varbit(self._source.headers[name])
+            varies = self._source.headers[name].has_varbit
             extract = p4.Extract(name, carried_field(INCOMING, cut, varbit_bits(name)) if varies else None)
             flag = _flag(INCOMING, cut, name)
             taking = p4.ParserState(f"{PREFIX}take_{flag.name}", (extract,), default=following)

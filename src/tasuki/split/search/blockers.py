@@ -1,4 +1,4 @@
-"""Why a program cannot be split, in terms that its author can act on."""
+"""Why a program cannot be split, in terms that its author can act on. `proofs` says what is proven."""
 
 from collections.abc import Iterator, Sequence
 
@@ -15,16 +15,13 @@ def unsplittable_parts(graph: Graph) -> list[Reason]:
     for block in graph.blocks:
         needs = graph.needs(block)
         if len(needs.tables) == 1 and not needs.arrays:
-            reasons += _shortages(needs, graph.model, 1, f"Table {needs.tables[0].name}", proven=True)
+            reasons += _shortages(needs, graph.model, 1, f"Table {needs.tables[0].name}")
         elif needs.tables and not pack(needs, graph.model, thorough=True):
             names = ", ".join(array.name for array in needs.arrays) or needs.tables[0].name
             what = f"The group of tables that must share a switch with {names}"
-            # Tables between an array's users are in its group only by dependencies that a pass might lift.
-            users = graph.needs(unit for unit in block if graph.units[unit].arrays)
-            proven = len(needs.arrays) == 1 and users == needs
             found = [
                 *_oversized_arrays(needs, graph.model),
-                *_shortages(needs, graph.model, 1, what, proven=proven),
+                *_shortages(needs, graph.model, 1, what),
             ]
             subjects = tuple(table.name for table in needs.tables)
             message = f"{what} was not found to pack into its {graph.model.stages} stages."
@@ -35,7 +32,7 @@ def unsplittable_parts(graph: Graph) -> list[Reason]:
 def too_many_segments(graph: Graph, max_segments: int, found: int | None = None) -> list[Reason]:
     """What the whole program needs beyond `max_segments` switches. `found` is the fewest found."""
     needs = graph.needs(range(len(graph.units)))
-    reasons = list(_shortages(needs, graph.model, max_segments, "The program", proven=True))
+    reasons = list(_shortages(needs, graph.model, max_segments, "The program"))
     if found and not reasons:
         message = f"The shortest split found has {found} segments, and a route has room for {max_segments}."
         remedy = f"Raise max_hops by {found - max_segments} or more, or shrink the largest tables."
@@ -50,13 +47,10 @@ def _oversized_arrays(needs: Needs, model: SwitchModel) -> Iterator[Reason]:
                 f"Array {array.name} needs {array.sram_blocks} SRAM blocks in one stage, of {available}."
             )
             remedy = f"Shrink it to {available / array.sram_blocks:.0%} of its size."
-            yield Reason("sram", message, array.sram_blocks, available, True, (array.name,), remedy)
+            yield Reason("sram", message, array.sram_blocks, available, subjects=(array.name,), remedy=remedy)
 
 
-def _shortages(
-    needs: Needs, model: SwitchModel, switches: int, what: str, *, proven: bool
-) -> Iterator[Reason]:
-    """A chain that is too long is never proof, since a compiler might break it."""
+def _shortages(needs: Needs, model: SwitchModel, switches: int, what: str) -> Iterator[Reason]:
     stages = switches * model.stages
     where = "a switch has" if switches == 1 else f"{switches} switches have"
     sram = {part.name: part.sram_blocks for part in needs.tables} | {
@@ -74,13 +68,14 @@ def _shortages(
             largest = tuple(sorted(amounts, key=lambda name: -amounts[name])[:_MOST_SUBJECTS])
             message = f"{what} needs {needed} {resource}, and {where} {available}."
             remedy = f"Save {needed - available} {resource}."
-            # Tables without a key could be merged, and so take fewer slots.
-            yield Reason(code, message, needed, available, proven and code != "table_slots", largest, remedy)
+            yield Reason(code, message, needed, available, subjects=largest, remedy=remedy)
     lengths = chain_stages(needs, model)
     if memory_fits and (needed := max(lengths, default=0)) > stages:
         message = f"{what} has a chain of dependent tables that takes {needed} stages, and {where} {stages}."
         remedy = f"Shorten the chain by {needed - stages} stages."
-        yield Reason("stages", message, needed, stages, False, _longest_chain(needs, model, lengths), remedy)
+        yield Reason(
+            "stages", message, needed, stages, subjects=_longest_chain(needs, model, lengths), remedy=remedy
+        )
 
 
 def _longest_chain(needs: Needs, model: SwitchModel, lengths: Sequence[int]) -> tuple[str, ...]:

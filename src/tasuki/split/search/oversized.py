@@ -1,10 +1,12 @@
-"""Lets a table that only the largest switches hold have one, while the rest is cut for the usual model.
+"""Lets a table that only some larger switches hold have one, while the rest is cut for the usual model.
 
 The search knows one model. So it is shown such a table scaled down, to take the same share of the usual model
-as it really takes of the largest. Whatever the search then puts beside it fits the largest too.
+as it really takes of its own. Whatever the search then puts beside it fits that model too, if that is no
+smaller in any respect. Otherwise the table is shown as taking all the memory, and gets a switch to itself.
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import replace
 
 from tasuki.fabric import ArrayNeed, SwitchModel
@@ -12,30 +14,37 @@ from tasuki.fabric.packing import least_stages
 from tasuki.split.search.problem import Problem, Unit
 
 
-def scaled_down(problem: Problem, usual: SwitchModel, largest: SwitchModel) -> Problem:
-    """Returns the problem with each table and array that is too large for `usual` scaled down."""
+def scaled_down(problem: Problem, usual: SwitchModel, larger: Sequence[SwitchModel]) -> Problem:
+    """Returns the problem with each table and array that is too large for `usual` scaled down.
+
+    Each is meant for the first of the `larger` models that holds it.
+    """
     units = []
     for unit in problem.units:
-        arrays = tuple(_scaled_array(array, usual, largest) for array in unit.arrays)
-        units.append(replace(_scaled_table(unit, usual, largest), arrays=arrays))
+        arrays = tuple(_scaled_array(array, usual, larger) for array in unit.arrays)
+        units.append(replace(_scaled_table(unit, usual, larger), arrays=arrays))
     return replace(problem, units=tuple(units))
 
 
-def _scaled_table(unit: Unit, usual: SwitchModel, largest: SwitchModel) -> Unit:
-    stages = least_stages(unit.sram_blocks, unit.tcam_blocks, largest)
-    if least_stages(unit.sram_blocks, unit.tcam_blocks, usual) <= usual.stages or stages > largest.stages:
+def _scaled_table(unit: Unit, usual: SwitchModel, larger: Sequence[SwitchModel]) -> Unit:
+    def stages_on(model: SwitchModel) -> int:
+        return least_stages(unit.sram_blocks, unit.tcam_blocks, model)
+
+    own = next((model for model in larger if stages_on(model) <= model.stages), None)
+    if own is None or stages_on(usual) <= usual.stages:
         return unit
-    whole_stages = math.ceil(usual.stages * stages / largest.stages)
-    return replace(
-        unit,
-        sram_blocks=min(unit.sram_blocks, whole_stages * usual.sram_blocks_per_stage),
-        tcam_blocks=min(unit.tcam_blocks, whole_stages * usual.tcam_blocks_per_stage),
-        # Repeating it would need a large switch each time.
-        repeatable=False,
-    )
+    whole_stages = math.ceil(usual.stages * stages_on(own) / own.stages)
+    sram_blocks = min(unit.sram_blocks, whole_stages * usual.sram_blocks_per_stage)
+    tcam_blocks = min(unit.tcam_blocks, whole_stages * usual.tcam_blocks_per_stage)
+    if not own.covers(usual) and not unit.arrays:
+        sram_blocks = usual.stages * usual.sram_blocks_per_stage
+        tcam_blocks = usual.stages * usual.tcam_blocks_per_stage
+    # Repeating it would need a large switch each time.
+    return replace(unit, sram_blocks=sram_blocks, tcam_blocks=tcam_blocks, repeatable=False)
 
 
-def _scaled_array(array: ArrayNeed, usual: SwitchModel, largest: SwitchModel) -> ArrayNeed:
-    if usual.sram_blocks_per_stage < array.sram_blocks <= largest.sram_blocks_per_stage:
+def _scaled_array(array: ArrayNeed, usual: SwitchModel, larger: Sequence[SwitchModel]) -> ArrayNeed:
+    most_blocks = max(model.sram_blocks_per_stage for model in larger)
+    if usual.sram_blocks_per_stage < array.sram_blocks <= most_blocks:
         return replace(array, sram_blocks=usual.sram_blocks_per_stage)
     return array

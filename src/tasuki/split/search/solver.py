@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from operator import attrgetter
 
 from tasuki.fabric import Refusal
@@ -12,6 +13,7 @@ from tasuki.split.search.graph import Assignment, Graph
 from tasuki.split.search.orders import cut_like_hermes, cut_source_order
 from tasuki.split.search.oversized import scaled_down
 from tasuki.split.search.problem import Problem, Solution, Start
+from tasuki.split.search.proofs import with_proofs
 
 _EXACT_WARM_UP_SHARE = 0.1
 _EXACT_SPARE_SEGMENTS = 2
@@ -38,21 +40,23 @@ def solve(
     when it stops gaining.
     """
     deadline_s = clock() + time_limit_s
-    if limits.largest:
-        problem = scaled_down(problem, limits.model, limits.largest)
+    true_problem = problem
+    if limits.larger:
+        problem = scaled_down(problem, limits.model, limits.larger)
     graph = Graph(problem, limits.model)
     if graph.fits(range(len(graph.units))):
         return graph.solution(Assignment.of([0] * len(graph.units)))
+    refusal = partial(with_proofs, true_problem, limits)
     reasons = unsplittable_parts(graph)
     if limits.max_segments and not reasons:
         reasons = too_many_segments(graph, limits.max_segments)
     if reasons:
-        return Refusal(tuple(reasons))
+        return refusal(reasons)
 
     effort = Effort(clock, deadline_s, seed, measure, reprice, graph.least_segments())
     solution = _search(graph, limits, effort, start, solver)
     if limits.max_segments and len(solution.segments) > limits.max_segments:
-        return Refusal(tuple(too_many_segments(graph, limits.max_segments, len(solution.segments))))
+        return refusal(too_many_segments(graph, limits.max_segments, len(solution.segments)))
     return solution
 
 

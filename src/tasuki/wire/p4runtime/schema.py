@@ -55,7 +55,7 @@ class TableView:
         )
 
     def _action(self, call: p4.Call) -> p4r.Action:
-        arguments = enumerate(call.arguments, 1)
+        arguments = enumerate(self.table.as_shown(call).arguments, 1)
         return p4r.Action(
             action_id=self.action_ids[call.action],
             params=[p4r.Action.Param(param_id=number, value=_bytes(value)) for number, value in arguments],

@@ -29,6 +29,8 @@ from tasuki.p4.limits import MAX_VALUE_BITS
 
 _WIDEST_UNROLLED_BITS = 1024
 _MOST_TEMPORARIES_KEPT = 4096
+_INSTRUCTIONS_FOR_A_PART = 100
+"""About how many run in the time that Python takes for one part of a value."""
 _BITWISE = {"&": Opcode.AND, "|": Opcode.OR, "^": Opcode.XOR}
 _WRAPPING = {"+": Opcode.ADD, "-": Opcode.SUBTRACT, "*": Opcode.MULTIPLY}
 _UNSIGNED = {"/": Opcode.DIVIDE, "%": Opcode.MODULO, ">>": Opcode.SHIFT_RIGHT}
@@ -286,11 +288,11 @@ class Arithmetic:
 
     def _escape(self, value: Value, low: int, bits: int) -> int:
         """Hands the fields to Python end to end, by way of the output."""
-        fields = list(dict.fromkeys(_fields_in(value)))
-        for stored in reversed(fields):
+        for stored in reversed(_fields_in(value)):
             for piece in reversed(stored.pieces):
                 self.put(piece)
-        number = self._code.escape(partial(_window_in_python, value, fields, low, bits))
+        parts = _parts_of(value)
+        number = self._code.escape(_WindowInPython(parts, low, bits), _INSTRUCTIONS_FOR_A_PART * len(parts))
         return self._emit(Opcode.ESCAPE, 0, number)
 
 
@@ -304,20 +306,48 @@ def _shares_slots(target: Stored, value: Value) -> bool:
 
 
 def _fields_in(value: Value) -> list[Stored]:
-    if isinstance(value, Applied):
-        return [stored for operand in value.operands for stored in _fields_in(operand)]
-    return [value] if isinstance(value, Stored) else []
+    return [part for part in _parts_of(value) if isinstance(part, Stored)]
 
 
-def _window_in_python(value: Value, fields: list[Stored], low: int, bits: int, packed: bytes) -> int:
-    rest = int.from_bytes(packed, "big") >> -sum(stored.bits for stored in fields) % 8
-    contents = {}
-    for stored in fields:
-        rest, contents[stored] = divmod(rest, 1 << stored.bits)
-    return _evaluate(value, contents) >> low & (1 << bits) - 1
+def _parts_of(value: Value) -> list[Value]:
+    """List each part of a value once, operands first.
+
+    A saturating cast uses its operand three times, so a walk of the value as a tree would never end.
+    """
+    finished: dict[Value, None] = {}
+    pending = [value]
+    while pending:
+        part = pending[-1]
+        operands = part.operands if isinstance(part, Applied) and part not in finished else ()
+        if unfinished := [operand for operand in operands if operand not in finished]:
+            pending += reversed(unfinished)
+        else:
+            finished[pending.pop()] = None
+    return list(finished)
 
 
-def _evaluate(value: Value, contents: dict[Stored, int]) -> int:
-    if isinstance(value, Applied):
-        return apply_operator(value.operator, *(_evaluate(operand, contents) for operand in value.operands))
-    return value.value if isinstance(value, Number) else contents[value]
+class _WindowInPython:
+    """Works out a window of a value from its fields, which it is handed end to end.
+
+    The value is kept as a flat list of steps, so that neither running nor pickling it recurses.
+    """
+
+    def __init__(self, parts: list[Value], low: int, bits: int) -> None:
+        place = {part: position for position, part in enumerate(parts)}
+        self._low, self._bits = low, bits
+        self._constants = [part.value if isinstance(part, Number) else 0 for part in parts]
+        self._fields = [(place[part], part.bits) for part in parts if isinstance(part, Stored)]
+        self._steps = [
+            (place[part], part.operator, [place[operand] for operand in part.operands])
+            for part in parts
+            if isinstance(part, Applied)
+        ]
+
+    def __call__(self, packed: bytes) -> int:
+        values = self._constants.copy()
+        rest = int.from_bytes(packed, "big") >> -sum(bits for _, bits in self._fields) % 8
+        for position, bits in self._fields:
+            rest, values[position] = divmod(rest, 1 << bits)
+        for position, operator, operands in self._steps:
+            values[position] = apply_operator(operator, *[values[operand] for operand in operands])
+        return values[-1] >> self._low & (1 << self._bits) - 1

@@ -87,7 +87,7 @@ class Hashes:
                     Opcode.ESCAPE,
                     self._result,
                     ZERO,
-                    code.escape(functools.partial(_hash_in_python, algorithm)),
+                    code.escape(functools.partial(_hash_in_python, algorithm), effort=0),
                 )
         return result
 

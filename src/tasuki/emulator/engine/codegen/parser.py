@@ -27,6 +27,7 @@ class ParserCode:
         self._states = {name: Label() for name in (None, *self._program.parser.states)}
         self._errors: dict[str, Label] = {}
         self._done = Label()
+        self.efforts: dict[str, int] = {}
 
     def emit(self) -> Value:
         """Returns where parser_error's code is left."""
@@ -42,6 +43,7 @@ class ParserCode:
             for step in state.steps:
                 self._step(step)
             self._select(state)
+            self.efforts[state.name] = self._code.take_effort()
         for name, label in (*self._errors.items(), ("NoError", self._states[None])):
             self._code.place(label)
             self._stop(Number(self._program.error_code(name)))
@@ -82,7 +84,7 @@ class ParserCode:
     def _cases(self, stack: str, behind: int) -> Iterator[tuple[int, str]]:
         """Has the caller emit code for each element, to run where it is `behind` the stack's index."""
         after = Label()
-        for position, header in enumerate(self._program.stacks[stack]):
+        for position, header in self._code.only_one_of(enumerate(self._program.stacks[stack])):
             with self._out.only_if(apply("==", self._storage.next_index[stack], position + behind)):
                 yield position, header
                 self._code.jump(after)

@@ -1,24 +1,39 @@
 """Code for a whole program, in the steps that `tasuki.p4.program` lists."""
 
 import dataclasses
+import sys
 from array import array
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from tasuki import p4
-from tasuki.emulator.engine.bytecode import CARRIED, LENGTH, LIMIT, NO_PORT, NOW, PORT, Escape, Label, Opcode
+from tasuki.emulator.engine.bytecode import (
+    CARRIED,
+    LENGTH,
+    LIMIT,
+    NO_PORT,
+    NOW,
+    PORT,
+    Escape,
+    Label,
+    Opcode,
+    check_effort,
+)
 from tasuki.emulator.engine.codegen.forks import Forks
 from tasuki.emulator.engine.codegen.parser import ParserCode
 from tasuki.emulator.engine.codegen.statements import GREEN, Region, Statements
 from tasuki.emulator.engine.codegen.values import Number, Value, apply, as_signed, in_number, in_words
 from tasuki.emulator.engine.indexes import KeyLayout
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
-from tasuki.emulator.engine.tables import RowFormat, Shape
+from tasuki.emulator.engine.tables import Argument, RowFormat, Shape, arguments_of
 from tasuki.fabric import CARRIED_HEADER_PREFIX
+from tasuki.p4.limits import MAX_EXPRESSION_DEPTH
+from tasuki.p4.work import dearest_by
 
 QUEUES = Region("queues", "")
 """The words of a `p4.Queue` for each port. Whoever runs a packet fills in those of the ports that it has."""
 QUEUE_WORDS = len(p4.Queue._fields)
+_CALLS_FOR_AN_OPERATOR = 32
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,14 +57,20 @@ class _Sequel:
     """All that follows a lookup. Outcomes with equal sequels share their code, and need no jump."""
 
     counted: bool
-    widths: tuple[int, ...]
+    arguments: tuple[Argument, ...]
     body: tuple[p4.Statement, ...]
     next: str | None
 
 
 def compile_program(program: p4.Program) -> tuple[Compiled, tuple[RowFormat, ...]]:
     """Returns the code, and what it expects of each table that it looks up."""
-    return _ProgramCode(program).emit()
+    # The deepest expression that may be loaded must compile, however deep the caller's stack is already.
+    usual_depth = sys.getrecursionlimit()
+    sys.setrecursionlimit(usual_depth + _CALLS_FOR_AN_OPERATOR * MAX_EXPRESSION_DEPTH)
+    try:
+        return _ProgramCode(program).emit()
+    finally:
+        sys.setrecursionlimit(usual_depth)
 
 
 class _ProgramCode:
@@ -59,6 +80,9 @@ class _ProgramCode:
         self._code, self._storage, self._arithmetic = self._out.code, self._out.storage, self._out.arithmetic
         self._tables: list[RowFormat] = []
         self._dropped = Label()
+        self._parser = ParserCode(self._out)
+        self._efforts: dict[str, int] = {}
+        self._effort_between_nodes = 0
         self._forks = Forks(self._out, sum(table.fans_out for table in program.tables().values()))
 
     def emit(self) -> tuple[Compiled, tuple[RowFormat, ...]]:
@@ -73,6 +97,8 @@ class _ProgramCode:
         code.place(self._dropped)
         code.move(PORT, code.constant(NO_PORT))
         code.emit(Opcode.END)
+        dearest_way = dearest_by(self._program, states=self._parser.efforts, nodes=self._efforts)
+        check_effort(dearest_way + self._effort_between_nodes + code.take_effort())
         compiled = Compiled(
             code.finish(),
             code.zones(),
@@ -92,7 +118,7 @@ class _ProgramCode:
         out.put(p4.INGRESS_PORT, in_words(PORT))
         out.put(p4.PACKET_LENGTH, in_words(LENGTH))
         out.put_intrinsic(p4.ARRIVAL_TIME, in_words(NOW))
-        error = ParserCode(out).emit()
+        error = self._parser.emit()
         wrong = self._storage.variable(1)
         for checksum in self._program.checksums:
             if checksum.verify:
@@ -160,6 +186,7 @@ class _ProgramCode:
         labels = {name: Label() for name in (*pipeline.nodes, None)}
         self._arithmetic.jump_unless(apply("==", self._out.exited, 0), labels[None])
         self._code.jump(labels[pipeline.start])
+        self._effort_between_nodes += self._code.take_effort()
         for name, node in pipeline.nodes.items():
             self._code.place(labels[name])
             if isinstance(node, p4.Conditional):
@@ -167,13 +194,14 @@ class _ProgramCode:
                 self._code.jump(labels[node.true_next])
             else:
                 self._table(node, labels)
+            self._efforts[name] = self._code.take_effort()
         self._code.place(labels[None])
 
     def _table(self, table: p4.Table, labels: dict[str | None, Label]) -> None:
         sequels: dict[_Sequel, int] = {}
         branches = {outcome: sequels.setdefault(sequel, len(sequels)) for outcome, sequel in _sequels(table)}
         dispatches = len(sequels) > 1
-        call_words = dispatches + max(sum(map(words_for, sequel.widths)) for sequel in sequels)
+        call_words = dispatches + max(sum(words_for(a.bits) for a in sequel.arguments) for sequel in sequels)
         widths = [self._storage.stored(key.field).bits for key in table.keys]
         layout = KeyLayout.of(widths, [key.kind == "range" for key in table.keys])
         form = RowFormat.of(table, layout, branches, call_words)
@@ -197,7 +225,7 @@ class _ProgramCode:
             self._code.emit(Opcode.SKIP, 0, call[0], len(starts) - 1)
             for label in starts:
                 self._code.jump(label)
-        for sequel, label in zip(sequels, starts, strict=True):
+        for sequel, label in self._code.only_one_of(zip(sequels, starts, strict=True)):
             self._code.place(label)
             if sequel.counted:
                 self._count_hit(table, in_words(data.start))
@@ -236,8 +264,9 @@ class _ProgramCode:
 
     def _action(self, sequel: _Sequel, first_argument: int) -> None:
         arguments = []
-        for bits in sequel.widths:
-            arguments.append(in_words(first_argument, bits))
+        for bits, signed in sequel.arguments:
+            stored = in_words(first_argument, bits)
+            arguments.append(as_signed(stored, bits) if signed else stored)
             first_argument += words_for(bits)
         self._out.arguments = arguments
         self._out.run(sequel.body)
@@ -245,10 +274,10 @@ class _ProgramCode:
 
 def _sequels(table: p4.Table) -> Iterator[tuple[tuple[str | None, bool], _Sequel]]:
     counts = table.direct_counter is not None or table.direct_meter is not None
+    arguments = arguments_of(table)
     for action in table.actions:
-        widths = tuple(parameter.bits for parameter in action.parameters)
         for hit in (True, False) if table.keys or table.const_entries else (False,):
             following = table.next_after(action.name, hit=hit)
-            yield (action.name, hit), _Sequel(counts and hit, widths, action.body, following)
+            yield (action.name, hit), _Sequel(counts and hit, arguments[action.name], action.body, following)
     if table.default is None:
         yield (None, False), _Sequel(False, (), (), table.next_after(None, hit=False))

@@ -177,7 +177,9 @@ class Statements:
                     self.put(target, GREEN)
 
     def count(self, region: Region, index: Value) -> None:
-        self.code.emit(Opcode.COUNT, LENGTH, self.arithmetic.window(index), self.region(region))
+        counted = self.program.intrinsic(p4.COUNTED_BYTES)
+        length = self.arithmetic.window(self.storage.unsigned(counted)) if counted else LENGTH
+        self.code.emit(Opcode.COUNT, length, self.arithmetic.window(index), self.region(region))
 
     def _addresses(self, array: p4.Array, index: Value) -> list[int]:
         words = words_for(array.bits)

@@ -1,0 +1,63 @@
+"""Decides whether a shortage of memory rules out every placement, whatever a compiler might do.
+
+Each proof rests on one rule of the switches: the program's own tables and arrays keep their names and sizes.
+So an array lies in one stage of one switch, a table in one switch, and all tables that use an array in its
+switch. Nothing else counts. Chains can be broken, keyless tables merged, and what Tasuki adds for meters or
+clones could be made in another way. And a proof must hold against every model that the fabric has.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+
+from tasuki import p4
+from tasuki.fabric import ArrayNeed, Reason, Refusal, SwitchModel
+from tasuki.split.result import Limits
+from tasuki.split.search.problem import Problem, Unit
+
+_OF_MEMORY = ("sram", "tcam", "registers")
+
+
+def with_proofs(problem: Problem, limits: Limits, reasons: Sequence[Reason]) -> Refusal:
+    """Mark as proven each reason of memory that names a table or an array for which no placement exists."""
+    hopeless = set(_hopeless(problem, limits))
+    return Refusal(
+        tuple(
+            replace(reason, proven=reason.code in _OF_MEMORY and not hopeless.isdisjoint(reason.subjects))
+            for reason in reasons
+        )
+    )
+
+
+def _hopeless(problem: Problem, limits: Limits) -> Iterator[str]:
+    """Yield the names of the tables and arrays in each set of them that cannot be held."""
+    models = limits.every_model or (limits.model, *limits.larger)
+    tables = [unit for unit in problem.units if not p4.is_added(unit.name)]
+    users: dict[ArrayNeed, list[Unit]] = defaultdict(list)
+    for unit in problem.units:
+        for array in unit.arrays:
+            if not p4.is_added(array.name):
+                users[array] += [unit] * (not p4.is_added(unit.name))
+
+    for table in tables:
+        if not any(_may_hold([model], [table], []) for model in models):
+            yield table.name
+    for array, its_tables in users.items():
+        in_one_stage = [model for model in models if array.sram_blocks <= model.sram_blocks_per_stage]
+        if not any(_may_hold([model], its_tables, [array]) for model in in_one_stage):
+            yield from (array.name, *(table.name for table in its_tables))
+    if limits.max_segments and not _may_hold(models, tables, list(users), switches=limits.max_segments):
+        yield from (*(table.name for table in tables), *(array.name for array in users))
+
+
+def _may_hold(
+    models: Sequence[SwitchModel], tables: Sequence[Unit], arrays: Sequence[ArrayNeed], *, switches: int = 1
+) -> bool:
+    """Say whether so many switches have enough, if each has as much of everything as any of these models."""
+    sram_blocks = sum(table.sram_blocks for table in tables) + sum(array.sram_blocks for array in arrays)
+    tcam_blocks = sum(table.tcam_blocks for table in tables)
+    return (
+        sram_blocks <= switches * max(model.stages * model.sram_blocks_per_stage for model in models)
+        and tcam_blocks <= switches * max(model.stages * model.tcam_blocks_per_stage for model in models)
+        and len(arrays) <= switches * max(model.stages * model.registers_per_stage for model in models)
+    )

@@ -1,0 +1,64 @@
+"""A refusal is proven only if no placement exists, and none is given for want of what is not needed."""
+
+import time
+from dataclasses import replace
+
+from tasuki import p4
+from tasuki.fabric import Refusal
+from tasuki.place import Network, Occupancy, Placement, first_limits, place
+from tasuki.split import Split, split
+from tasuki.workload import RMT
+from tests.place.chains import FORWARD_ONLY, chain_of, graph_fabric, segment
+from tests.support.programs import samples
+from tests.support.programs.samples import OUT, A, B
+
+RICH_IN_SRAM = replace(RMT, name="sram", stages=4, sram_blocks_per_stage=80, tcam_blocks_per_stage=4)
+RICH_IN_TCAM = replace(RMT, name="tcam", stages=4, sram_blocks_per_stage=10, tcam_blocks_per_stage=24)
+MIXED = graph_fabric(
+    "a-b b-c c-d", {"e": "a"}, models=dict(zip("abcd", [RICH_IN_SRAM, RICH_IN_TCAM] * 2, strict=True))
+)
+
+
+def split_on_mixed_models(tcam_blocks: int, avoid: frozenset[str] = frozenset()) -> Split | Refusal:
+    """One table fits only the model that is rich in SRAM, and the other takes so much TCAM."""
+
+    def table(name, key, kind, size, then):
+        marking = p4.Action("mark", (p4.Parameter("p", 8),), (p4.Assign(OUT, p4.op("|", OUT, p4.Param(0))),))
+        return p4.Table(name, (p4.Key("key", key, kind),), (marking,), None, then, max_size=size)
+
+    hosts, rules = (
+        table("hosts", A, "exact", 1 << 20, "rules"),
+        table("rules", B, "ternary", 512 * tcam_blocks, None),
+    )
+    limits = first_limits(Network(MIXED), chain_of([], ["e"], copies=1).service, avoid)
+    return split(samples.program([hosts, rules]), limits, time_limit_s=0.2, clock=time.process_time)
+
+
+def test_two_tables_that_each_need_another_model_get_one_each():
+    found = split_on_mixed_models(60)
+    assert isinstance(found, Split), found
+    assert sorted(segment.tables for segment in found.segments) == [("hosts",), ("rules",)]
+
+
+def test_a_table_is_proven_too_large_only_if_no_model_of_the_fabric_holds_it():
+    assert [reason.proven for reason in split_on_mixed_models(97).reasons] == [True]
+    assert [reason.proven for reason in split_on_mixed_models(60, avoid=frozenset("bd")).reasons] == [False]
+
+
+def test_links_that_others_hold_are_no_proof():
+    network = Network(graph_fabric("a-b:3 b-c:3 c-d:3 s-t:9 s-a:3", {"west": "s", "east": "t"}))
+
+    def is_proven(mbps: float, held_mbps: float) -> bool:
+        chain = chain_of([segment("only")], ["west", "east"], mbps=mbps, pairs=[(1, 2)], copies=1)
+        refusal = place(network, chain, Occupancy(load={("s", "t"): held_mbps}))
+        return any(reason.proven for reason in refusal.reasons)
+
+    assert not is_proven(8, held_mbps=2)
+    assert is_proven(12, held_mbps=0)
+
+
+def test_a_switch_that_only_a_bypass_would_cross_causes_no_refusal():
+    models = dict.fromkeys("wme", FORWARD_ONLY) | {"t": replace(FORWARD_ONLY, route_entries=16)}
+    fabric = graph_fabric("w-h h-m m-e h-t t-e", {"west": "w", "east": "e"}, mbps=1000, models=models)
+    chain = chain_of([segment("only")], ["west", "east"] * 12, pairs=[(1, 2)], copies=1)
+    assert isinstance(place(Network(fabric), chain, Occupancy()), Placement)

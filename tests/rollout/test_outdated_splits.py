@@ -1,0 +1,70 @@
+"""What an earlier compiler split is split again and rolled out, or else tenant and operator are told."""
+
+from dataclasses import replace
+
+from tasuki.control.views import deployments
+from tasuki.fabric import Reason, Refusal
+from tasuki.rollout import Build, Compiled, CompileJob, State
+from tests.rollout.scenario import Scenario
+
+
+class Mended(Scenario):
+    """Its compiler splits version 1 of deployment a otherwise than the one that made the stored build."""
+
+    mended_split: Build
+    refusals = 0
+
+    def compile(self, job: CompileJob) -> Compiled | Refusal:
+        self.refusals -= 1
+        return (
+            Compiled(self.mended_split, {}) if self.refusals < 0 else Refusal((Reason("unsupported", "No."),))
+        )
+
+    def check_stored(self, state: State) -> None:
+        if any(not release.build.is_outdated for release in state.releases.values()):
+            self.promises.stored["a"][1] = self.mended_split
+        super().check_stored(state)
+
+
+def with_an_outdated_split(segments_now: str, metadata_bytes: int = 4, refusals: int = 0) -> Scenario:
+    cluster = Mended()
+    cluster.refusals = refusals
+    old = replace(cluster.build("a", "pQ"), compiler=0)
+    new = cluster.build("a", segments_now)
+    new = replace(new, chain=replace(new.chain, metadata_bytes=metadata_bytes))
+    cluster.promises.propose(new)
+    cluster.mended_split = new
+    cluster.acknowledge("a", old, cluster.propose("a", old))
+    return cluster
+
+
+def warnings(cluster: Scenario) -> list[str]:
+    shown = deployments.deployment(cluster.situation, cluster.deployment("a"), {}, None)
+    return [warning.code for warning in shown.warnings]
+
+
+def serves_a_mended_split(cluster: Scenario) -> bool:
+    serving = cluster.leader.state.release(cluster.deployment("a").serving)
+    return serving is not None and not serving.build.is_outdated
+
+
+def test_an_outdated_split_is_replaced_under_the_same_version_and_loses_nothing():
+    cluster = with_an_outdated_split("xY", refusals=1)
+    cluster.until(lambda: cluster.deployment("a").live_version == 1)
+    assert warnings(cluster) == ["outdated_split"]
+    cluster.until(lambda: serves_a_mended_split(cluster), within_s=60)
+    cluster.expect_nothing_lost()
+    assert (cluster.deployment("a").live_version, warnings(cluster)) == (1, [])
+
+
+def test_one_that_comes_out_the_same_is_no_longer_called_outdated():
+    cluster = with_an_outdated_split("pQ")
+    cluster.until(lambda: serves_a_mended_split(cluster))
+
+
+def test_one_whose_replacement_adds_bytes_stays_with_a_warning_and_an_event():
+    cluster = with_an_outdated_split("xY", metadata_bytes=5)
+    cluster.wait(20)
+    [event] = [event for event in cluster.leader.state.events.values() if event.kind == "outdated"]
+    assert "adds 5 bytes" in event.message
+    assert warnings(cluster) == ["outdated_split"]
