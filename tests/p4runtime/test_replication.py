@@ -86,6 +86,15 @@ def test_clones_that_no_envelope_can_hold_are_stashed_or_else_left_out(
     assert copies(switch, len(instance_types)) == {(each, 0) for each in instance_types}
 
 
+def test_a_session_that_could_do_nothing_since_the_clones_are_left_out_is_turned_down(new_switch):
+    wide = samples.header("wide", bits=4096)
+    source = replicating.simple_program([], [Assign(OUT, p4.Field("wide", "bits")), request(CLONE)])
+    source = replace(source, headers={**source.headers, "wide": wide})
+    switch = new_switch(program=json.loads(replicating.document(source)), p4info=None, cpu_port=None)
+    assert "clones_left_out" in [each.code for each in switch.rig.client.deployment(switch.name).warnings]
+    assert switch.primary().write((INSERT, session(1, 3))) == ["FAILED_PRECONDITION"]
+
+
 def test_a_plan_compares_with_the_present_entries_where_the_file_has_groups(new_switch):
     from_file = {"multicast_group_id": 4, "replicas": [{"egress_port": 2}]}
     switch = deploy(new_switch, {"multicast_group_entries": [from_file]})

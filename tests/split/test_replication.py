@@ -195,3 +195,9 @@ def test_a_later_pass_is_counted_without_its_envelope():
     switch = p4.Interpreter(p4.load_program(replicating.document(source, [SCRATCH])))
     switch.process_passes(1, frame(), 2)
     assert (switch.state.packets["seen", 0], switch.state.octets["seen", 0]) == (2, 2 * len(frame()))
+
+
+@pytest.mark.xfail(reason="Such a clone would need a pass of its own, and is refused instead.", strict=True)
+def test_a_clone_that_simple_switch_would_parse_with_the_first_port_is_supported():
+    program = p4.load_program(cloning_on_a_later_pass(replicating.RESUBMIT, p4.INGRESS_PORT))
+    assert isinstance(split_within(46, program), Split)

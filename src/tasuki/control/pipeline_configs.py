@@ -16,7 +16,7 @@ from google.protobuf.message import DecodeError
 from tasuki.control.request import read_request
 from tasuki.entries import Schema
 from tasuki.errors import InputError
-from tasuki.p4 import Settings, load_externs, load_profiles, load_program, read_settings
+from tasuki.p4 import FAN_OUT_TABLES, Settings, load_externs, load_profiles, load_program, read_settings
 from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 
 _REPLACED_KEYS = ("program", "entries", "keep_entries", "p4info", "cookie")
@@ -36,7 +36,9 @@ def load_config(name: str, body: bytes, left_out: tuple[str, ...] = ()) -> Confi
     program = load_program(request.program, request.entries, without=left_out)
     schema = Schema.of(program, load_profiles(request.program))
     externs, settings = load_externs(request.program), read_settings(request.entries)
-    return Config(load_pipeline(program, schema, request.p4info, externs, settings), request.cookie)
+    pipeline = load_pipeline(program, schema, request.p4info, externs, settings)
+    has_clones_left_out = any(name in FAN_OUT_TABLES for name in left_out)
+    return Config(replace(pipeline, has_clones_left_out=has_clones_left_out), request.cookie)
 
 
 def program_in(name: str, body: bytes) -> bytes:

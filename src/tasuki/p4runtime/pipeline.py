@@ -138,6 +138,7 @@ class Pipeline:
     packet_out: ControllerHeader
     fan_out_tables: tuple[str, ...] = ()
     """The names of those that the program has, which hold its groups and sessions."""
+    has_clones_left_out: bool = False
 
 
 def by_id(things: Mapping[int, Thing], number: int, noun: str) -> Thing:

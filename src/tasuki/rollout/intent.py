@@ -305,7 +305,7 @@ def note_stuck(given: Situation, old: Release, refusal: Refusal) -> State:
 def note_outdated(given: Situation, old: Release, refusal: Refusal) -> State:
     """Report why a release that an earlier compiler split could not be replaced."""
     situation = given.draft()
-    if deployment := _owner(situation.state, old):
+    if deployment := _owner(situation, old):
         message = (
             f"Version {old.version} of {deployment.name} keeps a split of an earlier compiler, which may"
             f" treat some packets wrongly. {refusal.reasons[0].message} {refusal.reasons[0].remedy or ''}"

@@ -1,0 +1,12 @@
+# A clone on a later pass was misparsed
+
+**How it showed.** An ingress clone of a resubmitted packet had 0x01 where `simple_switch` gives 0xaa. By that switch's source, a recirculated packet is treated alike.
+
+**Cause.** It parses the clone anew, with the port by which the packet first came. Tasuki's clone takes the headers of the pass that made it.
+
+**Fix.** Where the parser goes by the port, the instance type or a preserved field, the program is refused, or its clones are left out if it has no session.
+**Support is still open:** the clone would need a pass of its own, and every envelope the first port.
+
+**Test.** `test_a_clone_that_simple_switch_would_parse_otherwise_is_refused_and_not_misparsed`, and one that is expected to fail.
+
+**Cost.** Such programs were accepted before.
