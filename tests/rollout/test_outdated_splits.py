@@ -21,8 +21,10 @@ class Mended(Scenario):
         )
 
     def check_stored(self, state: State) -> None:
-        if any(not release.build.is_outdated for release in state.releases.values()):
-            self.promises.stored["a"][1] = self.mended_split
+        """The checker knows one build for each version, so the outdated one is filed under 2."""
+        builds = self.promises.stored["a"]
+        if 2 not in builds and any(not release.build.is_outdated for release in state.releases.values()):
+            builds[1], builds[2] = self.mended_split, builds[1]
         super().check_stored(state)
 
 

@@ -17,7 +17,7 @@ pytestmark = pytest.mark.timeout(120)
 
 def check(value: p4.Expression) -> None:
     program = p4.load_program(p4.dump_program(samples.running(Assign(OUT, value))))
-    compiler = Compiler(program)
+    compiler = Compiler(program, is_on_trial=True)
     segment = RunningSegment(pickle.loads(pickle.dumps(compiler.image)))
     runner = segment.bind(segment.add_bank(compiler.bank_image(p4.Entries())))
     for packet in (frame(a=3, b=5), frame(a=200, b=255)):
@@ -46,4 +46,4 @@ def test_code_that_would_run_far_longer_than_its_text_suggests_is_refused():
     program = samples.running(*[Assign(wide, value)] * 8)
     header = samples.header("wide", metadata=True, value=128)
     with pytest.raises(UnsupportedError, match="instructions for one packet"):
-        Compiler(replace(program, headers={**program.headers, "wide": header}))
+        Compiler(replace(program, headers={**program.headers, "wide": header}), is_on_trial=True)

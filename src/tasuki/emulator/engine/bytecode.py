@@ -9,6 +9,7 @@ code from the first use of an array to its last is a *zone*, which packets go th
 """
 
 import enum
+import math
 import struct
 from array import array
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -110,7 +111,8 @@ class Assembler:
     `effort` is the most instructions that one packet can run of those emitted since `take_effort`.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, most_effort: float = math.inf) -> None:
+        self._most_effort = most_effort
         self.constants = array("Q")
         self.escapes: list[Escape] = []
         self.variable_count = _FIRST_VARIABLE
@@ -121,6 +123,10 @@ class Assembler:
         self._next_temporary = _FIRST_TEMPORARY
         self._placed_at = 0
         self.effort = 0
+
+    def check_effort(self, instructions: int) -> None:
+        if instructions > self._most_effort:
+            raise UnsupportedError("The program has more instructions for one packet than a switch allows.")
 
     def take_effort(self) -> int:
         effort, self.effort = self.effort, 0
@@ -179,8 +185,8 @@ class Assembler:
     def emit(self, opcode: Opcode, d: int = 0, a: int = 0, b: int = 0, bits: int = WORD_BITS) -> int:
         """Returns d, so that a result can be used at once."""
         self.effort += 1
-        if self.effort > MAX_PACKET_INSTRUCTIONS:
-            check_effort(self.effort)
+        if self.effort > self._most_effort:
+            self.check_effort(self.effort)
         self._code.append(opcode | (WORD_BITS - bits) << 8 | d << 16 | a << 32 | b << 48)
         return d
 
@@ -233,10 +239,6 @@ def _merged(spans: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
             start, end = merged[-1][0], max(end, merged.pop()[1])
         merged.append((start, end))
     return merged
-
-
-def check_effort(instructions: int) -> None:
-    _within(instructions, MAX_PACKET_INSTRUCTIONS, "instructions for one packet")
 
 
 def _within(used: int, limit: int, what: str) -> int:

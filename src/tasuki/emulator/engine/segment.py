@@ -95,8 +95,8 @@ class BankImage:
 class Compiler:
     """Makes the images of one program. They can be sent to another process."""
 
-    def __init__(self, program: Program) -> None:
-        compiled, formats = compile_program(program)
+    def __init__(self, program: Program, *, is_on_trial: bool = False) -> None:
+        compiled, formats = compile_program(program, is_on_trial=is_on_trial)
         self._tables = program.tables()
         direct = {f.name: str(self._tables[f.name].direct_counter) for f in formats if f.has_counter}
         self.image = SegmentImage(compiled, program.arrays, direct, formats)
@@ -216,9 +216,9 @@ class RunningSegment:
 class Segment(RunningSegment):
     """One that is compiled in the process that runs it."""
 
-    def __init__(self, program: Program) -> None:
+    def __init__(self, program: Program, *, is_on_trial: bool = False) -> None:
         self.program = program
-        self._compiler = Compiler(program)
+        self._compiler = Compiler(program, is_on_trial=is_on_trial)
         super().__init__(self._compiler.image)
 
     def load_bank(self, entries: Entries) -> Bank:

@@ -11,13 +11,14 @@ from tasuki.emulator.engine.bytecode import (
     CARRIED,
     LENGTH,
     LIMIT,
+    MAX_PACKET_INSTRUCTIONS,
     NO_PORT,
     NOW,
     PORT,
+    Assembler,
     Escape,
     Label,
     Opcode,
-    check_effort,
 )
 from tasuki.emulator.engine.codegen.forks import Forks
 from tasuki.emulator.engine.codegen.parser import ParserCode
@@ -62,21 +63,28 @@ class _Sequel:
     next: str | None
 
 
-def compile_program(program: p4.Program) -> tuple[Compiled, tuple[RowFormat, ...]]:
-    """Returns the code, and what it expects of each table that it looks up."""
+def compile_program(
+    program: p4.Program, *, is_on_trial: bool = False
+) -> tuple[Compiled, tuple[RowFormat, ...]]:
+    """Returns the code, and what it expects of each table that it looks up.
+
+    One that `is_on_trial` is held to `MAX_PACKET_INSTRUCTIONS`. A switch runs what has been acknowledged.
+    """
     # The deepest expression that may be loaded must compile, however deep the caller's stack is already.
     usual_depth = sys.getrecursionlimit()
     sys.setrecursionlimit(usual_depth + _CALLS_FOR_AN_OPERATOR * MAX_EXPRESSION_DEPTH)
     try:
-        return _ProgramCode(program).emit()
+        return _ProgramCode(
+            program, Assembler(MAX_PACKET_INSTRUCTIONS) if is_on_trial else Assembler()
+        ).emit()
     finally:
         sys.setrecursionlimit(usual_depth)
 
 
 class _ProgramCode:
-    def __init__(self, program: p4.Program) -> None:
+    def __init__(self, program: p4.Program, code: Assembler) -> None:
         self._program = program
-        self._out = Statements(program)
+        self._out = Statements(program, code)
         self._code, self._storage, self._arithmetic = self._out.code, self._out.storage, self._out.arithmetic
         self._tables: list[RowFormat] = []
         self._dropped = Label()
@@ -98,7 +106,7 @@ class _ProgramCode:
         code.move(PORT, code.constant(NO_PORT))
         code.emit(Opcode.END)
         dearest_way = dearest_by(self._program, states=self._parser.efforts, nodes=self._efforts)
-        check_effort(dearest_way + self._effort_between_nodes + code.take_effort())
+        code.check_effort(dearest_way + self._effort_between_nodes + code.take_effort())
         compiled = Compiled(
             code.finish(),
             code.zones(),

@@ -32,9 +32,9 @@ class Region:
 class Statements:
     """Emits statements one after another. `arguments` are those of the action that they belong to."""
 
-    def __init__(self, program: p4.Program) -> None:
+    def __init__(self, program: p4.Program, code: Assembler) -> None:
         self.program = program
-        self.code = Assembler()
+        self.code = code
         self.storage = Storage(program, self.code)
         self.arithmetic = Arithmetic(self.code)
         self.hashes = Hashes(self.code, self.storage, self.arithmetic)
