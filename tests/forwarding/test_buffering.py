@@ -27,6 +27,17 @@ def test_moved_packets_stay_ahead_of_later_ones_and_expire_on_time():
     assert buffer.take(new) == SECOND
 
 
+class OthersEntry(Entry):
+    generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="b"))
+
+
+def test_one_deployments_flood_leaves_room_for_anothers_packets():
+    buffer, megabyte = PacketBuffer(), Batch(bytes(1 << 20), bytes(ORIGIN_BYTES))
+    while buffer.put(NoRoute(Entry(3), 0), megabyte):
+        pass
+    assert all(buffer.put(NoRoute(OthersEntry(4), 0), megabyte) for _ in range(20))
+
+
 def test_a_repeated_sweep_and_those_of_other_deployments_drop_nothing():
     buffer, place = PacketBuffer(), NoRoute(Entry(2), 0)
     buffer.put(place, FIRST)

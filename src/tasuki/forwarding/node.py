@@ -67,7 +67,8 @@ class NodeRoutes:
     entry and the group of each group with no hops that buffers its packets for a later generation.
     `demand` has the rows that start at `ports`, and `ingresses` the endpoints of all the deployment's ports.
     `copiers` are the switches that may make copies of packets. For each segment that does so here,
-    `allowances` has the packets and the bytes a second that are reserved behind it.
+    `allowances` has the packets and the bytes a second that are reserved behind it, and the time between two
+    packets that come to it.
     """
 
     deployment: str
@@ -83,7 +84,7 @@ class NodeRoutes:
     demand: tuple[Demand, ...] = ()
     ingresses: tuple[str, ...] = ()
     copiers: frozenset[str] = frozenset()
-    allowances: Mapping[int, tuple[float, float]] = field(default_factory=dict)
+    allowances: Mapping[int, tuple[float, float, float]] = field(default_factory=dict)
     invitations: Mapping[str, "NodeRoutes"] = field(default_factory=dict)
     """The shares of this switch's endpoints that were silent, to be handed to them once they answer."""
     senders: tuple[SenderRule, ...] = ()

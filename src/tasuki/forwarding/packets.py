@@ -54,7 +54,7 @@ MOST_RUN_S, DEFERRED_OUTLET = 0.025, SAMPLES_OUTLET + 1
 # Copies of the frames that a segment has made too large for their link, and of those that enter so large that
 # this may happen. The first takes no more once it has so many bytes, and the second may wait until it has.
 GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = SAMPLES_OUTLET + 2, SAMPLES_OUTLET + 3, 256 << 10
-_BURST_S = 1.0
+_BURST_S, _MOST_SAVED_S = 1.0, 600.0
 PIECE_BYTES = 16 << 10
 """Packets that must wait are kept in *pieces*: batches of about this size at most, from one group each."""
 
@@ -130,19 +130,24 @@ class Exit(NamedTuple):
 class Allowance:
     """The packets that a segment may make, dropped or not, before further copies count as excess.
 
-    It is a rate, and not a number for each packet, so that copies of copies do not multiply it.
+    It is a rate, and not a number for each packet, so that copies of copies do not multiply it. But a node
+    that runs late gets many seconds' packets at once. So time that was not used is saved, and each packet
+    that arrives within demand brings `packet_s` of that back, which is the time between two such packets.
     """
 
-    def __init__(self, pps: float, bytes_per_s: float) -> None:
-        self.pps, self.bytes_per_s = pps, bytes_per_s
-        self._packets = self._bytes = 0.0
+    def __init__(self, pps: float, bytes_per_s: float, packet_s: float = 0) -> None:
+        self.pps, self.bytes_per_s, self.packet_s = pps, bytes_per_s, packet_s
+        self._packets = self._bytes = self._saved_s = 0.0
         self._refilled_s = -_BURST_S
 
-    def spend(self, size_bytes: int, now_s: float) -> bool:
+    def spend(self, size_bytes: int, now_s: float, *, is_copy: bool = True) -> bool:
         """Takes a packet off, and says whether there was enough left for it."""
-        elapsed_s, self._refilled_s = now_s - self._refilled_s, now_s
-        self._packets = min(self._packets + elapsed_s * self.pps, _BURST_S * self.pps)
-        self._bytes = min(self._bytes + elapsed_s * self.bytes_per_s, _BURST_S * self.bytes_per_s)
+        brought_s = 0 if is_copy else min(self._saved_s, self.packet_s)
+        earned_s, self._refilled_s = now_s - self._refilled_s + brought_s, now_s
+        unused_s = max(self._packets / self.pps + earned_s - _BURST_S, 0) if self.pps else 0
+        self._saved_s = min(self._saved_s - brought_s + unused_s, _MOST_SAVED_S)
+        self._packets = min(self._packets + earned_s * self.pps, _BURST_S * self.pps)
+        self._bytes = min(self._bytes + earned_s * self.bytes_per_s, _BURST_S * self.bytes_per_s)
         if self._packets < 1 or self._bytes < size_bytes:
             return False
         self._packets -= 1
@@ -442,7 +447,8 @@ class PacketLoop:
         for number in itertools.count():
             if not mark:
                 size_bytes = 0 if port is None else len(frame)
-                is_allowed = rule.allowance is not None and rule.allowance.spend(size_bytes, self._clock())
+                allowance = rule.allowance
+                is_allowed = allowance and allowance.spend(size_bytes, self._clock(), is_copy=number > 0)
                 if number and not is_allowed:
                     mark, started_s = EXCESS, self._cpu_clock()
             self._leave_segment(tag, rule, port, carried_bytes, _Packet(frame, mark, packet.revision))

@@ -193,15 +193,16 @@ def _reserved_mbps(routing: Routing, node: str, peers: Iterable[str]) -> dict[st
     return reserved
 
 
-def _allowance(chain: Chain, routes: Sequence[Route], segment: int, host: str) -> tuple[float, float]:
+def _allowance(chain: Chain, routes: Sequence[Route], segment: int, host: str) -> tuple[float, float, float]:
     """Add up the packets and the bytes a second, copies included, that are reserved behind one host."""
     shares: dict[tuple[int, int], float] = defaultdict(float)
     for route in routes:
         if route.share and route.path[route.runs[segment]] == host:
             shares[route.from_port, route.to_port] += route.share
-    pps = bytes_per_s = 0.0
+    pps = bytes_per_s = arriving_pps = 0.0
     for row in chain.service.demand:
         row_pps = shares[row.from_port, row.to_port] * row.pps * row.fan_out * chain.passes
         pps += row_pps
+        arriving_pps += shares[row.from_port, row.to_port] * row.pps
         bytes_per_s += row_pps * (row.packet_bytes + chain.metadata_bytes + chain.greatest_growth_bytes)
-    return pps, bytes_per_s
+    return pps, bytes_per_s, 1 / arriving_pps if arriving_pps else 0

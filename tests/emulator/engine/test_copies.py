@@ -48,6 +48,16 @@ def test_copies_beyond_the_allowance_are_excess_and_a_first_copy_never_is(new_lo
 
 
 @pytest.mark.parametrize("new_loop", LOOPS)
+@pytest.mark.parametrize(("replicas", "has_excess"), [(3, False), (6, True)])
+def test_copies_within_fan_out_are_not_excess_when_a_late_switch_catches_up(new_loop, replicas, has_excess):
+    """The clock has run for longer than `late_s` when the allowance is first used."""
+    pps, fan_out, late_s = 100, 3, 5
+    loop = flooding(new_loop, replicas, Allowance(pps * fan_out, 1e9, 1 / pps))
+    loop.process(0, record(TAG, samples.frame()) * pps * late_s)
+    assert any(marks_and_counts(loop)[0]) == has_excess
+
+
+@pytest.mark.parametrize("new_loop", LOOPS)
 def test_the_copies_of_excess_are_excess(new_loop):
     loop = flooding(new_loop, 2, Allowance(1e9, 1e9))
     loop.process(0, record(TAG | EXCESS, samples.frame()))

@@ -1,5 +1,6 @@
 """What an endpoint does with what hosts send."""
 
+import contextlib
 import select
 import socket
 from collections import Counter
@@ -152,6 +153,24 @@ def test_only_a_tenants_senders_can_send_on_its_vnis(guarded, source, own):
     for vni in (5, 7, 10, 19, 30, 41):
         assert guarded(source, [vni]) == [vni]
     assert guarded(source, [40]) == []
+
+
+def test_a_forbidden_sender_takes_no_room_in_a_tenants_socket():
+    address = directory_of(square(), one_machine=True).nodes["west"].vxlan
+    with contextlib.closing(Intake(address)) as intake:
+        intake.steer({5: "open", 9: "guarded", 20: "other"})
+        intake.restrict_senders((SenderRule(((8, 9),), ("127.0.0.2/32",)), SenderRule(((20, 29),), ())))
+
+        def socket_of(source, vni):
+            with socket.socket(type=socket.SOCK_DGRAM) as host:
+                host.bind((source, 0))
+                host.sendto(datagram(vni, b"x"), (address.host, address.port))
+            (ready,), _, _ = select.select(intake.sockets, [], [], PATIENCE_S)
+            ready.recv(64)
+            return intake.sockets.index(ready)
+
+        assert [socket_of("127.0.0.2", vni) for vni in (5, 9, 20)] == [1, 2, 0]
+        assert [socket_of("127.0.0.3", vni) for vni in (5, 9, 20)] == [1, 0, 0]
 
 
 def test_a_forbidden_vni_cannot_hide_behind_an_open_one_in_a_train(guarded):

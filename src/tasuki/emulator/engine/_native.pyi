@@ -44,7 +44,7 @@ class Machine:
     @property
     def waiting_copies(self) -> int: ...
     def next_copy(self, frame: bytes, /) -> tuple[int, bytes, int]: ...
-    def set_allowance(self, pps: float, bytes_per_s: float, /) -> None:
+    def set_allowance(self, pps: float, bytes_per_s: float, packet_s: float, /) -> None:
         """See `tasuki.forwarding.packets.Allowance`."""
 
     def meet(self, revision: int, stamps: bool = True, /) -> int | None:

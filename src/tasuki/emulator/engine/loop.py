@@ -33,7 +33,7 @@ class NativeLoop:
             raise TypeError("The native loop runs only compiled segments.")
         machine = rule.runner.machine if rule.runner else None
         if machine and rule.allowance:
-            machine.set_allowance(rule.allowance.pps, rule.allowance.bytes_per_s)
+            machine.set_allowance(rule.allowance.pps, rule.allowance.bytes_per_s, rule.allowance.packet_s)
         sources, exits, flags = _words(rule.sources), _exits(rule.exits), (rule.may_defer, rule.sheds_excess)
         self._loop.add(tag, tag, sources, exits, machine, rule.in_port, _NO_OUTLET, 0, *flags)
 

@@ -8,6 +8,7 @@ keeps it from filling: see `tasuki.wire.trains`.
 """
 
 import socket
+import struct
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -17,11 +18,13 @@ from tasuki.emulator.node.senders import (
     JUMP_IF_EQUAL,
     LOAD_WORD,
     RETURN,
+    SET_SOURCE_ASIDE,
     SHIFT_RIGHT,
     Instruction,
     assemble,
     filter_senders,
     senders_of,
+    turn_away,
 )
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
@@ -153,6 +156,8 @@ class Intake:
         self._sender_rules = rules
         if not self._may_take_trains():
             self._stop_trains()
+        elif self._most_ports:
+            self._attach_program()
 
     def overflows(self) -> Iterator[tuple[str, str, int]]:
         """Yields the deployment, reason and number of the datagrams that found no room since the last call.
@@ -214,12 +219,26 @@ class Intake:
         self._queues.append(_Queue(sock, takes_trains))
         return self._queues[-1]
 
-    def _program(self) -> bytes:
+    def _program(self, *, checks_senders: bool = False) -> bytes:
         program = [Instruction(LOAD_WORD, _VNI_OFFSET_BYTES), Instruction(SHIFT_RIGHT, 8)]
+        if checks_senders and (rules := self._rules_of_ports()):
+            program = [*SET_SOURCE_ASIDE, *program, *turn_away(rules, program)]
         for number, queue in enumerate(self._queues):
             if queue.vni is not None and queue.takes_trains == (queue.vni in self._train_vnis):
                 program += [Instruction(JUMP_IF_EQUAL, queue.vni, if_false=1), Instruction(RETURN, number)]
         return assemble([*program, Instruction(RETURN, 0)])
 
+    def _rules_of_ports(self) -> list[SenderRule]:
+        rules = []
+        for rule in self._sender_rules:
+            if any(senders_of(vni, [rule]) is not None for vni in self._deployments):
+                rules.append(rule)
+        return rules
+
     def _attach_program(self) -> None:
-        attach_program(self._queues[0].socket, SO_ATTACH_REUSEPORT_CBPF, self._program())
+        """Rules that make it too long for the kernel are left out. Each socket's filter still has them."""
+        sock = self._queues[0].socket
+        try:
+            attach_program(sock, SO_ATTACH_REUSEPORT_CBPF, self._program(checks_senders=True))
+        except (OSError, struct.error):
+            attach_program(sock, SO_ATTACH_REUSEPORT_CBPF, self._program())

@@ -3,10 +3,11 @@
 The filter cuts a forbidden datagram down to nothing, so the node counts it as `malformed`. Had the kernel
 dropped it, it could not be told from one that found the socket full.
 
-The program that picks a socket (see `intake`) cannot do this job. It sees only the first datagram of a
+The program that picks a socket (see `intake`) cannot do this job alone. It sees only the first datagram of a
 train, behind which a sender could hide others with any VNI. A socket's filter sees each of them, so long as
 the socket does not take whole trains. So one does that only where all of an endpoint's ports have the same
-senders.
+senders. That program does send what it sees to be forbidden to the shared socket, so that it takes none of
+the tenant's room.
 """
 
 import ipaddress
@@ -40,6 +41,7 @@ class Instruction(NamedTuple):
 
 
 _KEEP, _CUT = Instruction(RETURN, _ALL_BYTES), Instruction(RETURN, _UDP_HEADER_BYTES)
+SET_SOURCE_ASIDE = Instruction(LOAD_WORD, _SOURCE_OFFSET_BYTES), Instruction(_SET_ASIDE)
 
 
 def assemble(program: Sequence[Instruction]) -> bytes:
@@ -61,15 +63,23 @@ def filter_senders(sock: socket.socket, rules: Sequence[SenderRule]) -> None:
         Instruction(_LOAD_LENGTH),
         Instruction(_JUMP_IF_AT_LEAST, _UDP_HEADER_BYTES + _VXLAN_HEADER_BYTES, if_true=1),
         _KEEP,
-        Instruction(LOAD_WORD, _SOURCE_OFFSET_BYTES),
-        Instruction(_SET_ASIDE),
+        *SET_SOURCE_ASIDE,
         Instruction(LOAD_WORD, _VNI_OFFSET_BYTES),
         Instruction(SHIFT_RIGHT, 8),
     ]
     for rule in rules:
-        verdict = _verdict(rule.networks)
+        verdict = _verdict(rule.networks, _KEEP, _CUT)
         program += _skip_unless_within(rule.vni_ranges, len(verdict)) + verdict
     attach_program(sock, SO_ATTACH_FILTER, assemble([*program, _KEEP]))
+
+
+def turn_away(rules: Sequence[SenderRule], reload_vni: Sequence[Instruction]) -> list[Instruction]:
+    """Returns steps that pick socket 0 for a forbidden sender, and else go on with the VNI loaded again."""
+    program = []
+    for rule in rules:
+        verdict = _verdict(rule.networks, reload_vni[0], Instruction(RETURN, 0)) + list(reload_vni[1:])
+        program += _skip_unless_within(rule.vni_ranges, len(verdict)) + verdict
+    return program
 
 
 def _skip_unless_within(vni_ranges: Sequence[tuple[int, int]], skipped: int) -> list[Instruction]:
@@ -85,9 +95,9 @@ def _skip_unless_within(vni_ranges: Sequence[tuple[int, int]], skipped: int) -> 
     return tests
 
 
-def _verdict(networks: Sequence[str]) -> list[Instruction]:
-    """Keeps the datagram if the source address, which was set aside, is in one of the networks."""
-    program = [_CUT, _KEEP]
+def _verdict(networks: Sequence[str], welcome: Instruction, refusal: Instruction) -> list[Instruction]:
+    """Ends in `welcome` if the source address, which was set aside, is in one of the networks."""
+    program = [refusal, welcome]
     for network in map(ipaddress.ip_network, networks):
         if network.version == 4:
             program = [

@@ -5,7 +5,7 @@ or when a leader orders a sweep. With no leader, packets wait for one.
 """
 
 import heapq
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -13,6 +13,16 @@ from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import Batch
 
 MOST_BUFFERED_BYTES = 128 << 20
+_TAKEN_FOR_EACH_FREE_BYTE = 4
+
+
+def has_room(size_bytes: int, deployment: str, taken_bytes: Counter[str], most_bytes: int) -> bool:
+    """Says whether a deployment may keep more in memory that all share, of which one may have `most_bytes`.
+
+    Each may take four times what it leaves free. So one's flood always leaves room for the next.
+    """
+    free_bytes = most_bytes + most_bytes // _TAKEN_FOR_EACH_FREE_BYTE - taken_bytes.total() - size_bytes
+    return taken_bytes[deployment] + size_bytes <= _TAKEN_FOR_EACH_FREE_BYTE * free_bytes
 
 
 class NoRoute(NamedTuple):
@@ -40,7 +50,7 @@ class PacketBuffer:
         self._lots: dict[NoRoute, deque[_Lot]] = {}
         self._newest_lot = 0
         self._sweeps: dict[str, _Sweep] = {}
-        self._bytes = 0
+        self._bytes: Counter[str] = Counter()
 
     def __contains__(self, end: NoRoute) -> bool:
         return end in self._lots
@@ -59,10 +69,10 @@ class PacketBuffer:
 
     def put(self, end: NoRoute, batch: Batch) -> bool:
         """Says whether there was room."""
-        size_bytes = batch.frame_bytes
-        if self._bytes + size_bytes > MOST_BUFFERED_BYTES:
+        deployment = end.vertex.generation.routes.deployment
+        if not has_room(batch.frame_bytes, deployment, self._bytes, MOST_BUFFERED_BYTES):
             return False
-        self._bytes += size_bytes
+        self._bytes[deployment] += batch.frame_bytes
         self._newest_lot += 1
         self._open(end).append(_Lot(self._newest_lot, batch))
         return True
@@ -78,7 +88,7 @@ class PacketBuffer:
     def take(self, end: NoRoute) -> Batch:
         """Some of the packets that have waited longest."""
         batch = self._lots[end].popleft().batch
-        self._bytes -= batch.frame_bytes
+        self._bytes[end.vertex.generation.routes.deployment] -= batch.frame_bytes
         if not self._lots[end]:
             self._close(end)
         return batch
@@ -99,6 +109,7 @@ class PacketBuffer:
 
     def forget(self, deployment: str) -> None:
         self._sweeps.pop(deployment, None)
+        self._bytes = +self._bytes
 
     def _open(self, end: NoRoute) -> deque[_Lot]:
         if end not in self._lots:

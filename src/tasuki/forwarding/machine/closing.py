@@ -169,7 +169,7 @@ class Closing:
         return True
 
     def _move_on(self, vertex: Vertex) -> None:
-        if isinstance(vertex.entry.action, Run) and vertex.registers:
+        if isinstance(vertex.entry.action, Run) and vertex.registers and vertex.deferred_from_s is None:
             self._review_cells(vertex, vertex.entry.action)
         may_go = vertex.holding and (vertex.lacks_cells or not self._must_wait(vertex))
         if may_go and vertex not in self.releasing:

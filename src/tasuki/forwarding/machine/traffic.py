@@ -10,7 +10,7 @@ from tasuki.fabric import Port
 from tasuki.forwarding.cpu_port import PacketsIn
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
-from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer
+from tasuki.forwarding.machine.buffering import NoRoute, PacketBuffer, has_room
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
 from tasuki.forwarding.machine.strays import Strays
@@ -40,8 +40,7 @@ from tasuki.forwarding.sampling import Sampler, SegmentRun
 from tasuki.p4 import PASS_PORT
 
 MOST_HELD_BYTES = 256 << 20
-"""For one deployment. Each may take four times what it leaves free, so there is always some for the next."""
-_HELD_FOR_EACH_FREE_BYTE = 4
+"""For one deployment. See `has_room`."""
 MOST_DEFERRED_S = 30.0
 """An entry that has run so long without catching up gives its packets up. They would hold up every drain."""
 # About what it takes to move a packet.
@@ -582,10 +581,8 @@ class Traffic:
             self._count_out(vertex.tag, "no_path", batch.packets)
 
     def _hold(self, vertex: Vertex, batch: Batch) -> None:
-        size_bytes, own_bytes = len(batch.records), self.held_bytes[vertex.generation.routes.deployment]
-        room_bytes = MOST_HELD_BYTES + MOST_HELD_BYTES // _HELD_FOR_EACH_FREE_BYTE
-        free_bytes = room_bytes - self.held_bytes.total() - size_bytes
-        if own_bytes + size_bytes > _HELD_FOR_EACH_FREE_BYTE * free_bytes:
+        size_bytes, deployment = len(batch.records), vertex.generation.routes.deployment
+        if not has_room(size_bytes, deployment, self.held_bytes, MOST_HELD_BYTES):
             self._count_out(vertex.tag, "hold_overflow", batch.packets)
         else:
             self._note_held(vertex, size_bytes)

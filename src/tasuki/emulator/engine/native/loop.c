@@ -4,7 +4,7 @@
 enum { NO_TAG = -1, NO_OUTLET = -1, VNI_KEY = 1 << 24, ETHERNET_HEADER_BYTES = 14 };
 enum { STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256 };
 enum { SAMPLE_ARRIVAL = EXCESS - 1, SAMPLE_DROP = EXCESS - 2 };
-static const double MOST_EXCESS_S = 0.1, MOST_RUN_S = 0.025, BURST_S = 1;
+static const double MOST_EXCESS_S = 0.1, MOST_RUN_S = 0.025, BURST_S = 1, MOST_SAVED_S = 600;
 /* A run that seems to have taken longer may have lost its core on the way. */
 static const double SURELY_RUN_S = 0.0005;
 
@@ -183,11 +183,14 @@ static void run(Loop *self, Gathered *gathered, u64 now_us) {
     self->ran = true;
 }
 
-static bool spend(Allowance *self, size_t length, u64 now_us) {
-    double elapsed_s = (now_us - self->refilled_us) * 1e-6;
+static bool spend(Allowance *self, size_t length, u64 now_us, bool is_copy) {
+    double brought_s = is_copy ? 0 : Py_MIN(self->saved_s, self->packet_s);
+    double earned_s = (now_us - self->refilled_us) * 1e-6 + brought_s;
+    double unused_s = self->pps ? Py_MAX(self->packets / self->pps + earned_s - BURST_S, 0) : 0;
     self->refilled_us = now_us;
-    self->packets = Py_MIN(self->packets + elapsed_s * self->pps, BURST_S * self->pps);
-    self->bytes = Py_MIN(self->bytes + elapsed_s * self->bytes_per_s, BURST_S * self->bytes_per_s);
+    self->saved_s = Py_MIN(self->saved_s - brought_s + unused_s, MOST_SAVED_S);
+    self->packets = Py_MIN(self->packets + earned_s * self->pps, BURST_S * self->pps);
+    self->bytes = Py_MIN(self->bytes + earned_s * self->bytes_per_s, BURST_S * self->bytes_per_s);
     if (self->packets < 1 || self->bytes < length)
         return false;
     self->packets -= 1;
@@ -204,7 +207,7 @@ static void run_with_copies(Loop *self, Rule *rule, Frame frame, u16 mark, u64 r
     self->ran = true;
     for (bool is_copy = false;; is_copy = true) {
         size_t length = packet.port == NO_PORT ? 0 : packet.frame.length;
-        bool is_over = !mark && !spend(&machine->allowance, length, now_us);
+        bool is_over = !mark && !spend(&machine->allowance, length, now_us, is_copy);
         if (is_over && is_copy)
             mark = EXCESS, started_s = cpu_clock();
         leave_segment(self, rule, packet, mark, revision);

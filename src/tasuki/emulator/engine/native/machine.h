@@ -86,7 +86,7 @@ typedef struct {
 
 /* The twin of tasuki.forwarding.packets.Allowance. */
 typedef struct {
-    double pps, bytes_per_s, packets, bytes;
+    double pps, bytes_per_s, packet_s, packets, bytes, saved_s;
     u64 refilled_us;
 } Allowance;
 

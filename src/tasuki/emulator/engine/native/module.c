@@ -168,7 +168,9 @@ static PyObject *machine_next_copy(Machine *self, PyObject *arguments) {
 
 static PyObject *machine_set_allowance(Machine *self, PyObject *arguments) {
     Allowance *allowance = &self->allowance;
-    return PyArg_ParseTuple(arguments, "dd", &allowance->pps, &allowance->bytes_per_s) ? Py_NewRef(Py_None) : NULL;
+    if (!PyArg_ParseTuple(arguments, "ddd", &allowance->pps, &allowance->bytes_per_s, &allowance->packet_s))
+        return NULL;
+    Py_RETURN_NONE;
 }
 
 static PyObject *machine_meet(Machine *self, PyObject *arguments) {
