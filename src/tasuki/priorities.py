@@ -63,7 +63,7 @@ def become_loader() -> None:
 
 
 def become_compiler() -> None:
-    """Behind all others, since nothing waits for a segment's machine code.
+    """Behind all others, since a segment runs without its machine code too.
 
     It may use the cores that nodes stay off, or on a full machine it would never finish.
     """

@@ -93,6 +93,8 @@ class NodeRoutes:
     """By neighbour, what the link to it has reserved for this deployment's demand, and for its backups."""
     growth_bytes: int = 0
     """The most that the program can add to a packet."""
+    awaits_machine_code: bool = False
+    """Whether a switch is to say that it is `READY` only once it has compiled the segments."""
 
 
 @dataclass(frozen=True, slots=True)

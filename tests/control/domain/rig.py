@@ -187,11 +187,11 @@ class ControllersOnly(Rig):
 
 
 @contextlib.asynccontextmanager
-async def nodes_in_this_process():
+async def nodes_in_this_process(**options):
     async with contextlib.AsyncExitStack() as stack:
         running = stack.enter_context(ControllersOnly())
         for node in NODES:
-            await stack.enter_async_context(serving(node, FABRIC, running.directory))
+            await stack.enter_async_context(serving(node, FABRIC, running.directory, **options))
         yield running
 
 

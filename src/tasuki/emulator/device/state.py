@@ -10,6 +10,7 @@ import functools
 import itertools
 import secrets
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import replace
 from pathlib import Path
 
 import structlog
@@ -25,12 +26,13 @@ from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
 from tasuki.errors import InputError
 from tasuki.fabric import Cabling, Fabric
-from tasuki.forwarding import Binding, NodeReport, NodeRoutes
+from tasuki.forwarding import Binding, NodeReport, NodeRoutes, Phase, Progress
 from tasuki.wire.directory import Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
 
 # How long after an outage the loader waits for the banks. In a drain they come seconds later.
 _LINGER_S = 6.0
+_LOOK_FOR_CODE_EVERY_S = 0.05
 
 log = structlog.get_logger()
 
@@ -81,6 +83,7 @@ class Device:
         self._rejected_revision = 0
         self._changing = asyncio.Lock()
         self._outage: asyncio.Task[None] | None = None
+        self._next_look: asyncio.TimerHandle | None = None
         self._reprogram_count = 0
         self._idle_counters: dict[str, Counters] = {}
 
@@ -118,7 +121,7 @@ class Device:
             reprogram_count=self._reprogram_count,
             stages=self.tables.stages,
             route_entries=sum(len(routes.entries) for routes in self.routes.values()),
-            generations=self.node.progress(),
+            generations=self._progress(),
             counts=self.node.counts(),
             idle_counters={name: held for name, held in self._idle_counters.items() if any(held.values())},
             rejected=self._rejected,
@@ -126,6 +129,36 @@ class Device:
             once_admitted=self.node.once_admitted(),
             probed=self.node.probed(),
         )
+
+    def _progress(self) -> dict[int, Progress]:
+        """A generation is not ready for traffic while it awaits machine code."""
+        progress = self.node.progress()
+        waiting = {n for n in self._awaiting_code() if n in progress and progress[n].phase is Phase.READY}
+        for number in waiting:
+            progress[number] = replace(progress[number], phase=Phase.INSTALLED)
+        if self._next_look:
+            self._next_look.cancel()
+        if waiting:
+            self._look_for_code(waiting)
+        return progress
+
+    def _awaiting_code(self) -> set[int]:
+        numbers = set()
+        for number, routes in self.routes.items():
+            if self._compiler and routes.awaits_machine_code:
+                segments = (binding.segment for binding in routes.bindings.values())
+                if any(map(self._compiler.is_worth_awaiting, segments)):
+                    numbers.add(number)
+        return numbers
+
+    def _look_for_code(self, waiting: set[int]) -> None:
+        def look() -> None:
+            if waiting <= self._awaiting_code():
+                self._look_for_code(waiting)
+            else:
+                self.reporter.state_changed()
+
+        self._next_look = asyncio.get_running_loop().call_later(_LOOK_FOR_CODE_EVERY_S, look)
 
     def newest_entries(self, segment: str) -> bytes | None:
         """The bank of the latest generation that runs the segment."""
@@ -174,8 +207,9 @@ class Device:
                 await asyncio.shield(self._outage)
 
     def close(self) -> None:
-        if self._outage is not None:
-            self._outage.cancel()
+        for pending in (self._outage, self._next_look):
+            if pending is not None:
+                pending.cancel()
         self.node.close()
 
     def _empty(self) -> None:

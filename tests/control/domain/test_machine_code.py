@@ -1,0 +1,69 @@
+"""A version with much demand takes no traffic while its switch would run it as bytecode."""
+
+import threading
+from dataclasses import replace
+
+import pytest
+
+from tasuki.emulator.device import compiling
+from tasuki.emulator.device.worker import Loader
+from tasuki.forwarding import Phase, Pipeline
+from tasuki.rollout.configs import MOST_BYTECODE_PPS, node_configs
+from tests.control.domain.rig import NODES, bank, line_routes, nodes_in_this_process, segment
+from tests.rollout.scenario import Scenario
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    async with nodes_in_this_process(code_folder=tmp_path) as running:
+        yield running
+
+
+@pytest.fixture
+def compiler_may_end(monkeypatch):
+    run, may_end = Loader.run, threading.Event()
+
+    def run_late(loader, work, *arguments):
+        if work is not compiling._machine_code:
+            return run(loader, work, *arguments)
+        may_end.wait()
+        raise OSError("The compiler gave up.")
+
+    monkeypatch.setattr(Loader, "run", run_late)
+    monkeypatch.setattr(compiling, "AWAITED_FOR_S", 1e9)
+    yield may_end
+    may_end.set()
+
+
+async def test_only_a_generation_that_awaits_machine_code_is_not_ready_until_the_compiler_has_ended(
+    leader, compiler_may_end
+):
+    assert await leader.configure("s0", reprogram=Pipeline(1, (segment(),))) is None
+    waiting, plain = line_routes(1, bank(11)), line_routes(2, bank(11))
+    for node in NODES:
+        leader.send(node, routes=(replace(waiting[node], awaits_machine_code=True), plain[node]))
+    await leader.reach(2, Phase.READY)
+    assert leader["s0"].generations[1].phase == Phase.INSTALLED
+    compiler_may_end.set()
+    await leader.reach(1, Phase.READY)
+
+
+def pending_routes_wait(scene):
+    """Runs until a generation is pending, and says whether any of its switches is to await machine code."""
+    scene.until(lambda: scene.leader.state.pending(scene.deployment("a").id))
+    state = scene.leader.state
+    pending = state.pending(scene.deployment("a").id)
+    configs = node_configs(scene.fabric, state, pending.routing.entries).values()
+    shares = [routes for config in configs for routes in config.routes if routes.generation == pending.number]
+    scene.settle()
+    return any(routes.awaits_machine_code for routes in shares)
+
+
+@pytest.mark.parametrize(("pps", "waits"), [(MOST_BYTECODE_PPS, True), (1000, False)])
+def test_a_new_version_with_much_demand_awaits_it_and_a_repair_never_does(pps, waits):
+    scene = Scenario()
+    assert scene.submit("a", "x", pps=pps) is None
+    assert pending_routes_wait(scene) == waits
+    route = scene.leader.state.current(scene.deployment("a").id).routing.routes[0]
+    scene.wiring.kill(route.path[route.runs[0]])
+    assert not pending_routes_wait(scene)
